@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>depot</groupId>
+    <artifactId>depot-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>depot-core</artifactId>
+  <description>The k-center system: geometry, summaries, solvers, plans and their verifier</description>
+
+</project>

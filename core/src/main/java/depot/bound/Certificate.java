@@ -1,0 +1,29 @@
+package depot.bound;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.Arrays;
+
+/// Proof that no k sites reach a radius below `lowerBound`: the rows are drops, and every open ball
+/// of that radius, centred anywhere, holds less than one k-th of their total weight.
+///
+/// The bound is ready to publish, already rounded down.
+public record Certificate(Points rows, long[] weights, double lowerBound) {
+  public Certificate {
+    if (weights.length != rows.size()) {
+      throw new IllegalArgumentException(
+          "%s weights for %s rows".formatted(weights.length, rows.size()));
+    }
+    if (Arrays.stream(weights).anyMatch(weight -> weight <= 0)) {
+      throw new IllegalArgumentException("a weight is not positive");
+    }
+    if (!(lowerBound >= 0) || Double.isInfinite(lowerBound)) {
+      throw new IllegalArgumentException("the lower bound is " + lowerBound);
+    }
+  }
+
+  /// The bound of zero, which needs no proof.
+  public static Certificate none(Space space) {
+    return new Certificate(Points.of(space), new long[0], 0);
+  }
+}

@@ -1,0 +1,49 @@
+package depot.geometry;
+
+/// Embedded points, packed vector after vector. See [Space] for the embedding.
+public record Vectors(int components, double[] values) {
+  public Vectors {
+    if (components < 2 || components > 4 || values.length % components != 0) {
+      throw new IllegalArgumentException(
+          "%s values do not make vectors of %s components".formatted(values.length, components));
+    }
+  }
+
+  public int size() {
+    return values.length / components;
+  }
+
+  public int offset(int vector) {
+    return vector * components;
+  }
+
+  public double squaredChord(int vector, double[] other, int otherOffset) {
+    return squaredChord(values, offset(vector), other, otherOffset, components);
+  }
+
+  /// Subtracts before it multiplies, so the error is relative to the chord, not to the vectors.
+  public static double squaredChord(
+      double[] a, int offsetA, double[] b, int offsetB, int components) {
+    double x = a[offsetA] - b[offsetB];
+    double y = a[offsetA + 1] - b[offsetB + 1];
+    double sum = x * x + y * y;
+    if (components > 2) {
+      double z = a[offsetA + 2] - b[offsetB + 2];
+      sum += z * z;
+      if (components > 3) {
+        double w = a[offsetA + 3] - b[offsetB + 3];
+        sum += w * w;
+      }
+    }
+    return sum;
+  }
+
+  /// The points of a space nearest to these vectors.
+  public Points locate(Space space) {
+    var coordinates = new double[size() * space.axes()];
+    for (int vector = 0; vector < size(); vector++) {
+      space.locate(values, offset(vector), coordinates, vector * space.axes());
+    }
+    return new Points(space, coordinates);
+  }
+}

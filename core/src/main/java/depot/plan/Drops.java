@@ -1,0 +1,27 @@
+package depot.plan;
+
+import depot.geometry.Space;
+import depot.search.Deadline;
+import java.util.SortedSet;
+
+/// All that a planner knows of the drops, whether files hold them or a cluster. Safe to call from
+/// several threads.
+///
+/// A partition that cannot be reached in time is left out of the returned coverage and is no error
+/// here. The planner alone decides what is missing, by comparing with [#partitions].
+public interface Drops {
+  Space space();
+
+  /// Every partition that a complete plan must cover.
+  SortedSet<Integer> partitions();
+
+  /// A cut: each partition's version, including every batch acknowledged before this call. Returns
+  /// as soon as all have answered.
+  Coverage pin(Deadline patience);
+
+  /// Puts a survey to each partition of a cut, once, at exactly the cut's version.
+  <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience);
+
+  /// The bytes that have crossed the network on behalf of this object, in the whole tree.
+  long bytesMoved();
+}

@@ -1,0 +1,16 @@
+package depot.plan;
+
+import depot.search.Deadline;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Answers a question in five steps: pin, summarise, solve, audit, issue.
+public record Planner(Drops drops, Publisher publisher, InstantSource calendar, long seed) {
+  /// @param deadline the question's seconds, counted from when it was asked
+  /// @param earlier a plan to start from, unless the question wants a fresh one
+  public Outcome answer(
+      Question question, Deadline deadline, @Nullable Plan earlier, Consumer<Progress> progress) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,17 @@
+package depot.search;
+
+import depot.geometry.Points;
+
+/// Nets of the drops, fetched on demand and remembered. Safe to call from several threads. A finer
+/// net may take a trip through the cluster, so a search asks for it while it works on a coarse one.
+public interface Sampler {
+  /// The coarsest net with at most this error; or, if that has more than `budget` points, the
+  /// finest that has not.
+  Sample sample(double error, int budget);
+
+  /// Real drops, in Z-order, one from each occupied cell of a grid.
+  ///
+  /// @param error every drop is within this distance of one of the points: a cell's diagonal, or
+  ///   zero if the points are all the distinct drops there are
+  record Sample(Points points, double error) {}
+}

@@ -1,0 +1,20 @@
+package depot.lab;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/// Benchmarks, fault runs and experiments, one subcommand each.
+@Command(
+    name = "lab",
+    description = "Measures depot and tries to break it.",
+    mixinStandardHelpOptions = true,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Lab {
+  private Lab() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Lab()).execute(arguments));
+  }
+}

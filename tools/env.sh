@@ -1,0 +1,51 @@
+# Sourced by the launchers: finds a JDK 25 and builds what is out of date.
+
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+
+is_jdk_25() {
+  local major
+  [ -x "$1/bin/javac" ] && [ -f "$1/release" ] || return 1
+  major=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
+  [ "${major:-0}" -ge 25 ]
+}
+
+find_jdk() {
+  local home on_path
+  on_path=$(readlink -f "$(command -v javac)" 2>/dev/null) || true
+  for home in "${JAVA_HOME:-}" "${on_path%/bin/javac}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+    if is_jdk_25 "$home"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  cat >&2 <<'END'
+depot needs a JDK 25 and found none. Install one, or point JAVA_HOME at it:
+  Debian 13, Ubuntu   sudo apt-get install openjdk-25-jdk-headless
+  Fedora              sudo dnf install java-25-openjdk-devel
+  macOS               brew install openjdk@25
+  SDKMAN              sdk install java 25-tem
+END
+  exit 1
+}
+
+maven() {
+  if ! command -v mvn >/dev/null; then
+    echo "depot is built with Maven 3.8 or later: 'sudo apt-get install maven' or 'brew install maven'." >&2
+    exit 1
+  fi
+  (cd "$root" && mvn --batch-mode --no-transfer-progress "$@")
+}
+
+# build MODULE JAR: packages the module unless its jar is newer than every source.
+build() {
+  local stamp=$root/$1/target/built sources=("$root"/pom.xml "$root"/{core,client,service,"$1"}/{pom.xml,src/main})
+  if [ ! -f "$2" ] || [ ! -f "$stamp" ] || [ -n "$(find "${sources[@]}" -newer "$stamp" -print -quit 2>/dev/null)" ]; then
+    echo "Building depot..." >&2
+    maven --quiet -Dquick -Dmaven.test.skip --projects "$1" --also-make package >&2 </dev/null
+    touch "$stamp"
+  fi
+}
+
+find_jdk
