@@ -1,0 +1,33 @@
+package depot.cluster.catalog;
+
+import depot.geometry.Space;
+import java.util.List;
+import java.util.Optional;
+
+/// The cluster's shape at one epoch. Immutable. A node's copy may be behind the catalog's, so it
+/// says whom to ask and never what is true: the space and the number of partitions alone are final.
+public interface ClusterMap {
+  /// Rises with every change.
+  long epoch();
+
+  Space space();
+
+  /// Partitions are numbered from 0 up to this, exclusive.
+  int partitions();
+
+  /// The machines on which something must be before it counts as saved: 2, or 1 in a cluster whose
+  /// operator gave up that promise.
+  int copiesToSave();
+
+  /// The nodes, in order of id. Some may be down.
+  List<Member> members();
+
+  /// The nodes with a role that are neither draining nor known to be away, in order of id.
+  List<Member> membersWith(Role role);
+
+  Optional<Member> member(String id);
+
+  /// The nodes that hold a partition, its preferred leader first. Empty until the cluster has
+  /// formed; one more than usual while a replica moves.
+  List<Member> replicas(int partition);
+}

@@ -1,0 +1,42 @@
+package depot.cluster.catalog;
+
+import depot.cluster.wire.Endpoint;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/// A node, as it describes itself.
+///
+/// @param port serves the API and the wire
+/// @param machine nodes with the same label fail together, so they never share a group
+/// @param homes the partitions that it holds, and leads when it can
+public record Member(
+    String id,
+    String host,
+    int port,
+    int replicationPort,
+    String machine,
+    List<Role> roles,
+    List<Integer> homes) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
+
+  public Member {
+    if (!NAME.matcher(id).matches() || !NAME.matcher(machine).matches()) {
+      throw new IllegalArgumentException(
+          "node '%s' on machine '%s': names must match %s".formatted(id, machine, NAME));
+    }
+    roles = roles.stream().distinct().sorted().toList();
+    homes = homes.stream().distinct().sorted().toList();
+    if (!homes.isEmpty() && (homes.getFirst() < 0 || !roles.contains(Role.DATA))) {
+      throw new IllegalArgumentException(
+          "node '%s' with roles %s cannot be home to %s".formatted(id, roles, homes));
+    }
+  }
+
+  public boolean has(Role role) {
+    return roles.contains(role);
+  }
+
+  public Endpoint endpoint() {
+    return new Endpoint(id, host, port);
+  }
+}

@@ -1,0 +1,11 @@
+package depot.cluster.catalog;
+
+/// What a node offers to do. Every node serves the API, whatever its roles.
+public enum Role {
+  /// Holds replicas of partitions.
+  DATA,
+  /// Solves plans, and so has the cores and the heap for it.
+  PLANNER,
+  /// May hold a replica of the catalog.
+  CATALOG
+}

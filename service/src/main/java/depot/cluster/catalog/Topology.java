@@ -1,0 +1,13 @@
+package depot.cluster.catalog;
+
+/// This node, and its cached map of the cluster. Needs neither the catalog nor the network.
+public interface Topology {
+  Member self();
+
+  /// The newest map that this node has seen. Cheap: call it for each request.
+  ClusterMap map();
+
+  /// Says that the map looks out of date, as when no replica that it names holds the partition.
+  /// Returns at once; a newer map is sought in the background, at a bounded rate.
+  void doubt();
+}

@@ -1,0 +1,25 @@
+package depot.cluster.wire;
+
+import java.time.Duration;
+
+/// Calls between nodes: bytes to a named method, and bytes back. Safe for any number of threads;
+/// calls block, so make them on virtual threads, and interrupt one to abandon it.
+public interface Wire {
+  /// The most bytes in a request, and in a reply.
+  int LARGEST_MESSAGE_BYTES = 64 << 20;
+
+  /// Calls a method once, without retrying. A call to this very node uses no socket.
+  ///
+  /// @throws WireException if no reply came in time; the handler may or may not have run
+  byte[] call(Endpoint node, String method, byte[] request, Duration timeout) throws WireException;
+
+  /// Serves a method, named like `partition.pin`, from now on.
+  void handle(String method, Handler handler);
+
+  /// Runs on a virtual thread of its own. Expected outcomes belong in the reply; an exception
+  /// reaches the caller as [WireException.Kind#FAILED], with its message.
+  @FunctionalInterface
+  interface Handler {
+    byte[] answer(byte[] request) throws Exception;
+  }
+}

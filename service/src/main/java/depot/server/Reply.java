@@ -1,0 +1,23 @@
+package depot.server;
+
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.json.JsonMapper;
+
+/// One HTTP response.
+public record Reply(int status, Map<String, String> headers, byte[] body) {
+  public static Reply of(int status, String contentType, byte[] body) {
+    return new Reply(status, Map.of("Content-Type", contentType), body);
+  }
+
+  /// Anything that Jackson can write, such as a record or a map.
+  public static Reply json(int status, Object value) {
+    return of(status, "application/json", JsonMapper.shared().writeValueAsBytes(value));
+  }
+
+  public Reply withHeader(String name, String value) {
+    var more = new TreeMap<>(headers);
+    more.put(name, value);
+    return new Reply(status, more, body);
+  }
+}

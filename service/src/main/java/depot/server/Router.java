@@ -1,0 +1,93 @@
+package depot.server;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/// Maps a method and a path to the code that answers. In a pattern such as `/v1/plans/{id}`, each
+/// `{name}` matches one segment. The first route added that matches wins.
+public final class Router {
+  /// Runs on a virtual thread of its own, and may block. Refuses by throwing [ProblemException];
+  /// any other exception is logged and answered with a 500.
+  @FunctionalInterface
+  public interface Route {
+    Reply answer(Call call) throws Exception;
+  }
+
+  /// A route, with the values that the path gave to its pattern's names.
+  record Match(String pattern, Route route, Map<String, String> values) {}
+
+  private record Entry(String method, String pattern, List<String> segments, Route route) {
+    Optional<Match> match(List<String> path) {
+      if (path.size() != segments.size()) {
+        return Optional.empty();
+      }
+      var values = new HashMap<String, String>();
+      for (int i = 0; i < path.size(); i++) {
+        String segment = segments.get(i);
+        if (segment.startsWith("{") && !path.get(i).isEmpty()) {
+          values.put(segment.substring(1, segment.length() - 1), path.get(i));
+        } else if (!segment.equals(path.get(i))) {
+          return Optional.empty();
+        }
+      }
+      return Optional.of(new Match(pattern, route, values));
+    }
+  }
+
+  private final List<Entry> entries = new CopyOnWriteArrayList<>();
+
+  public Router get(String pattern, Route route) {
+    return add("GET", pattern, route);
+  }
+
+  public Router put(String pattern, Route route) {
+    return add("PUT", pattern, route);
+  }
+
+  public Router post(String pattern, Route route) {
+    return add("POST", pattern, route);
+  }
+
+  public Router delete(String pattern, Route route) {
+    return add("DELETE", pattern, route);
+  }
+
+  /// Every route, as `GET /v1/status`, to hold against the API's description.
+  public List<String> routes() {
+    return entries.stream().map(entry -> entry.method() + " " + entry.pattern()).toList();
+  }
+
+  private Router add(String method, String pattern, Route route) {
+    entries.add(new Entry(method, pattern, segments(pattern), route));
+    return this;
+  }
+
+  static List<String> segments(String path) {
+    return new ArrayList<>(List.of(path.split("/", -1)));
+  }
+
+  /// The route for a request; failing that, one that answers 404 or 405.
+  Match find(String method, List<String> path) {
+    var allowed = new TreeSet<String>();
+    for (Entry entry : entries) {
+      Optional<Match> match = entry.match(path);
+      if (match.isPresent() && entry.method().equals(method.equals("HEAD") ? "GET" : method)) {
+        return match.get();
+      }
+      match.ifPresent(_ -> allowed.add(entry.method()));
+    }
+    String shown = String.join("/", path);
+    Reply refusal =
+        allowed.isEmpty()
+            ? new ProblemException(404, "there is nothing at " + shown).reply()
+            : new ProblemException(405, "%s takes %s, not %s".formatted(shown, allowed, method))
+                .reply()
+                .withHeader("Allow", String.join(", ", allowed));
+    return new Match("unknown", _ -> refusal, Map.of());
+  }
+}
