@@ -1,0 +1,14 @@
+package depot.cluster.replication;
+
+/// A node as its groups know it.
+///
+/// @param id the node's name, which stays the same when its disk is emptied
+/// @param address the `host:port` at which other nodes reach its replication port
+public record Peer(String id, String address) {
+  public Peer {
+    if (id.isBlank() || address.lastIndexOf(':') < 1) {
+      throw new IllegalArgumentException(
+          "a peer needs an id and a host:port, not '%s' at '%s'".formatted(id, address));
+    }
+  }
+}

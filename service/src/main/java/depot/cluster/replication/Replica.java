@@ -1,0 +1,37 @@
+package depot.cluster.replication;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// This node's copy of one group. The futures always complete normally, within their timeout, and
+/// possibly on the thread that applies commands: don't block in their callbacks.
+public interface Replica {
+  /// A mebibyte, and room for a header.
+  int MAX_COMMAND_BYTES = (1 << 20) + (16 << 10);
+
+  /// Commits a command and applies it. The caller must not change the array afterwards.
+  ///
+  /// This is also the only way to read the current state: submit a command that changes nothing. A
+  /// deposed leader can't commit it, whereas its local state would look as good as ever.
+  ///
+  /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
+  CompletableFuture<Reply> submit(byte[] command, Duration timeout);
+
+  /// Never blocks.
+  ReplicaStatus status();
+
+  /// On the leader: hands leadership to another member.
+  CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout);
+
+  /// On the leader: makes `members` the whole group, by joint consensus.
+  ///
+  /// Each newcomer must already [host][Replication#host] the group. It copies the state first,
+  /// which goes on after a timeout, so repeat the call until it is done. Only then may a replica
+  /// that was left out be [discarded][Replication#discard].
+  CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout);
+
+  /// Reports that the state on this disk is bad. The replica stops, copies a peer's, and is
+  /// restored from that. Returns at once.
+  void reportDamage(String reason);
+}

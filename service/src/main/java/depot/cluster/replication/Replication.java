@@ -1,0 +1,52 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/// One node's replicas of any number of Raft groups, behind one port.
+public interface Replication extends AutoCloseable {
+  /// @param self this node's id and advertised address
+  /// @param bind where to listen
+  /// @param directory holds every group's log and checkpoints; on the same file system as the files
+  ///   that state machines hard-link
+  /// @param secret if present, callers that don't know it are refused
+  record Settings(Peer self, InetSocketAddress bind, Path directory, Optional<String> secret) {}
+
+  /// Starts listening. No group runs until it is [hosted][#host].
+  static Replication start(Settings settings) throws IOException {
+    throw new IOException("replication is not available yet");
+  }
+
+  /// Runs this node's replica of a group, and returns at once. The call is the same for a new
+  /// group, a restart, an emptied disk and a newcomer: the replica asks its peers which it is.
+  ///
+  /// A group is founded only when all of `members` host it with the same list, and none holds
+  /// anything. Otherwise `members` just says whom to ask, and the group's log decides who belongs.
+  /// A newcomer passes the current members, and waits for [Replica#changeMembers].
+  ///
+  /// @param group lower-case letters, digits and hyphens
+  /// @throws IllegalStateException if the group is already hosted
+  Replica host(String group, List<Peer> members, StateMachine machine);
+
+  /// The groups that have a replica on this disk, hosted or not.
+  List<String> stored() throws IOException;
+
+  /// Stops and deletes a replica that has been replaced, hosted or not. Its state machine gets no
+  /// more calls. From then on this node answers "retired", and refers callers to `successors`,
+  /// until it hosts the group again.
+  void discard(String group, List<Peer> successors) throws IOException;
+
+  /// Reaches a peer at this address from now on, whatever its groups recorded.
+  void locate(Peer peer);
+
+  /// Lets starting replicas go on without hearing from a peer, until it answers again or this
+  /// process ends. **Acknowledged commands are lost** if that peer and a disk that has since gone
+  /// back were the only two to hold them, so only an operator may decide this.
+  void declareLost(String peerId);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,36 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/// The deterministic state that a group replicates.
+///
+/// [#restore], [#apply] and [#checkpoint] are never called at the same time. The state is always a
+/// checkpoint plus the commands after it, so nothing but checkpoints needs to survive a crash. If
+/// any of the three throws, the replica stops, and starts again with [#restore].
+public interface StateMachine {
+  /// Replaces the whole state by a checkpoint's. An empty directory means the initial state.
+  ///
+  /// Called before the first command, and again whenever the replica starts over. The checkpoint
+  /// may be older than the current state, or a peer's, whose file names may mean other contents
+  /// here. The directory will be deleted: hard-link what is still needed, and never change it.
+  ///
+  /// Files of up to 4 MiB have just been checked against their checksums. Larger ones are checked
+  /// only when they are copied, so that a start doesn't read everything: they need their own.
+  ///
+  /// @throws IOException if the checkpoint is unusable; it is then replaced by a peer's
+  void restore(Path checkpoint) throws IOException;
+
+  /// Applies a committed command and returns the submitter's reply. A command that is refused must
+  /// be refused in the reply, alike on every replica, not by throwing.
+  byte[] apply(byte[] command) throws IOException;
+
+  /// Puts the current state into an empty directory, as plain files without subdirectories.
+  ///
+  /// Hard-link immutable files instead of copying them. The caller checksums and syncs them, once
+  /// each. A peer that already has a file of the same content doesn't fetch it.
+  void checkpoint(Path directory) throws IOException;
+
+  /// A hint, on any thread, that this replica began or ceased to lead. It must not block.
+  default void leadershipChanged(boolean leading) {}
+}
