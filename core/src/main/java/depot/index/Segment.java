@@ -1,8 +1,139 @@
 package depot.index;
 
-/// An immutable multiset of drops, sorted in Z-order under a tree of bounding boxes.
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.ZOrder;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
+/// binary tree of the [Grid]'s cells. The same bytes serve on the heap and in a mapped file.
+///
+/// Coordinates are kept without loss, except that -0.0 becomes 0.0. Whatever is read is checked
+/// against its checksum first, so any reader may throw [DamagedSegmentException].
 public final class Segment {
+  /// Takes the bytes of a segment as they are made, in order. The array is used again afterwards.
+  public interface Sink {
+    void append(byte[] bytes, int length);
+  }
+
+  private final MemorySegment bytes;
+  private final Space space;
+  private final long drops;
+
+  private Segment(MemorySegment bytes) {
+    this.bytes = bytes;
+    this.space = Format.readTrailer(bytes);
+    this.drops = reader().root().map(Node::drops).orElse(0L);
+  }
+
+  /// Reads only the end of the bytes; [#check] reads all of them.
+  public static Segment open(MemorySegment bytes) {
+    return new Segment(bytes);
+  }
+
+  /// A segment on the heap.
+  public static Segment of(Points drops) {
+    var sink = new HeapSink();
+    write(drops, sink);
+    return sink.segment();
+  }
+
+  /// A segment on the heap with the drops of all the parts.
+  public static Segment of(Space space, List<Segment> parts) {
+    var sink = new HeapSink();
+    merge(space, parts, sink);
+    return sink.segment();
+  }
+
+  /// Sorts the drops, which takes 12 bytes of heap for each.
+  public static void write(Points drops, Sink sink) {
+    var writer = new SegmentWriter(drops.space(), sink);
+    for (int drop : ZOrder.of(drops)) {
+      writer.add(drops.coordinates(), drops.offset(drop), 1);
+    }
+    writer.finish();
+  }
+
+  /// Streams the drops of all the parts into one segment, in a few kilobytes for each part.
+  public static void merge(Space space, List<Segment> parts, Sink sink) {
+    var heads =
+        new PriorityQueue<Places>((a, b) ->
+            Grid.compare(a.coordinates(), a.offset(), b.coordinates(), b.offset(), space.axes()));
+    for (Segment part : parts) {
+      if (part.space != space) {
+        throw new IllegalArgumentException(
+            "a segment of %s among those of %s".formatted(part.space, space));
+      }
+      Places places = part.places();
+      if (places.next()) {
+        heads.add(places);
+      }
+    }
+    var writer = new SegmentWriter(space, sink);
+    while (!heads.isEmpty()) {
+      Places least = heads.remove();
+      writer.add(least.coordinates(), least.offset(), least.count());
+      if (least.next()) {
+        heads.add(least);
+      }
+    }
+    writer.finish();
+  }
+
+  public Space space() {
+    return space;
+  }
+
   public long drops() {
-    throw new UnsupportedOperationException();
+    return drops;
+  }
+
+  public MemorySegment bytes() {
+    return bytes;
+  }
+
+  /// A way into the tree, for one thread.
+  public SegmentReader reader() {
+    return new SegmentReader(bytes, space);
+  }
+
+  /// Every place, in Z-order.
+  public Places places() {
+    return new Places(reader(), space.axes());
+  }
+
+  /// Reads every byte against its checksum.
+  public void check() {
+    Format.readTrailer(bytes);
+    long counted = 0;
+    for (Places places = places(); places.next(); ) {
+      counted += places.count();
+    }
+    if (counted != drops) {
+      throw new DamagedSegmentException("%s drops in a segment of %s".formatted(counted, drops));
+    }
+  }
+
+  private static final class HeapSink implements Sink {
+    private byte[] all = new byte[1024];
+    private int size;
+
+    @Override
+    public void append(byte[] bytes, int length) {
+      int needed = Math.addExact(size, length);
+      if (needed > all.length) {
+        all = Arrays.copyOf(all, Math.max(needed, size + size / 2));
+      }
+      System.arraycopy(bytes, 0, all, size, length);
+      size = needed;
+    }
+
+    Segment segment() {
+      return open(MemorySegment.ofArray(Arrays.copyOf(all, size)));
+    }
   }
 }

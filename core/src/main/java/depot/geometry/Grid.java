@@ -1,0 +1,76 @@
+package depot.geometry;
+
+/// One nested grid over all coordinates, the same on every machine and needing no bounds.
+///
+/// Level 0 is a single cell. Each level halves every cell along one axis, the axes taking turns:
+/// first by sign, then by one binary digit after another. So a level at most doubles the number of
+/// occupied cells, and membership is read off a double's bits with no rounding.
+///
+/// *Z-order* sorts points by the first halving that parts them. Every cell of every level is then
+/// one run of the order.
+public final class Grid {
+  /// The sign counts as the digit of this weight, above any allowed coordinate.
+  static final int SIGN_EXPONENT = 60;
+
+  /// A level whose cells part any two allowed points: the last digit of 1e-100 weighs 2^-385.
+  public static final int FINEST = 1800;
+
+  /// The split level of a point and itself.
+  public static final int NEVER = FINEST + 1;
+
+  private Grid() {}
+
+  /// The coarsest level at which two points lie in different cells.
+  public static int splitLevel(double[] a, int offsetA, double[] b, int offsetB, int axes) {
+    int level = NEVER;
+    for (int axis = 0; axis < axes; axis++) {
+      double x = a[offsetA + axis];
+      double y = b[offsetB + axis];
+      if (x != y) {
+        level = Math.min(level, (SIGN_EXPONENT - firstDifferingDigit(x, y)) * axes + axis + 1);
+      }
+    }
+    return level;
+  }
+
+  /// Compares two points in Z-order.
+  public static int compare(double[] a, int offsetA, double[] b, int offsetB, int axes) {
+    int level = splitLevel(a, offsetA, b, offsetB, axes);
+    if (level == NEVER) {
+      return 0;
+    }
+    int axis = (level - 1) % axes;
+    return a[offsetA + axis] < b[offsetB + axis] ? -1 : 1;
+  }
+
+  /// No two points of one cell are farther apart than this. On the sphere, the path that is
+  /// straight in latitude and longitude is no longer than it would be at the equator.
+  public static double diagonal(Space space, int level) {
+    int axes = space.axes();
+    double diagonal = 0;
+    for (int axis = 0; axis < axes; axis++) {
+      int halvings = (level + axes - 1 - axis) / axes;
+      diagonal = Math.hypot(diagonal, Math.scalb(1.0, SIGN_EXPONENT + 1 - halvings));
+    }
+    return space == Space.GEO ? Math.min(diagonal, 180) * Sphere.METRES_PER_DEGREE : diagonal;
+  }
+
+  /// The coarsest level whose diagonal is at most `error`, or the finest of all.
+  public static int levelFor(Space space, double error) {
+    int level = 0;
+    while (level < FINEST && diagonal(space, level) > error) {
+      level++;
+    }
+    return level;
+  }
+
+  private static int firstDifferingDigit(double x, double y) {
+    if (x < 0 != y < 0) {
+      return SIGN_EXPONENT;
+    }
+    int exponent = Math.max(Math.getExponent(x), Math.getExponent(y));
+    long difference = (Double.doubleToRawLongBits(x) ^ Double.doubleToRawLongBits(y)) << 1;
+    // Past the eleven bits of exponent, each bit that agrees halves the weight of the digit.
+    return exponent - Math.max(0, Long.numberOfLeadingZeros(difference) - 10);
+  }
+}

@@ -1,0 +1,50 @@
+package depot.index;
+
+import java.util.ArrayDeque;
+
+/// A cursor over the places of a segment, in Z-order. It starts before the first.
+public final class Places {
+  private final SegmentReader reader;
+  private final int axes;
+  private final ArrayDeque<Node> unread = new ArrayDeque<>();
+  private Leaf leaf;
+  private int place;
+
+  Places(SegmentReader reader, int axes) {
+    this.reader = reader;
+    this.axes = axes;
+    this.leaf = new Leaf(axes);
+    reader.root().ifPresent(unread::push);
+  }
+
+  /// Moves on, and says whether there is a place to read.
+  public boolean next() {
+    if (++place < leaf.size()) {
+      return true;
+    }
+    if (unread.isEmpty()) {
+      return false;
+    }
+    Node node = unread.pop();
+    for (; !node.isLeaf(); node = reader.left(node)) {
+      unread.push(reader.right(node));
+    }
+    leaf = reader.places(node);
+    place = 0;
+    return true;
+  }
+
+  /// Holds the current place at [#offset], until the next move.
+  public double[] coordinates() {
+    return leaf.coordinates();
+  }
+
+  public int offset() {
+    return place * axes;
+  }
+
+  /// How many drops are at the current place.
+  public long count() {
+    return leaf.count(place);
+  }
+}

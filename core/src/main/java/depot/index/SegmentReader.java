@@ -1,0 +1,87 @@
+package depot.index;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import depot.geometry.Grid;
+import depot.geometry.Space;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+
+/// Walks one segment's tree on one thread, checking each piece as it reads it.
+///
+/// Children occupy disjoint bytes and split at finer levels than their parent. Both are checked, so
+/// even forged bytes cannot make a walk run long or deep.
+public final class SegmentReader {
+  private final MemorySegment bytes;
+  private final byte[] record;
+  private final Leaf leaf;
+
+  SegmentReader(MemorySegment bytes, Space space) {
+    this.bytes = bytes;
+    this.record = new byte[Format.recordBytes(space.axes())];
+    this.leaf = new Leaf(space.axes());
+  }
+
+  /// Empty for a segment with no drops.
+  public Optional<Node> root() {
+    long end = bytes.byteSize() - Format.TRAILER_BYTES;
+    return end == 0 ? Optional.empty() : Optional.of(read(0, end, 0));
+  }
+
+  /// The child that comes first in Z-order.
+  public Node left(Node parent) {
+    return read(parent.start(), parent.link() + record.length, parent.splitLevel());
+  }
+
+  public Node right(Node parent) {
+    return read(parent.link() + record.length, parent.offset(), parent.splitLevel());
+  }
+
+  /// The places of a leaf, valid until the next call.
+  public Leaf places(Node node) {
+    return unpack(node, node.places());
+  }
+
+  /// The coordinates of the least place under a node, valid until the next call.
+  public double[] leastPlace(Node node) {
+    while (!node.isLeaf()) {
+      node = left(node);
+    }
+    return unpack(node, 1).coordinates();
+  }
+
+  private Leaf unpack(Node node, int places) {
+    int length = Leaf.packedBytes(node);
+    require(node.start() + length == node.offset(), node, "has the wrong length");
+    MemorySegment.copy(bytes, JAVA_BYTE, node.start(), leaf.bytes, 0, length);
+    require(
+        Format.checksum(leaf.bytes, 0, length) == node.link(),
+        node,
+        "has places that fail their checksum");
+    leaf.unpack(node, places);
+    return leaf;
+  }
+
+  private Node read(long start, long end, int parentLevel) {
+    Node node = Format.readRecord(bytes, start, end, record);
+    require(
+        node.splitLevel() > parentLevel && node.splitLevel() <= Grid.NEVER,
+        node,
+        "has an impossible level");
+    require(
+        node.places() <= Leaf.CAPACITY && node.drops() >= node.places(),
+        node,
+        "has impossible counts");
+    require(
+        node.isLeaf() || (node.link() >= start && node.link() < node.offset() - record.length),
+        node,
+        "links outside itself");
+    return node;
+  }
+
+  private static void require(boolean holds, Node node, String fault) {
+    if (!holds) {
+      throw new DamagedSegmentException("the node at offset %s %s".formatted(node.offset(), fault));
+    }
+  }
+}

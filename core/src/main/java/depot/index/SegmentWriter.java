@@ -1,0 +1,155 @@
+package depot.index;
+
+import depot.geometry.Grid;
+import depot.geometry.Space;
+import java.util.ArrayDeque;
+
+/// Builds a segment from places that arrive in Z-order, holding one leaf and one path of the tree.
+///
+/// The levels that part neighbouring places determine the whole tree: it is their Cartesian tree.
+final class SegmentWriter {
+  private record Subtree(Node root, int splitBefore) {}
+
+  private final Space space;
+  private final int axes;
+  private final Segment.Sink sink;
+  private final byte[] record;
+  private final Leaf waiting;
+  private final int[] splitBefore = new int[Leaf.CAPACITY + 1];
+  private final ArrayDeque<Subtree> path = new ArrayDeque<>();
+  private long written;
+
+  SegmentWriter(Space space, Segment.Sink sink) {
+    this.space = space;
+    this.axes = space.axes();
+    this.sink = sink;
+    this.record = new byte[Format.recordBytes(axes)];
+    this.waiting = new Leaf(axes);
+  }
+
+  void add(double[] coordinates, int offset, long count) {
+    int last = waiting.size - 1;
+    int split =
+        last < 0 ? 0 : Grid.splitLevel(waiting.coordinates, last * axes, coordinates, offset, axes);
+    if (split == Grid.NEVER) {
+      waiting.counts[last] += count;
+      return;
+    }
+    for (int axis = 0; axis < axes; axis++) {
+      double value = coordinates[offset + axis];
+      if (!space.allows(axis, value)) {
+        throw new IllegalArgumentException(space.objection(axis, value).orElseThrow());
+      }
+      waiting.coordinates[waiting.size * axes + axis] = value + 0.0;
+    }
+    waiting.counts[waiting.size] = count;
+    splitBefore[waiting.size++] = split;
+    if (waiting.size > Leaf.CAPACITY) {
+      writeLeaf();
+    }
+  }
+
+  void finish() {
+    while (waiting.size > 0) {
+      writeLeaf();
+    }
+    joinFinerThan(0);
+    sink.append(Format.trailer(space, written), Format.TRAILER_BYTES);
+  }
+
+  private void writeLeaf() {
+    joinFinerThan(splitBefore[0]);
+    int places = largestCellThatFits();
+    Node shape = describe(places);
+    waiting.pack(shape);
+    int length = Leaf.packedBytes(shape);
+    sink.append(waiting.bytes, length);
+    long checksum = Format.checksum(waiting.bytes, 0, length);
+    push(
+        new Node(
+            written,
+            written + length,
+            shape.splitLevel(),
+            places,
+            shape.decimalAxes(),
+            shape.drops(),
+            checksum,
+            shape.box()),
+        splitBefore[0]);
+    waiting.size -= places;
+    System.arraycopy(
+        waiting.coordinates, places * axes, waiting.coordinates, 0, waiting.size * axes);
+    System.arraycopy(waiting.counts, places, waiting.counts, 0, waiting.size);
+    System.arraycopy(splitBefore, places, splitBefore, 0, waiting.size);
+  }
+
+  /// How many places lie in the largest cell that starts at the first of them and fits a leaf.
+  private int largestCellThatFits() {
+    int coarsest = 1;
+    for (int place = 1; place < waiting.size; place++) {
+      if (splitBefore[place] < splitBefore[0]) {
+        return place;
+      }
+      coarsest = splitBefore[place] < splitBefore[coarsest] ? place : coarsest;
+    }
+    return waiting.size > Leaf.CAPACITY ? coarsest : waiting.size;
+  }
+
+  private Node describe(int places) {
+    var box = new double[2 * axes];
+    for (int axis = 0; axis < axes; axis++) {
+      double low = waiting.coordinates[axis];
+      double high = low;
+      for (int place = 1; place < places; place++) {
+        low = Math.min(low, waiting.coordinates[place * axes + axis]);
+        high = Math.max(high, waiting.coordinates[place * axes + axis]);
+      }
+      box[axis] = low;
+      box[axes + axis] = high;
+    }
+    long drops = 0;
+    for (int place = 0; place < places; place++) {
+      drops += waiting.counts[place];
+    }
+    return new Node(
+        0,
+        0,
+        Grid.splitLevel(box, 0, box, axes, axes),
+        places,
+        waiting.decimalAxes(places),
+        drops,
+        0,
+        box);
+  }
+
+  private void joinFinerThan(int level) {
+    while (path.size() > 1 && path.getFirst().splitBefore() > level) {
+      Subtree right = path.pop();
+      Subtree left = path.pop();
+      var box = new double[2 * axes];
+      for (int axis = 0; axis < axes; axis++) {
+        box[axis] = Math.min(left.root().low(axis), right.root().low(axis));
+        box[axes + axis] = Math.max(left.root().high(axis), right.root().high(axis));
+      }
+      long drops = left.root().drops() + right.root().drops();
+      push(
+          new Node(
+              left.root().start(),
+              written,
+              right.splitBefore(),
+              0,
+              0,
+              drops,
+              left.root().offset(),
+              box),
+          left.splitBefore());
+    }
+  }
+
+  private void push(Node node, int split) {
+    Format.writeRecord(node, record);
+    sink.append(record, record.length);
+    written = node.offset() + record.length;
+    path.push(new Subtree(node, split));
+  }
+}
