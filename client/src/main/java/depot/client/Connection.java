@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// Safe for any number of threads.
 public final class Connection implements AutoCloseable {
   /// Outlasts an election, a restart and most repairs.
-  public static final Duration USUAL_PATIENCE = Duration.ofSeconds(120);
+  public static final Duration USUAL_PATIENCE = Duration.ofMinutes(2);
 
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
