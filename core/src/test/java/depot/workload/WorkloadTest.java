@@ -46,8 +46,9 @@ class WorkloadTest {
   }
 
   @Test
-  void theLargestRegionHoldsTwentyOneTimesTheMeanUntilItIsSplit() {
-    assertThat(largestOverMean(600)).isBetween(20.5, 21.5);
+  void theLargestRegionHoldsTwentyTimesTheMeanUntilItIsSplit() {
+    // It has 21 times the mean population, and population places 95% of the drops.
+    assertThat(largestOverMean(600)).isBetween(19.5, 20.5);
     assertThat(largestOverMean(1_000)).isLessThan(2);
   }
 
