@@ -125,6 +125,20 @@ public enum Space {
     return this == GEO ? Sphere.EMBEDDING_ERROR_METRES : 0;
   }
 
+  /// A squared chord of two points, computed again from their coordinates if it is so short that
+  /// the error of the embedding would show. Below a metre, chord and arc agree to 1e-15.
+  public double sharpen(double squaredChord, double[] a, int offsetA, double[] b, int offsetB) {
+    if (!isBlurred(squaredChord)) {
+      return squaredChord;
+    }
+    double distance = distance(a, offsetA, b, offsetB);
+    return distance * distance;
+  }
+
+  public boolean isBlurred(double squaredChord) {
+    return this == GEO && squaredChord < 1;
+  }
+
   public double toChord(double distance) {
     return this == GEO ? Sphere.toChord(distance) : distance;
   }

@@ -2,6 +2,7 @@ package depot.plan;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -60,6 +61,14 @@ public record Coverage(List<Entry> entries) {
   public Coverage restrictedTo(Set<Integer> partitions) {
     return new Coverage(
         entries.stream().filter(entry -> partitions.contains(entry.partition())).toList());
+  }
+
+  /// Whether every drop of `earlier` is a drop of this: partitions only ever grow.
+  public boolean includes(Coverage earlier) {
+    var versions = new HashMap<Integer, Long>();
+    entries.forEach(entry -> versions.put(entry.partition(), entry.version()));
+    return earlier.entries.stream()
+        .allMatch(entry -> entry.version() <= versions.getOrDefault(entry.partition(), 0L));
   }
 
   /// An entry of this coverage that `other` does not hold with the same version and count.

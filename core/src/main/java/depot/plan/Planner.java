@@ -11,6 +11,13 @@ public record Planner(Drops drops, Publisher publisher, InstantSource calendar, 
   /// @param earlier a plan to start from, unless the question wants a fresh one
   public Outcome answer(
       Question question, Deadline deadline, @Nullable Plan earlier, Consumer<Progress> progress) {
-    throw new UnsupportedOperationException();
+    boolean warm =
+        earlier != null
+            && !question.fresh()
+            && !question.oneRound()
+            && earlier.space() == drops.space()
+            && earlier.question().k() == question.k()
+            && earlier.question().siting().equals(question.siting());
+    return new Proceedings(this, question, deadline, warm ? earlier : null, progress).conclude();
   }
 }

@@ -28,7 +28,7 @@ public interface Survey<R> {
   ///
   /// @throws IllegalArgumentException if the bytes are not a survey
   static Survey<?> decode(ByteBuffer bytes) {
-    throw new UnsupportedOperationException();
+    return SurveyFormat.decode(bytes);
   }
 
   default Covered<R> none() {

@@ -6,7 +6,7 @@ import depot.geometry.Points;
 /// net may take a trip through the cluster, so a search asks for it while it works on a coarse one.
 public interface Sampler {
   /// The coarsest net with at most this error; or, if that has more than `budget` points, the
-  /// finest that has not.
+  /// finest that is expected to have no more. It never has more than `budget`.
   Sample sample(double error, int budget);
 
   /// Real drops, in Z-order, one from each occupied cell of a grid.

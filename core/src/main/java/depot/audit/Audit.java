@@ -1,0 +1,61 @@
+package depot.audit;
+
+import depot.geometry.Points;
+import depot.geometry.Vectors;
+import depot.index.Segment;
+import java.util.List;
+
+/// Sites to hold against the drops, and what to find out.
+public final class Audit {
+  /// Below any distance: every drop is of interest, and is counted.
+  private static final double EVERYTHING = -1;
+
+  private final Points sites;
+  private final Vectors vectors;
+  private final double beyond;
+
+  /// A negative `beyond` asks for a [#tally].
+  public Audit(Points sites, double beyond) {
+    if (sites.isEmpty() || Double.isNaN(beyond)) {
+      throw new IllegalArgumentException(
+          "an audit of %s sites beyond %s".formatted(sites.size(), beyond));
+    }
+    this.sites = sites;
+    this.vectors = sites.embed();
+    this.beyond = beyond;
+  }
+
+  /// Finds, for each site, its farthest drop and far ones in other directions, among the drops
+  /// farther than `distance` from every site.
+  public static Audit beyond(Points sites, double distance) {
+    return new Audit(sites, Math.max(distance, 0));
+  }
+
+  /// Finds each site's farthest drop, and counts its drops.
+  public static Audit tally(Points sites) {
+    return new Audit(sites, EVERYTHING);
+  }
+
+  public Points sites() {
+    return sites;
+  }
+
+  public double beyond() {
+    return beyond;
+  }
+
+  public Verdict of(int partition, List<Segment> segments) {
+    var farthest = new FarthestDrops(this);
+    var walk = new AuditWalk(this, farthest);
+    segments.forEach(walk::visit);
+    return farthest.verdict(partition);
+  }
+
+  Vectors vectors() {
+    return vectors;
+  }
+
+  boolean counts() {
+    return beyond < 0;
+  }
+}

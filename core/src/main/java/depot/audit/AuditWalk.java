@@ -1,0 +1,159 @@
+package depot.audit;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Vectors;
+import depot.index.Leaf;
+import depot.index.Node;
+import depot.index.Segment;
+import depot.index.SegmentReader;
+import java.util.Arrays;
+
+/// The filtering algorithm of Kanungo and others, turned to finding the farthest drops.
+///
+/// Going down a segment's tree, each node keeps only the *candidates*: sites that may be nearest to
+/// some place under it. A node is left unopened if no place in it can set a record and, in a tally,
+/// one candidate has them all. So only leaves on the border between sites, or on the rim of one,
+/// are ever read.
+final class AuditWalk {
+  private final Points sites;
+  private final Space space;
+  private final double[] vectors;
+  private final int components;
+  private final boolean counts;
+  private final FarthestDrops farthest;
+  private final double[] place;
+  private final double[] squares;
+
+  /// The candidates of every node on the current path, each node's after its parent's.
+  private int[] candidates;
+
+  AuditWalk(Audit audit, FarthestDrops farthest) {
+    this.sites = audit.sites();
+    this.space = sites.space();
+    this.vectors = audit.vectors().values();
+    this.components = space.components();
+    this.counts = audit.counts();
+    this.farthest = farthest;
+    this.place = new double[components];
+    this.squares = new double[sites.size()];
+    this.candidates = new int[2 * sites.size()];
+    Arrays.setAll(candidates, site -> site);
+  }
+
+  void visit(Segment segment) {
+    SegmentReader reader = segment.reader();
+    reader.root().ifPresent(root -> visit(reader, root, Ball.around(root, space), 0, sites.size()));
+  }
+
+  private void visit(SegmentReader reader, Node node, Ball ball, int inheritedFrom, int from) {
+    int to = filter(ball, inheritedFrom, from);
+    int nearest = candidates[from];
+    if ((!counts || to - from == 1) && !maySetRecord(ball, from, to)) {
+      farthest.count(nearest, node.drops());
+    } else if (node.isLeaf()) {
+      scan(reader.places(node), from, to);
+    } else {
+      Node left = reader.left(node);
+      Node right = reader.right(node);
+      Ball leftBall = Ball.around(left, space);
+      Ball rightBall = Ball.around(right, space);
+      // The farther half goes first, as its records may spare the other.
+      boolean leftFirst = square(nearest, leftBall.centre()) > square(nearest, rightBall.centre());
+      visit(reader, leftFirst ? left : right, leftFirst ? leftBall : rightBall, from, to);
+      visit(reader, leftFirst ? right : left, leftFirst ? rightBall : leftBall, from, to);
+    }
+  }
+
+  /// Appends those of the candidates in `[from, to)` that matter in the ball, the one nearest its
+  /// centre first, and returns where they end.
+  private int filter(Ball ball, int from, int to) {
+    if (2 * to - from > candidates.length) {
+      candidates = Arrays.copyOf(candidates, 2 * (2 * to - from));
+    }
+    int best = 0;
+    for (int i = 0; i < to - from; i++) {
+      squares[i] = square(candidates[from + i], ball.centre());
+      best = squares[i] < squares[best] ? i : best;
+    }
+    int nearest = candidates[from + best];
+    int end = to;
+    candidates[end++] = nearest;
+    for (int i = 0; i < to - from; i++) {
+      int site = candidates[from + i];
+      if (i != best && !isBehindBisector(ball, site, squares[i], nearest, squares[best])) {
+        candidates[end++] = site;
+      }
+    }
+    return end;
+  }
+
+  /// Whether the whole ball is on the nearest site's side of the plane midway to another site. The
+  /// centre is (a² − b²) / 2|ab| from that plane; the 1e-12 outweighs the rounding of the squares.
+  private boolean isBehindBisector(Ball ball, int site, double square, int nearest, double least) {
+    double apart =
+        Math.sqrt(
+            Vectors.squaredChord(
+                vectors, site * components, vectors, nearest * components, components));
+    double blur = 4 * space.embeddingError() * (Math.sqrt(square) + ball.chord());
+    return square * (1 - 1e-12) - least > 2 * ball.chord() * apart + blur;
+  }
+
+  /// A record in any sector is at most the site's radius, so that radius is exact whichever sector
+  /// the ball is held against.
+  private boolean maySetRecord(Ball ball, int from, int to) {
+    double reach = Math.sqrt(square(candidates[from], ball.centre())) * (1 + 1e-12) + ball.chord();
+    for (int i = from; i < to; i++) {
+      if (reach * reach > farthest.record(candidates[i], ball.middle(), 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void scan(Leaf leaf, int from, int to) {
+    double[] places = leaf.coordinates();
+    double floor = farthest.floor();
+    int site = candidates[from];
+    for (int index = 0, offset = 0; index < leaf.size(); index++, offset += space.axes()) {
+      space.embed(places, offset, place, 0);
+      // Neighbours in Z-order mostly share a site, and any site within the floor ends the search.
+      double least = square(site, place);
+      for (int i = from; i < to && least > floor; i++) {
+        double square = square(candidates[i], place);
+        if (square < least) {
+          least = square;
+          site = candidates[i];
+        }
+      }
+      if (space.isBlurred(least)) {
+        site = nearestByDistance(places, offset, from, to);
+        least = space.sharpen(least, places, offset, sites.coordinates(), sites.offset(site));
+      }
+      if (least > floor) {
+        farthest.offer(site, least, places, offset);
+        farthest.count(site, leaf.count(index));
+      }
+    }
+  }
+
+  private int nearestByDistance(double[] places, int offset, int from, int to) {
+    int nearest = candidates[from];
+    double least = Double.POSITIVE_INFINITY;
+    for (int i = from; i < to; i++) {
+      int site = candidates[i];
+      double square =
+          space.sharpen(
+              square(site, place), places, offset, sites.coordinates(), sites.offset(site));
+      if (square < least) {
+        least = square;
+        nearest = site;
+      }
+    }
+    return nearest;
+  }
+
+  private double square(int site, double[] vector) {
+    return Vectors.squaredChord(vectors, site * components, vector, 0, components);
+  }
+}

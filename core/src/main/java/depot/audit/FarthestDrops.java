@@ -1,0 +1,109 @@
+package depot.audit;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// The running records of one audit in one partition: for each site and sector, the farthest drop
+/// so far. Sectors are the orthants around a site, each halved again when there are two axes.
+final class FarthestDrops {
+  private final Points sites;
+  private final Space space;
+  private final int axes;
+  private final int sectors;
+
+  /// The squared chord that a drop must exceed to be of interest.
+  private final double floor;
+
+  /// For each site that has any: per sector, a squared chord and then the drop's coordinates.
+  private final double[] @Nullable [] records;
+
+  private final long[] drops;
+
+  FarthestDrops(Audit audit) {
+    sites = audit.sites();
+    space = sites.space();
+    axes = space.axes();
+    sectors = audit.counts() ? 1 : Math.max(8, 1 << axes);
+    floor = audit.counts() ? -1 : Math.pow(space.toChord(audit.beyond()), 2);
+    records = new double[sites.size()][];
+    drops = new long[audit.counts() ? sites.size() : 0];
+  }
+
+  double floor() {
+    return floor;
+  }
+
+  /// The squared chord to beat in the direction of a point.
+  double record(int site, double[] point, int offset) {
+    double[] ofSite = records[site];
+    return ofSite == null ? floor : ofSite[sector(site, point, offset) * (1 + axes)];
+  }
+
+  void offer(int site, double squaredChord, double[] drop, int offset) {
+    if (squaredChord <= record(site, drop, offset)) {
+      return;
+    }
+    double[] ofSite = records[site];
+    if (ofSite == null) {
+      ofSite = new double[sectors * (1 + axes)];
+      Arrays.fill(ofSite, floor);
+      records[site] = ofSite;
+    }
+    int at = sector(site, drop, offset) * (1 + axes);
+    ofSite[at] = squaredChord;
+    System.arraycopy(drop, offset, ofSite, at + 1, axes);
+  }
+
+  void count(int site, long more) {
+    if (drops.length > 0) {
+      drops[site] += more;
+    }
+  }
+
+  Verdict verdict(int partition) {
+    var findings = new ArrayList<Verdict.Finding>();
+    for (int site = 0; site < records.length; site++) {
+      double[] ofSite = records[site];
+      for (int sector = 0; ofSite != null && sector < sectors; sector++) {
+        int at = sector * (1 + axes);
+        if (ofSite[at] > floor) {
+          double[] drop = Arrays.copyOfRange(ofSite, at + 1, at + 1 + axes);
+          double distance = space.distance(drop, 0, sites.coordinates(), sites.offset(site));
+          findings.add(
+              new Verdict.Finding(
+                  site, sector, distance, drop, partition, drops.length > 0 ? drops[site] : 0));
+        }
+      }
+    }
+    return new Verdict(findings);
+  }
+
+  /// Sectors only spread the findings around a site, so their edges need not be exact.
+  private int sector(int site, double[] point, int offset) {
+    if (sectors == 1) {
+      return 0;
+    }
+    double[] centre = sites.coordinates();
+    int from = site * axes;
+    if (axes == 2) {
+      double first = point[offset] - centre[from];
+      double second = point[offset + 1] - centre[from + 1];
+      if (space == Space.GEO) {
+        double squaredLatitude = centre[from] * centre[from];
+        double roughCosine = (32_400 - 4 * squaredLatitude) / (32_400 + squaredLatitude);
+        second = (second - 360 * Math.rint(second / 360)) * roughCosine;
+      }
+      return (first < 0 ? 4 : 0)
+          + (second < 0 ? 2 : 0)
+          + (Math.abs(first) < Math.abs(second) ? 1 : 0);
+    }
+    int orthant = 0;
+    for (int axis = 0; axis < axes; axis++) {
+      orthant = orthant << 1 | (point[offset + axis] < centre[from + axis] ? 1 : 0);
+    }
+    return orthant;
+  }
+}

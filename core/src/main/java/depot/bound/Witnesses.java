@@ -1,0 +1,52 @@
+package depot.bound;
+
+import depot.geometry.KdTree;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.geometry.Vectors;
+import java.util.Arrays;
+
+/// The simplest certificate: k+1 drops of weight 1. Two of them must share a site, so half the
+/// least distance between any two is a lower bound.
+public final class Witnesses {
+  private Witnesses() {}
+
+  /// Proves nothing, with a bound of zero, unless there are more than k distinct drops.
+  public static Certificate of(Points drops, int k) {
+    double bound = drops.size() > k ? Rounding.boundDown(leastDistance(drops) / 2) : 0;
+    if (bound == 0) {
+      return Certificate.none(drops.space());
+    }
+    var weights = new long[drops.size()];
+    Arrays.fill(weights, 1);
+    return new Certificate(drops, weights, bound);
+  }
+
+  /// Chords find the closest pair up to rounding; every pair that close is then measured properly.
+  private static double leastDistance(Points drops) {
+    Vectors vectors = drops.embed();
+    double[] values = vectors.values();
+    var tree = new KdTree(vectors);
+    double leastSquare = Double.POSITIVE_INFINITY;
+    for (int drop = 0; drop < drops.size(); drop++) {
+      int nearest = tree.nearestExcept(values, vectors.offset(drop), drop);
+      leastSquare =
+          Math.min(leastSquare, vectors.squaredChord(nearest, values, vectors.offset(drop)));
+    }
+    double reach = Math.sqrt(leastSquare) * (1 + 1e-12) + 4 * drops.space().embeddingError();
+    double[] least = {Double.POSITIVE_INFINITY};
+    for (int drop = 0; drop < drops.size(); drop++) {
+      int one = drop;
+      tree.within(
+          values,
+          vectors.offset(one),
+          reach,
+          other -> {
+            if (other != one) {
+              least[0] = Math.min(least[0], drops.distance(one, drops, other));
+            }
+          });
+    }
+    return least[0];
+  }
+}

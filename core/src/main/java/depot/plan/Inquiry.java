@@ -1,0 +1,97 @@
+package depot.plan;
+
+import depot.audit.Verdict;
+import depot.geometry.Points;
+import depot.search.Auditor.Findings;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Problem;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The work on one question: a draft that outlives any one cut, so that a lost partition or a lost
+/// turn costs only the step that it interrupted.
+final class Inquiry {
+  private final Question question;
+  private final Problem problem;
+  private final Deadline deadline;
+  private final Stopwatch stopwatch;
+  private final Consumer<Progress> progress;
+  private final int threads;
+  private final long seed;
+  private @Nullable Draft draft;
+  private @Nullable Nets nets;
+
+  Inquiry(
+      Question question,
+      Problem problem,
+      @Nullable Plan earlier,
+      Deadline deadline,
+      Stopwatch stopwatch,
+      Consumer<Progress> progress,
+      long seed) {
+    this.question = question;
+    this.problem = problem;
+    this.deadline = deadline;
+    this.stopwatch = stopwatch;
+    this.progress = progress;
+    this.threads =
+        question.threads() > 0 ? question.threads() : Runtime.getRuntime().availableProcessors();
+    this.seed = seed;
+    this.draft =
+        earlier == null
+            ? null
+            : new Draft(problem, earlier.sites(), earlier.certificate(), earlier.coverage(), true);
+  }
+
+  /// Summarises, solves and audits on an early cut, for as long as the question allows.
+  void search(Cut cut, double pinSeconds) {
+    Draft start = draftOn(cut);
+    if (deadline.passed()) {
+      return;
+    }
+    // A rehearsal of the final audit tells how much time to leave for it.
+    Verdict tally = cut.tally(start.sites());
+    double reserve = Math.min(pinSeconds, 0.2) + stopwatch.charge("audit");
+    var searches = new Searches(start, tally.radius(), cut, nets(cut), question.factor(), progress);
+    try {
+      searches.run(effort(deadline.secondsLeft() - reserve));
+    } finally {
+      draft = searches.best();
+      stopwatch.charge("search");
+    }
+  }
+
+  /// Audits and repairs on the final cut until the guaranteed factor holds.
+  Assessment assess(Cut cut) {
+    Draft last = draftOn(cut);
+    Verdict tally = cut.tally(last.sites());
+    if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
+      var findings = new Findings(tally.radius(), tally.worst(problem.space()));
+      last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
+      draft = last;
+      tally = cut.tally(last.sites());
+    }
+    return Assessment.exact(cut.coverage(), last, tally);
+  }
+
+  private Draft draftOn(Cut cut) {
+    if (draft == null) {
+      Points net = Draft.coarseNet(problem, nets(cut));
+      stopwatch.charge("summarise");
+      draft = Draft.solve(problem, net, cut);
+      stopwatch.charge("solve");
+    }
+    draft = draft.movedTo(cut, effort(2));
+    return draft;
+  }
+
+  private Nets nets(Cut cut) {
+    nets = nets == null ? new Nets(cut) : nets.movedTo(cut);
+    return nets;
+  }
+
+  private Effort effort(double seconds) {
+    return new Effort(threads, deadline.fromNow(seconds), seed);
+  }
+}

@@ -1,0 +1,56 @@
+package depot.plan;
+
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.summary.Net;
+import depot.summary.NetWalk;
+import java.nio.ByteBuffer;
+
+/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells.
+public record NetSurvey(Space space, int level, int budget) implements Survey<Net> {
+  /// The hard limit on any net, wherever it is held: 128 MB in four dimensions.
+  public static final int MOST_CELLS = 4_000_000;
+
+  public NetSurvey {
+    if (level < 0 || level > Grid.FINEST || budget < 1 || budget > MOST_CELLS) {
+      throw new IllegalArgumentException("a net at level %s of %s cells".formatted(level, budget));
+    }
+  }
+
+  @Override
+  public Net answer(Holding holding) {
+    Net net = nothing();
+    for (Segment segment : holding.segments()) {
+      net = combine(net, NetWalk.of(segment, net.level(), budget));
+    }
+    return net;
+  }
+
+  @Override
+  public Net nothing() {
+    return new Net(level, Points.of(space), true);
+  }
+
+  @Override
+  public Net combine(Net left, Net right) {
+    boolean leftAddsNothing = left.size() == 0 && left.level() >= right.level();
+    return leftAddsNothing ? right : left.merge(right, budget);
+  }
+
+  @Override
+  public byte[] encode() {
+    return SurveyFormat.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(Net result) {
+    return SurveyFormat.encode(result);
+  }
+
+  @Override
+  public Net decodeResult(ByteBuffer bytes) {
+    return SurveyFormat.decodeNet(bytes, space);
+  }
+}

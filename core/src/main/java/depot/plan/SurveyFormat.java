@@ -1,0 +1,174 @@
+package depot.plan;
+
+import depot.audit.Audit;
+import depot.audit.Verdict;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.summary.Net;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.function.Function;
+
+/// The bytes of surveys and their results, little-endian.
+///
+/// ```
+/// survey  = version:1 kind:1 space:1 (net | audit | rollCall)
+/// net     = level:4 budget:4              result: level:4 exhaustive:1 points
+/// audit   = beyond:8 points               result: (site:4 sector:1 partition:4 distance:8 drops:8 point)*
+/// rollCall = points                       result: one bit for each point
+/// ```
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
+final class SurveyFormat {
+  private static final byte VERSION = 1;
+  private static final byte NET = 1;
+  private static final byte AUDIT = 2;
+  private static final byte ROLL_CALL = 3;
+  private static final int FINDING_BYTES = 25;
+
+  private SurveyFormat() {}
+
+  static byte[] encode(NetSurvey survey) {
+    return header(NET, survey.space(), 8).putInt(survey.level()).putInt(survey.budget()).array();
+  }
+
+  static byte[] encode(Audit audit) {
+    Points sites = audit.sites();
+    return endWith(header(AUDIT, sites.space(), 8 + size(sites)).putDouble(audit.beyond()), sites);
+  }
+
+  static byte[] encode(RollCallSurvey survey) {
+    return endWith(
+        header(ROLL_CALL, survey.points().space(), size(survey.points())), survey.points());
+  }
+
+  static Survey<?> decode(ByteBuffer source) {
+    return read(
+        source,
+        bytes -> {
+          byte version = bytes.get();
+          byte kind = bytes.get();
+          int spaceCode = Byte.toUnsignedInt(bytes.get());
+          require(
+              version == VERSION && spaceCode < Space.values().length,
+              "format %s in space %s",
+              version,
+              spaceCode);
+          Space space = Space.values()[spaceCode];
+          return switch (kind) {
+            case NET -> new NetSurvey(space, bytes.getInt(), bytes.getInt());
+            case AUDIT -> {
+              double beyond = bytes.getDouble();
+              yield new AuditSurvey(new Audit(points(bytes, space, bytes.remaining()), beyond));
+            }
+            case ROLL_CALL -> new RollCallSurvey(points(bytes, space, bytes.remaining()));
+            default -> throw new IllegalArgumentException("no survey is of kind " + kind);
+          };
+        });
+  }
+
+  static byte[] encode(Net net) {
+    return endWith(
+        allocate(5 + size(net.points())).putInt(net.level()).put((byte) (net.exhaustive() ? 1 : 0)),
+        net.points());
+  }
+
+  static Net decodeNet(ByteBuffer source, Space space) {
+    return read(
+        source,
+        bytes -> {
+          int level = bytes.getInt();
+          boolean exhaustive = bytes.get() == 1;
+          return new Net(level, points(bytes, space, bytes.remaining()), exhaustive);
+        });
+  }
+
+  static byte[] encode(Verdict verdict, Space space) {
+    ByteBuffer bytes =
+        allocate(verdict.findings().size() * (FINDING_BYTES + space.axes() * Double.BYTES));
+    for (Verdict.Finding finding : verdict.findings()) {
+      bytes.putInt(finding.site()).put((byte) finding.sector()).putInt(finding.partition());
+      bytes.putDouble(finding.distance()).putLong(finding.drops());
+      for (double coordinate : finding.drop()) {
+        bytes.putDouble(coordinate);
+      }
+    }
+    return bytes.array();
+  }
+
+  static Verdict decodeVerdict(ByteBuffer source, Points sites) {
+    return read(
+        source,
+        bytes -> {
+          var findings = new ArrayList<Verdict.Finding>();
+          while (bytes.hasRemaining()) {
+            int site = bytes.getInt();
+            int sector = Byte.toUnsignedInt(bytes.get());
+            int partition = bytes.getInt();
+            double distance = bytes.getDouble();
+            long drops = bytes.getLong();
+            double[] drop =
+                points(bytes, sites.space(), sites.space().axes() * Double.BYTES).coordinates();
+            var finding = new Verdict.Finding(site, sector, distance, drop, partition, drops);
+            boolean inOrder = findings.isEmpty() || findings.getLast().slot() < finding.slot();
+            require(
+                inOrder && site >= 0 && site < sites.size() && distance >= 0 && drops >= 0,
+                "a finding of site %s at distance %s",
+                site,
+                distance);
+            findings.add(finding);
+          }
+          return new Verdict(findings);
+        });
+  }
+
+  private static Points points(ByteBuffer bytes, Space space, int length) {
+    var coordinates = new double[length / Double.BYTES];
+    for (int i = 0; i < coordinates.length; i++) {
+      coordinates[i] = bytes.getDouble();
+      if (!space.allows(i % space.axes(), coordinates[i])) {
+        throw new IllegalArgumentException(
+            space.objection(i % space.axes(), coordinates[i]).orElseThrow());
+      }
+    }
+    return new Points(space, coordinates);
+  }
+
+  private static <T> T read(ByteBuffer source, Function<ByteBuffer, T> reader) {
+    ByteBuffer bytes = source.slice().order(ByteOrder.LITTLE_ENDIAN);
+    source.position(source.limit());
+    try {
+      T value = reader.apply(bytes);
+      require(!bytes.hasRemaining(), "%s bytes left over of %s", bytes.remaining(), bytes.limit());
+      return value;
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("a survey's bytes end early, after " + bytes.limit(), e);
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static void require(boolean holds, String found, Object first, Object second) {
+    if (!holds) {
+      throw new IllegalArgumentException(
+          "not the bytes of a survey: " + found.formatted(first, second));
+    }
+  }
+
+  private static ByteBuffer header(byte kind, Space space, int more) {
+    return allocate(3 + more).put(VERSION).put(kind).put((byte) space.ordinal());
+  }
+
+  private static ByteBuffer allocate(int length) {
+    return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int size(Points points) {
+    return points.coordinates().length * Double.BYTES;
+  }
+
+  private static byte[] endWith(ByteBuffer bytes, Points points) {
+    bytes.asDoubleBuffer().put(points.coordinates());
+    return bytes.array();
+  }
+}

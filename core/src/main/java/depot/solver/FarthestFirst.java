@@ -1,0 +1,121 @@
+package depot.solver;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Vectors;
+import java.util.Arrays;
+
+/// Gonzalez's farthest-first traversal: start at the first point, then always take the point
+/// farthest from those taken. If the (k+1)-th was g away, the first k cover all the points within
+/// g, and all k+1 are pairwise at least g apart, so no k sites do better than g/2.
+///
+/// Runs of consecutive points form a tree of boxes, and a new pick skips each box that it cannot
+/// come nearer to. Any order of the points is right; Z-order is fast.
+public final class FarthestFirst {
+  private static final int RUN = 32;
+
+  private final Points points;
+  private final Space space;
+  private final Vectors vectors;
+  private final int components;
+
+  /// Each point's squared chord to the nearest pick.
+  private final double[] squares;
+
+  /// A binary heap's layout: node n has children 2n and 2n+1, and leaf `runs + r` holds run r.
+  private final int runs;
+
+  private final double[] low;
+  private final double[] high;
+  private final int[] farthestUnder;
+
+  private FarthestFirst(Points points) {
+    this.points = points;
+    space = points.space();
+    vectors = points.embed();
+    components = vectors.components();
+    squares = new double[points.size()];
+    Arrays.fill(squares, Double.POSITIVE_INFINITY);
+    runs = Math.ceilDiv(points.size(), RUN);
+    low = new double[2 * runs * components];
+    high = new double[2 * runs * components];
+    farthestUnder = new int[2 * runs];
+    buildBoxes();
+  }
+
+  /// The first `count` picks in order, or fewer if there are fewer distinct points.
+  public static Points traverse(Points points, int count) {
+    if (points.isEmpty()) {
+      return points;
+    }
+    var traversal = new FarthestFirst(points);
+    var picks = new Points.Builder(points.space());
+    for (int next = 0;
+        picks.size() < count && traversal.squares[next] > 0;
+        next = traversal.farthestUnder[1]) {
+      picks.add(points, next);
+      traversal.approach(1, next);
+    }
+    return picks.build();
+  }
+
+  private void approach(int node, int pick) {
+    if (squaredGap(node, pick) >= squares[farthestUnder[node]]) {
+      return;
+    }
+    if (node < runs) {
+      approach(2 * node, pick);
+      approach(2 * node + 1, pick);
+      farthestUnder[node] = farther(farthestUnder[2 * node], farthestUnder[2 * node + 1]);
+      return;
+    }
+    double[] coordinates = points.coordinates();
+    int farthest = (node - runs) * RUN;
+    for (int point = farthest, end = Math.min(point + RUN, squares.length); point < end; point++) {
+      double square = vectors.squaredChord(point, vectors.values(), vectors.offset(pick));
+      square =
+          space.sharpen(
+              square, coordinates, points.offset(point), coordinates, points.offset(pick));
+      squares[point] = Math.min(squares[point], square);
+      farthest = farther(farthest, point);
+    }
+    farthestUnder[node] = farthest;
+  }
+
+  private int farther(int first, int second) {
+    return squares[second] > squares[first] ? second : first;
+  }
+
+  private double squaredGap(int node, int pick) {
+    double sum = 0;
+    for (int component = 0; component < components; component++) {
+      double value = vectors.values()[pick * components + component];
+      int at = node * components + component;
+      double gap = Math.max(low[at] - value, value - high[at]) - 2 * space.embeddingError();
+      sum += gap > 0 ? gap * gap : 0;
+    }
+    return sum;
+  }
+
+  private void buildBoxes() {
+    Arrays.fill(low, Double.POSITIVE_INFINITY);
+    Arrays.fill(high, Double.NEGATIVE_INFINITY);
+    for (int point = 0; point < squares.length; point++) {
+      int leaf = runs + point / RUN;
+      widen(leaf, vectors.values(), vectors.values(), point);
+      farthestUnder[leaf] = point;
+    }
+    for (int node = 2 * runs - 1; node > 1; node--) {
+      widen(node / 2, low, high, node);
+      farthestUnder[node / 2] = farthestUnder[node];
+    }
+  }
+
+  private void widen(int node, double[] lows, double[] highs, int index) {
+    for (int component = 0; component < components; component++) {
+      int at = node * components + component;
+      low[at] = Math.min(low[at], lows[index * components + component]);
+      high[at] = Math.max(high[at], highs[index * components + component]);
+    }
+  }
+}

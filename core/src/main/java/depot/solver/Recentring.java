@@ -1,0 +1,106 @@
+package depot.solver;
+
+import depot.geometry.KdTree;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Vectors;
+import depot.search.Siting;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/// Lloyd's iteration for k-center: moves each site towards the middle of the points nearest to it.
+/// A site moves only if its own radius shrinks, so the radius over the points never grows.
+///
+/// The middle is Bădoiu and Clarkson's: step i goes 1/(i+1) of the way to the farthest point.
+public final class Recentring {
+  private static final int STEPS = 16;
+
+  private final Points points;
+  private final Space space;
+  private final Vectors vectors;
+  private final Siting siting;
+
+  public Recentring(Points points, Siting siting) {
+    this.points = points;
+    this.space = points.space();
+    this.vectors = points.embed();
+    this.siting = siting;
+  }
+
+  public Points pass(Points sites) {
+    int[][] members = members(sites);
+    double[] moved = sites.coordinates().clone();
+    IntStream.range(0, sites.size())
+        .parallel()
+        .filter(site -> members[site].length > 1)
+        .forEach(site ->
+            System.arraycopy(
+                recentre(sites.at(site), members[site]),
+                0,
+                moved,
+                sites.offset(site),
+                space.axes()));
+    return new Points(space, moved);
+  }
+
+  private int[][] members(Points sites) {
+    var tree = new KdTree(sites.embed());
+    int[] nearest =
+        IntStream.range(0, points.size())
+            .parallel()
+            .map(point -> tree.nearest(vectors.values(), vectors.offset(point)))
+            .toArray();
+    var sizes = new int[sites.size()];
+    for (int site : nearest) {
+      sizes[site]++;
+    }
+    var members = new int[sites.size()][];
+    Arrays.setAll(members, site -> new int[sizes[site]]);
+    for (int point = 0; point < nearest.length; point++) {
+      members[nearest[point]][--sizes[nearest[point]]] = point;
+    }
+    return members;
+  }
+
+  private double[] recentre(double[] site, int[] members) {
+    double[] middle = embed(site);
+    double before = squaredRadius(middle, members);
+    for (int step = 1; step <= STEPS; step++) {
+      int farthest = vectors.offset(extreme(middle, members, 1));
+      for (int component = 0; component < middle.length; component++) {
+        middle[component] +=
+            (vectors.values()[farthest + component] - middle[component]) / (step + 1);
+      }
+    }
+    double[] proposal =
+        switch (siting) {
+          case Siting.Anywhere _ -> new Vectors(middle.length, middle).locate(space).coordinates();
+          case Siting.AtDrops _ -> points.at(extreme(middle, members, -1));
+        };
+    // Chords within a millionth of the embedding's error say nothing about which is better.
+    boolean trusted = Math.sqrt(before) > 1e6 * space.embeddingError();
+    return trusted && squaredRadius(embed(proposal), members) < before ? proposal : site;
+  }
+
+  private double squaredRadius(double[] centre, int[] members) {
+    return vectors.squaredChord(extreme(centre, members, 1), centre, 0);
+  }
+
+  /// The farthest member for a sign of 1, the nearest for -1.
+  private int extreme(double[] centre, int[] members, int sign) {
+    int extreme = members[0];
+    double greatest = Double.NEGATIVE_INFINITY;
+    for (int member : members) {
+      double value = sign * vectors.squaredChord(member, centre, 0);
+      if (value > greatest) {
+        greatest = value;
+        extreme = member;
+      }
+    }
+    return extreme;
+  }
+
+  private double[] embed(double[] point) {
+    return new Points(space, point).embed().values();
+  }
+}
