@@ -1,0 +1,35 @@
+package depot.client.format;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+
+/// Input that its author must correct. The message is one line that says where, and what is there.
+public final class BadInputException extends IllegalArgumentException {
+  private static final int LONGEST_QUOTATION = 80;
+
+  public BadInputException(String source, String reason) {
+    super(source + ": " + reason);
+  }
+
+  BadInputException(String source, long line, String reason) {
+    this(source + ":" + line, reason);
+  }
+
+  static BadInputException unreadable(String source, IOException cause) {
+    return new BadInputException(
+        source,
+        switch (cause) {
+          case NoSuchFileException _ -> "there is no such file";
+          case AccessDeniedException _ -> "permission to read it is denied";
+          default -> "cannot be read: " + cause.getMessage();
+        });
+  }
+
+  /// Text from the input, made short and safe enough for one line of a terminal.
+  static String quote(String text) {
+    String start =
+        text.length() <= LONGEST_QUOTATION ? text : text.substring(0, LONGEST_QUOTATION) + "...";
+    return "'" + start.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", "?") + "'";
+  }
+}

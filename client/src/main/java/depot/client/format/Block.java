@@ -1,0 +1,24 @@
+package depot.client.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/// Whole rows of a CSV file, at the start of a buffer. The block at line 1 begins with the header.
+record Block(byte[] bytes, int length, long firstLine) {
+  static Block whole(byte[] csv) {
+    byte[] bytes = Header.withoutMark(csv);
+    return new Block(bytes, bytes.length, 1);
+  }
+
+  /// The text of a line, by its number in the file.
+  String line(long number) {
+    return new String(bytes, 0, length, UTF_8)
+        .lines()
+        .skip(number - firstLine)
+        .findFirst()
+        .orElse("");
+  }
+
+  boolean endsWithLineBreak() {
+    return length == 0 || bytes[length - 1] == '\n' || bytes[length - 1] == '\r';
+  }
+}

@@ -1,0 +1,86 @@
+package depot.client.format;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import depot.geometry.Space;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/// A plan as a directory of files.
+public final class PlanFiles {
+  public static final String PLAN = "plan.json";
+  public static final String CERTIFICATE = "certificate.csv";
+  public static final String SITES = "sites.csv";
+  public static final String GEOJSON = "sites.geojson";
+
+  private PlanFiles() {}
+
+  /// Replaces any plan in the directory. `plan.json` goes away before the other files change and
+  /// comes back last, so wherever it is found, the files beside it are whole and are its own.
+  public static void write(Plan plan, Path directory) throws IOException {
+    SequencedMap<String, byte[]> files = siteFiles(plan);
+    files.put(CERTIFICATE, CertificateCsv.write(plan.certificate()));
+    files.put(PLAN, PlanJson.write(plan));
+    Files.createDirectories(directory);
+    try {
+      for (Map.Entry<String, byte[]> file : files.entrySet()) {
+        Path draft = Files.write(draft(directory, file.getKey()), file.getValue());
+        try (FileChannel channel = FileChannel.open(draft, WRITE)) {
+          channel.force(false);
+        }
+      }
+      Files.deleteIfExists(directory.resolve(PLAN));
+      Files.deleteIfExists(directory.resolve(GEOJSON));
+      for (String name : files.keySet()) {
+        Files.move(draft(directory, name), directory.resolve(name), ATOMIC_MOVE);
+      }
+    } finally {
+      for (String name : files.keySet()) {
+        Files.deleteIfExists(draft(directory, name));
+      }
+    }
+  }
+
+  /// @throws IOException if `plan.json` or `certificate.csv` cannot be read
+  /// @throws BadInputException if either is malformed, or contradicts itself
+  public static Plan read(Path directory) throws IOException {
+    return PlanJson.read(
+        Files.readAllBytes(directory.resolve(PLAN)),
+        Files.readAllBytes(directory.resolve(CERTIFICATE)));
+  }
+
+  /// The names of the files of sites that are in the directory but are not this plan's.
+  public static List<String> foreignSiteFiles(Plan plan, Path directory) throws IOException {
+    var foreign = new ArrayList<String>();
+    for (Map.Entry<String, byte[]> file : siteFiles(plan).entrySet()) {
+      Path path = directory.resolve(file.getKey());
+      if (Files.exists(path) && !Arrays.equals(Files.readAllBytes(path), file.getValue())) {
+        foreign.add(file.getKey());
+      }
+    }
+    return foreign;
+  }
+
+  private static SequencedMap<String, byte[]> siteFiles(Plan plan) {
+    var files = new LinkedHashMap<String, byte[]>();
+    files.put(SITES, SiteFormats.csv(plan));
+    if (plan.space() == Space.GEO) {
+      files.put(GEOJSON, SiteFormats.geoJson(plan));
+    }
+    return files;
+  }
+
+  private static Path draft(Path directory, String name) {
+    return directory.resolve(".%s.%s.draft".formatted(name, ProcessHandle.current().pid()));
+  }
+}

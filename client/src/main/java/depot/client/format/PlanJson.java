@@ -1,0 +1,118 @@
+package depot.client.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import java.util.Arrays;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// `plan.json`. With [CertificateCsv] it holds all of a plan, and every double comes back bit for
+/// bit.
+public final class PlanJson {
+  private PlanJson() {}
+
+  public static byte[] write(Plan plan) {
+    return write(toTree(plan));
+  }
+
+  /// Lays a document out with one line for each field, and for each object in an array.
+  public static byte[] write(ObjectNode tree) {
+    return tree.propertyStream()
+        .map(field -> "  \"%s\": %s".formatted(field.getKey(), layOut(field.getValue())))
+        .collect(joining(",\n", "{\n", "\n}\n"))
+        .getBytes(UTF_8);
+  }
+
+  /// Fields that it does not know, such as `superseded`, are ignored.
+  ///
+  /// @throws BadInputException if either document is malformed, or contradicts itself
+  public static Plan read(byte[] planJson, byte[] certificateCsv) {
+    try {
+      return new PlanReader(Fields.parse(planJson)).read(certificateCsv);
+    } catch (BadInputException e) {
+      throw e;
+    } catch (IllegalArgumentException | ArithmeticException e) {
+      throw new BadInputException(PlanFiles.PLAN, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /// The document, for a caller that adds to it. The long arrays come last.
+  public static ObjectNode toTree(Plan plan) {
+    ObjectNode tree = Fields.JSON.createObjectNode();
+    tree.put("id", plan.id()).put("issuedAt", plan.issuedAt().toString());
+    if (plan.question().name() != null) {
+      tree.put("name", plan.question().name());
+    }
+    tree.put("space", plan.space().toString()).put("k", plan.question().k());
+    tree.put("complete", plan.complete());
+    plan.missing().forEach(tree.putArray("missing")::add);
+    tree.put("exact", plan.service() != null).put("drops", plan.coverage().drops());
+    tree.put("radius", plan.radius()).put("lowerBound", plan.lowerBound());
+    tree.put("factor", plan.factor());
+    Plan.Service service = plan.service();
+    if (service != null) {
+      ObjectNode farthest = tree.putObject("farthestDrop");
+      Arrays.stream(service.farthestDrop()).forEach(farthest.putArray("at")::add);
+      farthest.put("partition", service.farthestPartition());
+    }
+    tree.set("question", QuestionJson.toTree(plan.question()));
+    putHistory(tree, plan);
+    putPartitions(tree.putArray("partitions"), plan.coverage());
+    ArrayNode sites = tree.putArray("sites");
+    for (int site = 0; site < plan.sites().size(); site++) {
+      ObjectNode entry = sites.addObject();
+      Arrays.stream(plan.sites().at(site)).forEach(entry.putArray("at")::add);
+      putService(entry, plan, site);
+    }
+    return tree;
+  }
+
+  static void putService(ObjectNode entry, Plan plan, int site) {
+    Plan.Service service = plan.service();
+    if (service != null) {
+      entry.put("drops", service.drops()[site]).put("radius", service.radii()[site]);
+    }
+  }
+
+  private static void putHistory(ObjectNode tree, Plan plan) {
+    Plan.Movement movement = plan.movement();
+    if (movement != null) {
+      tree.putObject("movement")
+          .put("fromPlan", movement.fromPlan())
+          .put("moved", movement.moved())
+          .put("meanDistance", movement.meanDistance())
+          .put("farthestDistance", movement.farthestDistance());
+    }
+    ArrayNode steps = tree.putArray("steps");
+    for (Plan.Step step : plan.steps()) {
+      steps
+          .addObject()
+          .put("name", step.name())
+          .put("seconds", step.seconds())
+          .put("bytesMoved", step.bytesMoved());
+    }
+  }
+
+  private static void putPartitions(ArrayNode partitions, Coverage coverage) {
+    for (Coverage.Entry entry : coverage.entries()) {
+      partitions
+          .addObject()
+          .put("partition", entry.partition())
+          .put("version", entry.version())
+          .put("drops", entry.drops());
+    }
+  }
+
+  private static String layOut(JsonNode value) {
+    return value.path(0).isObject()
+        ? value
+            .valueStream()
+            .map(JsonNode::toString)
+            .collect(joining(",\n    ", "[\n    ", "\n  ]"))
+        : value.toString();
+  }
+}
