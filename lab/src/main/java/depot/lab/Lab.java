@@ -1,5 +1,6 @@
 package depot.lab;
 
+import depot.lab.plans.FactorCurve;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -10,6 +11,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     subcommands = {
       CommandLine.HelpCommand.class,
+      FactorCurve.class,
     })
 public final class Lab {
   private Lab() {}
