@@ -49,3 +49,6 @@ build() {
 }
 
 find_jdk
+
+# C2's merging of allocations miscompiled an audit on JDK 25.0.3: see journal/jit-miscompilation.md.
+safe_jit=(-XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges)

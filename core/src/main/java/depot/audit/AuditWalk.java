@@ -59,9 +59,13 @@ final class AuditWalk {
       Ball leftBall = Ball.around(left, space);
       Ball rightBall = Ball.around(right, space);
       // The farther half goes first, as its records may spare the other.
-      boolean leftFirst = square(nearest, leftBall.centre()) > square(nearest, rightBall.centre());
-      visit(reader, leftFirst ? left : right, leftFirst ? leftBall : rightBall, from, to);
-      visit(reader, leftFirst ? right : left, leftFirst ? rightBall : leftBall, from, to);
+      if (square(nearest, leftBall.centre()) > square(nearest, rightBall.centre())) {
+        visit(reader, left, leftBall, from, to);
+        visit(reader, right, rightBall, from, to);
+      } else {
+        visit(reader, right, rightBall, from, to);
+        visit(reader, left, leftBall, from, to);
+      }
     }
   }
 

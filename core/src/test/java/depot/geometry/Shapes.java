@@ -1,6 +1,9 @@
 package depot.geometry;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Awkward inputs for property tests, each made from one seed.
 public final class Shapes {
@@ -38,6 +41,43 @@ public final class Shapes {
       }
     }
     return new Points(space, coordinates);
+  }
+
+  /// Deals the points at random; some parts may be empty.
+  public static List<Points> split(Points points, int parts, SplittableRandom random) {
+    List<Points.Builder> dealt =
+        Stream.generate(() -> new Points.Builder(points.space())).limit(parts).toList();
+    for (int point = 0; point < points.size(); point++) {
+      dealt.get(random.nextInt(1 + random.nextInt(parts))).add(points, point);
+    }
+    return dealt.stream().map(Points.Builder::build).toList();
+  }
+
+  /// The nearest site, by a scan.
+  public static int nearest(Points points, int point, Points sites) {
+    int nearest = 0;
+    double least = Double.POSITIVE_INFINITY;
+    for (int site = 0; site < sites.size(); site++) {
+      double distance = points.distance(point, sites, site);
+      if (distance < least) {
+        least = distance;
+        nearest = site;
+      }
+    }
+    return nearest;
+  }
+
+  /// The distance to the nearest site.
+  public static double gap(Points points, int point, Points sites) {
+    return points.distance(point, sites, nearest(points, point, sites));
+  }
+
+  /// The distance of the point that is farthest from the sites.
+  public static double radius(Points points, Points sites) {
+    return IntStream.range(0, points.size())
+        .mapToDouble(point -> gap(points, point, sites))
+        .max()
+        .orElse(0);
   }
 
   private static double wrap(Space space, int axis, double value) {

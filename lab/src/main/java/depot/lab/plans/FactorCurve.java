@@ -18,7 +18,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /// Plans in one process, to show what the planner reaches when no network is in the way.
-@Command(name = "curve", description = "Prints the factor against time for a workload, planned in one process.", mixinStandardHelpOptions = true)
+@Command(
+    name = "curve",
+    description = "Prints the factor against time for a workload, planned in one process.",
+    mixinStandardHelpOptions = true)
 public final class FactorCurve implements Runnable {
   @Parameters(defaultValue = "courier")
   private String workload;
@@ -35,7 +38,11 @@ public final class FactorCurve implements Runnable {
   @Option(names = "-k", defaultValue = "2000")
   private int k;
 
-  @Option(names = "--seconds", split = ",", defaultValue = "0,1,10", description = "One fresh plan for each.")
+  @Option(
+      names = "--seconds",
+      split = ",",
+      defaultValue = "0,1,10",
+      description = "One fresh plan for each.")
   private List<Double> waits;
 
   @Option(names = "--epsilon", defaultValue = "0.1")
@@ -57,21 +64,49 @@ public final class FactorCurve implements Runnable {
   public void run() {
     Drops drops = Generated.drops(Workload.named(workload, points, partitions, seed, k));
     for (double seconds : waits) {
-      var question = new Question(k, seconds, 1, epsilon, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE, false, true, oneRound, threads, null);
+      var question =
+          new Question(
+              k,
+              seconds,
+              1,
+              epsilon,
+              atDrops ? Siting.AT_DROPS : Siting.ANYWHERE,
+              false,
+              true,
+              oneRound,
+              threads,
+              null);
       var deadline = Deadline.after(seconds, System::nanoTime);
-      Outcome outcome = new Planner(drops, Publisher.ALONE, InstantSource.system(), seed++).answer(question, deadline, null, this::show);
-      System.out.printf("asked %s s, took %.3f s: %s%n", seconds, deadline.secondsElapsed(), outcome instanceof Outcome.Issued(Plan plan) ? describe(plan) : outcome);
+      Outcome outcome =
+          new Planner(drops, Publisher.ALONE, InstantSource.system(), seed++)
+              .answer(question, deadline, null, this::show);
+      System.out.printf(
+          "asked %s s, took %.3f s: %s%n",
+          seconds,
+          deadline.secondsElapsed(),
+          outcome instanceof Outcome.Issued(Plan plan) ? describe(plan) : outcome);
     }
   }
 
   private void show(Progress progress) {
     if (showProgress) {
-      System.out.printf("  %7.3f s  radius %.6g  bound %.6g  factor %.4f%n", progress.seconds(), progress.radius(), progress.lowerBound(), progress.factor());
+      System.out.printf(
+          "  %7.3f s  radius %.6g  bound %.6g  factor %.4f%n",
+          progress.seconds(), progress.radius(), progress.lowerBound(), progress.factor());
     }
   }
 
   private static String describe(Plan plan) {
-    String steps = plan.steps().stream().map(step -> "%s %.3f".formatted(step.name(), step.seconds())).collect(Collectors.joining(", "));
-    return "radius %.6g, bound %.6g (%s rows), factor %.4f (%s)".formatted(plan.radius(), plan.lowerBound(), plan.certificate().rows().size(), plan.factor(), steps);
+    String steps =
+        plan.steps().stream()
+            .map(step -> "%s %.3f".formatted(step.name(), step.seconds()))
+            .collect(Collectors.joining(", "));
+    return "radius %.6g, bound %.6g (%s rows), factor %.4f (%s)"
+        .formatted(
+            plan.radius(),
+            plan.lowerBound(),
+            plan.certificate().rows().size(),
+            plan.factor(),
+            steps);
   }
 }

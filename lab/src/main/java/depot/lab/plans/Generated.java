@@ -18,11 +18,17 @@ public final class Generated {
 
   /// One segment for each partition, as after a full compaction.
   public static List<Holding> holdings(Workload workload) {
-    return IntStream.range(0, workload.partitions()).parallel().mapToObj(partition -> holding(workload, partition)).toList();
+    return IntStream.range(0, workload.partitions())
+        .parallel()
+        .mapToObj(partition -> holding(workload, partition))
+        .toList();
   }
 
   public static Holding holding(Workload workload, int partition) {
     List<Segment> chunks = workload.chunks(partition).map(Segment::of).toList();
-    return new Holding(partition, chunks.size(), chunks.size() > 1 ? List.of(Segment.of(workload.space(), chunks)) : chunks);
+    return new Holding(
+        partition,
+        chunks.size(),
+        chunks.size() > 1 ? List.of(Segment.of(workload.space(), chunks)) : chunks);
   }
 }

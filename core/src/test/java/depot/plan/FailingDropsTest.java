@@ -1,0 +1,198 @@
+package depot.plan;
+
+import static depot.plan.PlannerTest.assertExact;
+import static depot.plan.Plans.issued;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.geometry.Points;
+import depot.geometry.Shapes;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.search.Deadline;
+import depot.search.Siting;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/// The planner against drops that grow, vanish and lie, on a clock that moves only while it waits.
+class FailingDropsTest {
+  private static final Space SPACE = Space.EUCLIDEAN_2;
+
+  private final List<Points> batches = new ArrayList<>(List.of(cloud(0), cloud(100), cloud(200)));
+  private final SortedSet<Integer> unpinned = new TreeSet<>();
+  private final SortedSet<Integer> silent = new TreeSet<>();
+  private IntConsumer beforePin = _ -> {};
+  private Publisher publisher = Publisher.ALONE;
+  private boolean doubled;
+  private int pins;
+  private long nanos;
+
+  @Test
+  void aMissingPartitionIsRefusedByNameAfterTenSeconds() {
+    unpinned.add(1);
+    assertThat(ask(false, null))
+        .isInstanceOfSatisfying(
+            Outcome.Unavailable.class, refusal -> assertThat(refusal.missing()).containsExactly(1));
+    assertThat(nanos / 1e9).isBetween(10.0, 10.1);
+  }
+
+  @Test
+  void aPartitionThatPinsButNeverAnswersIsMissingToo() {
+    silent.add(2);
+    assertThat(ask(false, null))
+        .isInstanceOfSatisfying(
+            Outcome.Unavailable.class, refusal -> assertThat(refusal.missing()).containsExactly(2));
+    assertThat(issued(ask(true, null)).missing()).containsExactly(2);
+  }
+
+  @Test
+  void aPartitionLostBeforeTheFinalCutTakesItsRowsAndSitesWithIt() {
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            unpinned.add(0);
+          }
+        };
+    Plan plan = issued(ask(true, null));
+    Points left = batches.get(1).concat(batches.get(2));
+    assertThat(plan.missing()).containsExactly(0);
+    assertExact(plan, left);
+    assertThat(Shapes.radius(plan.sites(), left)).isZero();
+  }
+
+  @Test
+  void aBriefAbsenceDoesNotMakeAPlanPartial() {
+    beforePin =
+        pin -> {
+          unpinned.clear();
+          if (pin == 2) {
+            unpinned.add(0);
+          }
+        };
+    assertThat(issued(ask(true, null)).complete()).isTrue();
+  }
+
+  @Test
+  void aFarDropSavedDuringTheSearchIsCoveredWithinTheFactor() {
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            batches.add(Points.of(SPACE, 1e6, 1e6));
+          }
+        };
+    assertExact(issued(ask(false, null)), all());
+    assertThat(batches).hasSize(4);
+  }
+
+  @Test
+  void aPlanThatIsOvertakenOrSlowPinsAgain() {
+    beforePin =
+        pin -> {
+          batches.add(Points.of(SPACE, pin, 0));
+          nanos += pin == 2 ? 6_000_000_000L : 0;
+        };
+    publisher = _ -> Optional.of(plan -> pins < 5 ? Optional.empty() : Optional.of(plan));
+    Plan plan = issued(ask(false, null));
+    assertExact(plan, all());
+    assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(6));
+  }
+
+  @Test
+  void aSummaryCountedTwiceNeverBecomesAPlan() {
+    doubled = true;
+    assertThatThrownBy(() -> ask(false, null)).hasMessageContaining("covered twice");
+  }
+
+  @Test
+  void aWarmPlanLeavesItsSitesWhereTheyWere() {
+    Plan first = issued(ask(false, null));
+    batches.add(batches.getFirst());
+    Plan second = issued(ask(false, first));
+    assertExact(second, all());
+    assertThat(requireNonNull(second.movement()).farthestDistance()).isZero();
+  }
+
+  private Outcome ask(boolean allowPartial, @Nullable Plan earlier) {
+    var question = new Question(9, 0, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null);
+    return new Planner(new Scripted(), publisher, () -> Instant.EPOCH.plusNanos(nanos), 1)
+        .answer(question, Deadline.after(0, () -> nanos), earlier, _ -> {});
+  }
+
+  private Points all() {
+    return batches.stream().reduce(Points::concat).orElseThrow();
+  }
+
+  private static Points cloud(int origin) {
+    return new Points(
+        SPACE, new SplittableRandom(origin).doubles(600, origin, origin + 50).toArray());
+  }
+
+  /// Batch b belongs to partition b mod 3. Surveys and results travel as bytes.
+  private final class Scripted implements Drops {
+    @Override
+    public Space space() {
+      return SPACE;
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return new TreeSet<>(List.of(0, 1, 2));
+    }
+
+    @Override
+    public Coverage pin(Deadline patience) {
+      beforePin.accept(++pins);
+      nanos += unpinned.isEmpty() ? 0 : patience.timeLeft().toNanos();
+      return new Coverage(
+          partitions().stream()
+              .filter(p -> !unpinned.contains(p))
+              .map(p -> holding(p, Long.MAX_VALUE).entry())
+              .toList());
+    }
+
+    @Override
+    public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
+      Covered<R> merged = survey.none();
+      for (Coverage.Entry entry : cut.entries()) {
+        if (silent.contains(entry.partition())) {
+          nanos += patience.timeLeft().toNanos();
+          continue;
+        }
+        Holding holding = holding(entry.partition(), entry.version());
+        byte[] reply = answer(Survey.decode(ByteBuffer.wrap(survey.encode())), holding);
+        var part =
+            new Covered<>(
+                Coverage.of(holding.entry()), survey.decodeResult(ByteBuffer.wrap(reply)));
+        merged = survey.merge(merged, doubled ? survey.merge(part, part) : part);
+      }
+      return merged;
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+
+    private static <R> byte[] answer(Survey<R> survey, Holding holding) {
+      return survey.encodeResult(survey.answer(holding));
+    }
+
+    private Holding holding(int partition, long version) {
+      var segments = new ArrayList<Segment>();
+      for (int batch = partition; batch < batches.size() && segments.size() < version; batch += 3) {
+        segments.add(Segment.of(batches.get(batch)));
+      }
+      return new Holding(partition, segments.size(), segments);
+    }
+  }
+}
