@@ -48,6 +48,11 @@ public record Question(
         k, seconds, 1, DEFAULT_EPSILON, Siting.ANYWHERE, false, false, false, 0, null);
   }
 
+  public Question withThreads(int granted) {
+    return new Question(
+        k, seconds, factor, epsilon, siting, allowPartial, fresh, oneRound, granted, name);
+  }
+
   /// The factor that every answer keeps, however little time it had.
   public double guaranteedFactor() {
     return 2 + epsilon;

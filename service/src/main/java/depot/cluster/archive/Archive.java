@@ -1,0 +1,120 @@
+package depot.cluster.archive;
+
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.Topology;
+import depot.cluster.tree.Suspects;
+import depot.cluster.wire.Wire;
+import depot.plan.Plan;
+import depot.plan.Publisher;
+import depot.plan.Question;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// The published plans, from any node: their order is in the catalog, and their bodies are on the
+/// shelves of three machines.
+public final class Archive {
+  /// Outlasts an election in the catalog.
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  /// An earlier plan is only a hint, and is not worth waiting for.
+  private static final Duration PATIENCE_FOR_A_HINT = Duration.ofMillis(500);
+
+  private record Remembered(String key, Plan plan) {}
+
+  private final Topology topology;
+  private final Chain chain;
+  private final Shelves shelves;
+  private final Keeper keeper;
+  private final long unnamedLimitBytes;
+
+  /// Nearly every read is of the latest plan.
+  private volatile @Nullable Remembered lastRead;
+
+  /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
+  public Archive(
+      Topology topology,
+      Wire wire,
+      Catalog catalog,
+      Suspects suspects,
+      Path directory,
+      long unnamedLimitBytes)
+      throws IOException {
+    var shelf = new Shelf(directory);
+    this.topology = topology;
+    this.chain = new Chain(catalog);
+    this.shelves = new Shelves(shelf, topology, wire, suspects);
+    this.keeper = new Keeper(topology, chain, shelf, shelves);
+    this.unnamedLimitBytes = unnamedLimitBytes;
+  }
+
+  /// Publishes at most one plan for a request, however many planners work on it.
+  public Publisher publisherFor(String request) {
+    String ticket = request + "@" + topology.self().id();
+    return new Publication(this, chain, shelves, request, ticket, unnamedLimitBytes);
+  }
+
+  /// The newest complete plan, of any name or of the one given.
+  public Optional<Listing> latest(@Nullable String name) throws ArchiveUnavailableException {
+    return chain.submit(new Command.Latest(name), PATIENCE).first();
+  }
+
+  /// Up to `limit` plans with ids below `id`, the newest first.
+  public Findings before(long id, @Nullable String name, int limit)
+      throws ArchiveUnavailableException {
+    return chain.submit(new Command.Before(id, name, limit), PATIENCE);
+  }
+
+  /// The plan that answered a request, and the note that goes with the request. Only the notes on
+  /// the most recent requests are kept.
+  ///
+  /// @param note replaces the note, if given
+  public Findings trace(String request, @Nullable String note) throws ArchiveUnavailableException {
+    return chain.submit(new Command.Trace(request, note), PATIENCE);
+  }
+
+  /// A plan whose certificate has its bound but not its rows.
+  public Plan readWithoutRows(Listing listing) throws ArchiveUnavailableException {
+    Remembered remembered = lastRead;
+    if (remembered == null || !remembered.key().equals(listing.header().body())) {
+      remembered = new Remembered(listing.header().body(), read(listing, Body.Extent.FRONT));
+      lastRead = remembered;
+    }
+    return remembered.plan().withId(listing.id());
+  }
+
+  public Plan read(Listing listing) throws ArchiveUnavailableException {
+    return read(listing, Body.Extent.WHOLE);
+  }
+
+  /// The plan from which a question should start, if there is one at hand.
+  public Optional<Plan> earlier(Question question) {
+    try {
+      var earlier = new Command.Earlier(Header.subjectOf(question), question.name());
+      List<Listing> found = chain.submit(earlier, PATIENCE_FOR_A_HINT).listings();
+      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
+    } catch (ArchiveUnavailableException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// One round of scrubbing, repair and sweeping. Call it every few seconds, from one thread.
+  public void tend() throws IOException {
+    keeper.tend();
+  }
+
+  private Plan read(Listing listing, Body.Extent extent) throws ArchiveUnavailableException {
+    return shelves
+        .load(listing, extent)
+        .orElseThrow(
+            () ->
+                new ArchiveUnavailableException(
+                    "none of the nodes that hold plan %s, %s, can serve it"
+                        .formatted(listing.id(), listing.holders())))
+        .plan()
+        .withId(listing.id());
+  }
+}

@@ -1,0 +1,10 @@
+package depot.cluster.archive;
+
+import java.io.IOException;
+
+/// The catalog, or every holder of a body, is out of reach for now.
+public final class ArchiveUnavailableException extends IOException {
+  ArchiveUnavailableException(String message) {
+    super(message);
+  }
+}

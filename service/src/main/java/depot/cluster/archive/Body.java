@@ -1,0 +1,112 @@
+package depot.cluster.archive;
+
+import depot.bound.Certificate;
+import depot.client.format.PlanJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Plan;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/// A plan as the archive stores and sends it, before it has an id.
+///
+/// ```
+/// front: format u8 | length of the JSON i32 | the plan's JSON
+/// back:  the certificate's coordinates f64... | its weights i64...
+/// ```
+///
+/// The back can be a hundred times the front, and most readers want only the front. So each has
+/// its own checksum, and the two together are the body's name: a file or a reply proves itself.
+///
+/// @param bytes both parts, or the front alone
+record Body(byte[] bytes) {
+  static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  private static final byte FORMAT = 1;
+  private static final int DIGEST_BYTES = 16;
+  private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
+
+  /// How much of a body is wanted.
+  enum Extent {
+    FRONT,
+    WHOLE
+  }
+
+  static Body of(Plan plan) {
+    byte[] json = PlanJson.write(plan);
+    double[] coordinates = plan.certificate().rows().coordinates();
+    long[] weights = plan.certificate().weights();
+    var bytes =
+        ByteBuffer.allocate(
+            PREFIX_BYTES + json.length + Long.BYTES * (coordinates.length + weights.length));
+    bytes.put(FORMAT).putInt(json.length).put(json).asDoubleBuffer().put(coordinates);
+    bytes.position(bytes.position() + Double.BYTES * coordinates.length);
+    bytes.asLongBuffer().put(weights);
+    return new Body(bytes.array());
+  }
+
+  static boolean isKey(String key) {
+    return KEY.matcher(key).matches();
+  }
+
+  static String requireKey(String key) {
+    if (!isKey(key)) {
+      throw new IllegalArgumentException("'%s' is not the key of a body".formatted(key));
+    }
+    return key;
+  }
+
+  /// Where the front ends, by a prefix that may be damaged: never beyond `available`.
+  static int frontLength(byte[] prefix, long available) {
+    long claimed =
+        prefix.length < PREFIX_BYTES ? 0 : PREFIX_BYTES + (long) ByteBuffer.wrap(prefix).getInt(1);
+    return Math.clamp(claimed, 0, (int) Math.min(available, Integer.MAX_VALUE));
+  }
+
+  String key() {
+    return digest(0, frontLength()) + digest(frontLength(), bytes.length);
+  }
+
+  boolean matches(String key, Extent extent) {
+    return switch (extent) {
+      case FRONT -> frontLength() == bytes.length && key.startsWith(digest(0, bytes.length));
+      case WHOLE -> key.equals(key());
+    };
+  }
+
+  /// The plan of a body that has been checked. From the front alone its certificate has no rows.
+  Plan plan() {
+    if (bytes[0] != FORMAT) {
+      throw new IllegalStateException("a body in format %s, not %s".formatted(bytes[0], FORMAT));
+    }
+    Plan plan = PlanJson.read(Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength()));
+    return plan.withCertificate(certificate(plan.space(), plan.lowerBound()));
+  }
+
+  private Certificate certificate(Space space, double lowerBound) {
+    var back = ByteBuffer.wrap(bytes).position(frontLength());
+    var weights = new long[back.remaining() / Long.BYTES / (space.axes() + 1)];
+    var coordinates = new double[weights.length * space.axes()];
+    back.asDoubleBuffer().get(coordinates);
+    back.position(back.position() + Double.BYTES * coordinates.length).asLongBuffer().get(weights);
+    return new Certificate(new Points(space, coordinates), weights, lowerBound);
+  }
+
+  private int frontLength() {
+    return frontLength(bytes, bytes.length);
+  }
+
+  private String digest(int from, int to) {
+    try {
+      var sha = MessageDigest.getInstance("SHA-256");
+      sha.update(bytes, from, to - from);
+      return HexFormat.of().formatHex(sha.digest(), 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package depot.cluster.archive;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import depot.plan.Coverage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// What can be done to the [PlanChain]. Each may be applied twice without harm. They are stored in
+/// the catalog's log as JSON, so their names are part of a format.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
+sealed interface Command {
+  /// Appends a plan, unless it is stale or its request has been answered; finds the answer.
+  ///
+  /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#LONGEST_LAG]
+  /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
+  record Publish(
+      Header header,
+      Coverage coverage,
+      List<String> holders,
+      long newestSeen,
+      long unnamedLimitBytes)
+      implements Command {
+    public Publish {
+      Objects.requireNonNull(header, "header");
+      Objects.requireNonNull(coverage, "coverage");
+      holders = List.copyOf(holders);
+    }
+  }
+
+  /// Finds the newest complete plan, of any name or of the one given.
+  record Latest(@Nullable String name) implements Command {}
+
+  /// Finds the newest complete plan on a subject, preferring one of the given name.
+  record Earlier(String subject, @Nullable String name) implements Command {}
+
+  /// Finds up to `limit` plans with ids below `before`, the newest first.
+  record Before(long before, @Nullable String name, int limit) implements Command {}
+
+  record HeldBy(String node) implements Command {}
+
+  /// Changes a plan's holders, if they are still as expected.
+  record Move(long id, List<String> from, List<String> to) implements Command {
+    public Move {
+      from = List.copyOf(from);
+      to = List.copyOf(to);
+    }
+  }
+
+  /// Finds the plan that answered a request, and the note on it, after replacing that if given one.
+  record Trace(String request, @Nullable String note) implements Command {
+    public Trace {
+      Objects.requireNonNull(request, "request");
+    }
+  }
+
+  /// Joins the queue for turns, or shows that a ticket is alive; evicts the stalled.
+  record Attend(String ticket, boolean join, List<Turns.Place> stalled) implements Command {
+    public Attend {
+      Objects.requireNonNull(ticket, "ticket");
+      stalled = List.copyOf(stalled);
+    }
+  }
+
+  record Leave(String ticket) implements Command {}
+}

@@ -1,0 +1,179 @@
+package depot.cluster.archive;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.catalog.Topology;
+import depot.cluster.tree.Suspects;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The [Shelf] of every node, over the wire.
+final class Shelves {
+  /// Two make a body saved; the third lets it be read while any two machines are away.
+  static final int COPIES = 3;
+
+  private static final Logger log = LoggerFactory.getLogger(Shelves.class);
+  private static final String PUT = "archive.put";
+  private static final String GET = "archive.get";
+  private static final String KEYS = "archive.keys";
+  private static final int MOST_CANDIDATES = 12;
+  private static final long SLOWEST_BYTES_PER_MILLISECOND = 20_000;
+
+  private final Topology topology;
+  private final Wire wire;
+  private final Suspects suspects;
+
+  Shelves(Shelf own, Topology topology, Wire wire, Suspects suspects) {
+    this.topology = topology;
+    this.wire = wire;
+    this.suspects = suspects;
+    wire.handle(PUT, body -> own.put(new Body(body)).getBytes(US_ASCII));
+    wire.handle(KEYS, _ -> String.join("\n", own.keys()).getBytes(US_ASCII));
+    for (Body.Extent extent : Body.Extent.values()) {
+      wire.handle(
+          getMethod(extent),
+          key -> own.get(new String(key, US_ASCII), extent).map(Body::bytes).orElse(new byte[0]));
+    }
+  }
+
+  /// Saves a body on enough machines, turning to a further node when one fails or is slow, and
+  /// then starts the remaining copies. Returns the holders, or nothing if too few took it.
+  Optional<List<String>> save(Body body, String key) throws InterruptedException {
+    record Receipt(String node, boolean saved) {}
+    int needed = topology.map().copiesToSave();
+    var candidates = new ArrayList<>(candidates(List.of()));
+    var receipts = new LinkedBlockingQueue<Receipt>();
+    var saved = new ArrayList<String>();
+    var underWay = new ArrayList<String>();
+    Runnable startNext =
+        () -> {
+          String node = candidates.removeFirst().id();
+          underWay.add(node);
+          Thread.startVirtualThread(() -> receipts.add(new Receipt(node, put(node, body, key))));
+        };
+    int wanted = needed;
+    while (saved.size() < needed) {
+      while (saved.size() + underWay.size() < wanted && !candidates.isEmpty()) {
+        startNext.run();
+      }
+      if (underWay.isEmpty()) {
+        return Optional.empty();
+      }
+      Receipt receipt = receipts.poll(usualMillis(body.bytes().length), TimeUnit.MILLISECONDS);
+      if (receipt == null) {
+        underWay.forEach(suspects::check);
+        wanted++;
+      } else if (underWay.remove(receipt.node()) && receipt.saved()) {
+        saved.add(receipt.node());
+      }
+    }
+    while (saved.size() + underWay.size() < COPIES && !candidates.isEmpty()) {
+      startNext.run();
+    }
+    return Optional.of(Stream.concat(saved.stream(), underWay.stream()).limit(COPIES).toList());
+  }
+
+  /// Reads from this node if it is a holder, else from the first holder that has a sound copy.
+  Optional<Body> load(Listing listing, Body.Extent extent) {
+    String key = listing.header().body();
+    long bytes = extent == Body.Extent.WHOLE ? listing.header().bodyBytes() : 0;
+    var holders = new ArrayList<>(listing.holders());
+    Set<String> suspect = holders.stream().filter(suspects::contains).collect(Collectors.toSet());
+    holders.sort(
+        Comparator.comparing(node -> isSelf(node) ? 0 : suspect.contains(node) ? 2 : 1));
+    // First briefly, in case a holder is paused; then patiently, in case all are slow.
+    for (long millis : new long[] {usualMillis(bytes), longestMillis(bytes)}) {
+      for (String node : holders) {
+        Optional<Body> body =
+            call(node, getMethod(extent), key.getBytes(US_ASCII), millis)
+                .map(Body::new)
+                .filter(reply -> reply.matches(key, extent));
+        if (body.isPresent()) {
+          return body;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// Whether the node has synced the very bytes that were sent.
+  boolean put(String node, Body body, String key) {
+    return call(node, PUT, body.bytes(), longestMillis(body.bytes().length))
+        .filter(receipt -> new String(receipt, US_ASCII).equals(key))
+        .isPresent();
+  }
+
+  /// Empty if the node does not answer.
+  Optional<Set<String>> keys(String node) {
+    return call(node, KEYS, new byte[0], longestMillis(0))
+        .map(keys -> new String(keys, US_ASCII).lines().collect(Collectors.toSet()));
+  }
+
+  /// Nodes for further copies, on machines apart from each other and from the holders: this one,
+  /// then the planners, which read plans most, then the data nodes; suspects come last.
+  List<Member> candidates(List<String> holders) {
+    ClusterMap map = topology.map();
+    var dataNodes = new ArrayList<>(map.membersWith(Role.DATA));
+    Collections.rotate(dataNodes, topology.self().id().hashCode());
+    var nodes = new ArrayList<>(map.membersWith(Role.PLANNER));
+    nodes.addAll(dataNodes);
+    nodes.sort(Comparator.comparing(node -> !isSelf(node.id())));
+    var machines = new HashSet<String>();
+    holders.forEach(node -> map.member(node).ifPresent(member -> machines.add(member.machine())));
+    return Stream.concat(nodes.stream().filter(n -> !suspects.contains(n.id())), nodes.stream())
+        .filter(node -> machines.add(node.machine()))
+        .limit(MOST_CANDIDATES)
+        .toList();
+  }
+
+  private Optional<byte[]> call(String node, String method, byte[] request, long millis) {
+    Optional<Member> member = topology.map().member(node);
+    if (member.isEmpty()) {
+      topology.doubt();
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          wire.call(member.get().endpoint(), method, request, Duration.ofMillis(millis)));
+    } catch (WireException e) {
+      suspects.check(node);
+      if (e.kind() == WireException.Kind.FAILED) {
+        log.warn("{} failed on {}: {}", method, node, e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  private boolean isSelf(String node) {
+    return node.equals(topology.self().id());
+  }
+
+  private static String getMethod(Body.Extent extent) {
+    return extent == Body.Extent.FRONT ? GET + "-front" : GET;
+  }
+
+  private static long usualMillis(long bytes) {
+    return 500 + bytes / SLOWEST_BYTES_PER_MILLISECOND;
+  }
+
+  private static long longestMillis(long bytes) {
+    return 8 * usualMillis(bytes);
+  }
+}

@@ -1,0 +1,107 @@
+package depot.cluster.archive;
+
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/// One planner's place in the queue of [Turns], from joining to leaving.
+///
+/// It judges those ahead by the time that it has itself slept between looks. So a spell without a
+/// catalog, in which nobody could give a sign of life, counts against nobody.
+final class Ticket implements AutoCloseable {
+  private static final long BEAT_MILLIS = 200;
+  private static final long SILENCE_MILLIS = 1_200;
+
+  /// A planner must pin again after five seconds anyway.
+  private static final long LONGEST_TURN_MILLIS = 6_000;
+
+  private static final long PAUSE_FOR_EACH_AHEAD_MILLIS = 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Chain chain;
+  private final String name;
+  private volatile boolean closed;
+
+  private long sleptMillis;
+  private Map<Turns.Place, Long> seenSinceMillis = Map.of();
+  private String first = "";
+  private long firstSinceMillis;
+
+  Ticket(Chain chain, String name) {
+    this.chain = chain;
+    this.name = name;
+  }
+
+  /// Waits for the turn, and keeps it until closed. Gives the newest plan's id at its start.
+  OptionalLong await(Deadline patience) throws InterruptedException {
+    List<Turns.Place> stalled = List.of();
+    while (!patience.passed()) {
+      try {
+        var attend = new Command.Attend(name, true, stalled);
+        Findings findings = chain.submit(attend, patience.timeLeft());
+        if (findings.ahead().isEmpty()) {
+          Thread.startVirtualThread(this::beatUntilClosed);
+          return OptionalLong.of(findings.newestId());
+        }
+        stalled = stalledAmong(findings.ahead());
+        long pause = Math.min(BEAT_MILLIS, PAUSE_FOR_EACH_AHEAD_MILLIS * findings.ahead().size());
+        Thread.sleep(pause);
+        sleptMillis += pause;
+      } catch (ArchiveUnavailableException _) {
+        Thread.sleep(BEAT_MILLIS);
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /// Does not wait: if the catalog never hears of it, those behind will evict the ticket.
+  @Override
+  public void close() {
+    closed = true;
+    Thread.startVirtualThread(() -> tell(new Command.Leave(name)));
+  }
+
+  private List<Turns.Place> stalledAmong(List<Turns.Place> ahead) {
+    var stalled = new ArrayList<Turns.Place>();
+    var seen = new HashMap<Turns.Place, Long>();
+    for (Turns.Place place : ahead) {
+      long sinceMillis = seenSinceMillis.getOrDefault(place, sleptMillis);
+      seen.put(place, sinceMillis);
+      if (sleptMillis - sinceMillis > SILENCE_MILLIS) {
+        stalled.add(place);
+      }
+    }
+    seenSinceMillis = seen;
+    if (!ahead.getFirst().ticket().equals(first)) {
+      first = ahead.getFirst().ticket();
+      firstSinceMillis = sleptMillis;
+    } else if (sleptMillis - firstSinceMillis > LONGEST_TURN_MILLIS) {
+      stalled.add(ahead.getFirst().regardless());
+    }
+    return stalled;
+  }
+
+  private void beatUntilClosed() {
+    try {
+      Thread.sleep(BEAT_MILLIS);
+      while (!closed) {
+        tell(new Command.Attend(name, false, List.of()));
+        Thread.sleep(BEAT_MILLIS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void tell(Command command) {
+    try {
+      chain.submit(command, TIMEOUT);
+    } catch (ArchiveUnavailableException _) {
+      // The worst that follows is an eviction, which costs a turn and no more.
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package depot.cluster.planning;
+
+import depot.client.format.QuestionJson;
+import depot.cluster.wire.Wire;
+import depot.plan.Outcome;
+import depot.plan.Progress;
+import depot.plan.Question;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Where a planner node takes requests. It has one call, which starts a request unless it knows it
+/// already and says how it stands; so anyone may ask, at any time, and a planner that has restarted
+/// simply starts again.
+public final class Desk {
+  static final String METHOD = "plans.enquire";
+
+  /// How long a call is held in the hope of a final answer.
+  static final Duration HOLD = Duration.ofMillis(250);
+
+  private static final Logger log = LoggerFactory.getLogger(Desk.class);
+  private static final int MOST_OPEN = 32;
+  private static final int MOST_REMEMBERED = 1_000;
+  private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
+
+  /// A plan that starts late, in a queue or after its first planner died, is better a little later
+  /// still than with no search at all. It gets this share of its seconds, up to the limit.
+  private static final double LATE_SHARE = 0.75;
+
+  private static final double LATE_LIMIT_SECONDS = 1.5;
+
+  /// Answers a question, and publishes the plan under the request's id.
+  @FunctionalInterface
+  public interface Work {
+    Outcome answer(
+        String request, Question question, Deadline deadline, Consumer<Progress> progress);
+  }
+
+  /// What to do about a request.
+  enum Wish {
+    START_IF_IDLE,
+    START,
+    WITHDRAW
+  }
+
+  record Enquiry(String request, byte[] question, double secondsElapsed, Wish wish) {}
+
+  private final String node;
+  private final Capacity capacity;
+  private final Work work;
+  private final LongSupplier nanoClock;
+  private final SequencedMap<String, Bulletin> requests = new LinkedHashMap<>();
+
+  public Desk(String node, Capacity capacity, Work work, LongSupplier nanoClock) {
+    this.node = node;
+    this.capacity = capacity;
+    this.work = work;
+    this.nanoClock = nanoClock;
+  }
+
+  public void serve(Wire wire) {
+    JsonMapper json = JsonMapper.shared();
+    wire.handle(METHOD, in -> json.writeValueAsBytes(answer(json.readValue(in, Enquiry.class))));
+  }
+
+  private Standing answer(Enquiry enquiry) throws InterruptedException {
+    Bulletin bulletin;
+    synchronized (requests) {
+      bulletin = requests.get(enquiry.request());
+      if (bulletin == null) {
+        return admit(enquiry);
+      }
+    }
+    if (enquiry.wish() == Wish.WITHDRAW) {
+      bulletin.post(new Standing.Withdrawn());
+    }
+    return bulletin.readAfter(HOLD);
+  }
+
+  private Standing admit(Enquiry enquiry) {
+    long open = requests.values().stream().filter(bulletin -> !bulletin.hasEnded()).count();
+    if (enquiry.wish() != Wish.WITHDRAW && open >= (enquiry.wish() == Wish.START ? MOST_OPEN : 1)) {
+      return new Standing.Busy("%s is working on %s plans".formatted(node, open));
+    }
+    Question question = QuestionJson.read(enquiry.question());
+    var bulletin = new Bulletin(new Standing.Working(node, null));
+    requests.put(enquiry.request(), bulletin);
+    if (requests.size() > MOST_REMEMBERED) {
+      requests.values().stream()
+          .filter(Bulletin::hasEnded)
+          .findFirst()
+          .ifPresent(requests.values()::remove);
+    }
+    if (enquiry.wish() == Wish.WITHDRAW) {
+      bulletin.post(new Standing.Withdrawn());
+    } else {
+      Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(enquiry.secondsElapsed()).orWhen(bulletin::hasEnded);
+      Thread.ofPlatform()
+          .daemon()
+          .name("plan-" + enquiry.request())
+          .start(() -> bulletin.post(run(enquiry.request(), question, deadline, bulletin)));
+    }
+    return bulletin.read();
+  }
+
+  private Standing run(String request, Question question, Deadline deadline, Bulletin bulletin) {
+    try {
+      Optional<Capacity.Seat> granted =
+          capacity.await(question, deadline, deadline.extendedBy(QUEUEING_SECONDS_PAST_DEADLINE));
+      if (granted.isEmpty()) {
+        return new Standing.Busy(node + " was busy with other plans for all of this one's time");
+      }
+      try (Capacity.Seat seat = granted.get()) {
+        double least = Math.min(LATE_SHARE * question.seconds(), LATE_LIMIT_SECONDS);
+        return Standing.of(
+            work.answer(
+                request,
+                question.withThreads(seat.threads()),
+                deadline.secondsLeft() >= least ? deadline : endingIn(deadline, least),
+                progress -> bulletin.post(new Standing.Working(node, progress))));
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      log.error("Request {} failed: {}", request, question, e);
+      return new Standing.Failed("the planner on %s failed: %s".formatted(node, e));
+    }
+  }
+
+  private static Deadline endingIn(Deadline deadline, double seconds) {
+    long endNanos = deadline.fromNow(seconds).endNanos();
+    return new Deadline(deadline.clock(), deadline.startNanos(), endNanos, deadline.cancelled());
+  }
+}

@@ -1,0 +1,129 @@
+package depot.cluster.planning;
+
+import depot.client.format.QuestionJson;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.catalog.Topology;
+import depot.cluster.tree.Suspects;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import depot.plan.Question;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Sees one request through: finds it a planner, and another whenever that one stops answering.
+/// Two planners may then work on it at once, but the chain takes only one plan for a request.
+record Follower(
+    Topology topology,
+    Wire wire,
+    Suspects suspects,
+    String request,
+    Question question,
+    Deadline deadline) {
+  private static final Logger log = LoggerFactory.getLogger(Follower.class);
+  private static final Duration TIMEOUT = Desk.HOLD.plusMillis(1_500);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final double SECONDS_PAST_DEADLINE = 10;
+  private static final int MOST_PLANNERS_ASKED = 8;
+
+  /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
+  /// failing that any with room.
+  Standing place() throws InterruptedException {
+    while (true) {
+      List<String> planners = planners();
+      var busy = new ArrayList<String>();
+      for (String planner : planners) {
+        Optional<Standing> standing = enquire(planner, Desk.Wish.START_IF_IDLE);
+        if (standing.orElse(null) instanceof Standing.Busy) {
+          busy.add(planner);
+        } else if (standing.isPresent()) {
+          return standing.get();
+        }
+      }
+      Collections.rotate(busy, request.hashCode());
+      Optional<Standing> standing = placeAmong(busy);
+      if (standing.isPresent()) {
+        return standing.get();
+      }
+      if (deadline.extendedBy(SECONDS_PAST_DEADLINE).passed()) {
+        return new Standing.Unavailable("no planner answers, of " + planners, List.of());
+      }
+      topology.doubt();
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /// Posts each standing until one is final. That one it returns.
+  Standing follow(Bulletin bulletin) throws InterruptedException {
+    Standing standing = bulletin.read();
+    while (standing instanceof Standing.Working working) {
+      bulletin.post(working);
+      Optional<Standing> news = enquire(working.planner(), Desk.Wish.START);
+      if (news.isEmpty()) {
+        log.info("{} does not answer for request {}; seeking another", working.planner(), request);
+      }
+      standing = news.isPresent() ? news.get() : place();
+    }
+    return standing;
+  }
+
+  /// Tells every planner, since any might be asked to take the request over.
+  void withdraw() {
+    planners().forEach(planner -> enquire(planner, Desk.Wish.WITHDRAW));
+  }
+
+  private Optional<Standing> placeAmong(List<String> planners) {
+    Optional<Standing> refusal = Optional.empty();
+    for (String planner : planners) {
+      Optional<Standing> standing = enquire(planner, Desk.Wish.START);
+      if (standing.orElse(null) instanceof Standing.Busy) {
+        refusal = standing;
+      } else if (standing.isPresent()) {
+        return standing;
+      }
+    }
+    return refusal;
+  }
+
+  private List<String> planners() {
+    return topology.map().members().stream()
+        .filter(member -> member.has(Role.PLANNER))
+        .map(Member::id)
+        .filter(planner -> !suspects.contains(planner))
+        .sorted(Comparator.comparing(this::isLeaving))
+        .limit(MOST_PLANNERS_ASKED)
+        .toList();
+  }
+
+  private boolean isLeaving(String planner) {
+    return topology.map().membersWith(Role.PLANNER).stream()
+        .noneMatch(member -> member.id().equals(planner));
+  }
+
+  private Optional<Standing> enquire(String planner, Desk.Wish wish) {
+    Optional<Member> member = topology.map().member(planner);
+    if (member.isEmpty()) {
+      return Optional.empty();
+    }
+    JsonMapper json = JsonMapper.shared();
+    var enquiry =
+        new Desk.Enquiry(request, QuestionJson.write(question), deadline.secondsElapsed(), wish);
+    // The ping runs beside the call, so a paused planner is a suspect by the time that it fails.
+    suspects.check(planner);
+    try {
+      byte[] reply =
+          wire.call(member.get().endpoint(), Desk.METHOD, json.writeValueAsBytes(enquiry), TIMEOUT);
+      return Optional.of(json.readValue(reply, Standing.class));
+    } catch (WireException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package depot.cluster.planning;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import depot.plan.Outcome;
+import depot.plan.Progress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// How a request for a plan stands. All but [Working] are final.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "standing")
+public sealed interface Standing {
+  /// @param progress absent until there is a first plan to improve on
+  record Working(String planner, @Nullable Progress progress) implements Standing {}
+
+  record Published(long plan) implements Standing {}
+
+  /// The request has ended without a plan.
+  sealed interface Refusal extends Standing {}
+
+  /// @param missing the partitions that did not answer, if that was the trouble
+  record Unavailable(String reason, List<Integer> missing) implements Refusal {}
+
+  record Unanswerable(String reason) implements Refusal {}
+
+  /// There is no room for the request now.
+  record Busy(String reason) implements Refusal {}
+
+  record Withdrawn() implements Refusal {}
+
+  /// The planner broke: a bug, or too little memory.
+  record Failed(String reason) implements Refusal {}
+
+  static Standing of(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Issued issued -> new Published(issued.plan().id());
+      case Outcome.Unavailable(String reason, List<Integer> missing) ->
+          new Unavailable(reason, missing);
+      case Outcome.Unanswerable(String reason) -> new Unanswerable(reason);
+    };
+  }
+}

@@ -1,0 +1,110 @@
+package depot.cluster.tree;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import depot.cluster.partition.Partitions;
+import depot.plan.Coverage;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Takes one branch of an errand to its node, this one or another, and brings back a report that
+/// has been checked against what was asked.
+///
+/// @param surveyors platform threads: a survey on a virtual one would keep pings from their answer
+record Courier(Topology topology, Wire wire, Partitions partitions, Executor surveyors) {
+  static final String METHOD = "tree.gather";
+
+  private static final Logger log = LoggerFactory.getLogger(Courier.class);
+
+  /// A child gets less time than its parent, so that what it has gathered arrives in time.
+  private static final double CHILD_SHARE_OF_TIME = 0.95;
+
+  /// Starts the trip. Its end is told once, as empty if there is no report.
+  ///
+  /// @return what abandons the trip
+  <R> Runnable send(
+      Errand<R> errand,
+      Branch branch,
+      int depth,
+      Deadline deadline,
+      Consumer<Optional<Report<R>>> end) {
+    boolean local = isSelf(branch.node());
+    Callable<Report<R>> trip =
+        local ? () -> serve(errand, branch) : () -> call(errand, branch, depth, deadline);
+    var future = new FutureTask<>(() -> travel(errand, branch, trip, end), branch);
+    if (local && errand instanceof Errand.Ask) {
+      surveyors.execute(future);
+    } else {
+      Thread.startVirtualThread(future);
+    }
+    // An interrupt closes any file that its thread is using, so local work is left to finish.
+    return () -> future.cancel(!local);
+  }
+
+  boolean isSelf(String node) {
+    return node.equals(topology.self().id());
+  }
+
+  private <R> void travel(
+      Errand<R> errand,
+      Branch branch,
+      Callable<Report<R>> trip,
+      Consumer<Optional<Report<R>>> end) {
+    Optional<Report<R>> report = Optional.empty();
+    try {
+      report = Optional.of(checked(errand, branch, trip.call()));
+    } catch (WireException e) {
+      if (e.kind() == WireException.Kind.FAILED) {
+        log.warn("{} failed its part of an errand: {}", branch.node(), e.getMessage());
+      }
+    } catch (Exception | OutOfMemoryError e) {
+      log.warn("No use can be made of {}'s part of an errand", branch.node(), e);
+    } finally {
+      end.accept(report);
+    }
+  }
+
+  private <R> Report<R> serve(Errand<R> errand, Branch branch) {
+    Task task = branch.tasks().getFirst();
+    return errand
+        .run(partitions, task.entry())
+        .map(covered -> new Report<>(covered, Map.of(task.partition(), branch.node()), 0))
+        .orElseGet(() -> Report.nothing(errand));
+  }
+
+  private <R> Report<R> call(Errand<R> errand, Branch branch, int depth, Deadline deadline)
+      throws IOException {
+    Optional<Member> member = topology.map().member(branch.node());
+    if (member.isEmpty()) {
+      throw new WireException(WireException.Kind.UNREACHABLE, "no node is named " + branch.node());
+    }
+    double seconds = deadline.secondsLeft() * CHILD_SHARE_OF_TIME;
+    byte[] order = new Order<>(errand, branch.tasks(), depth + 1, seconds).encode();
+    byte[] reply = wire.call(member.get().endpoint(), METHOD, order, deadline.timeLeft());
+    Report<R> report = Report.decode(errand, reply);
+    return report.withBytesMoved(report.bytesMoved() + order.length + reply.length);
+  }
+
+  private static <R> Report<R> checked(Errand<R> errand, Branch branch, Report<R> report) {
+    var asked = new HashMap<Integer, Coverage.Entry>();
+    branch.tasks().forEach(task -> asked.put(task.partition(), task.entry()));
+    for (Coverage.Entry answered : report.covered().coverage().entries()) {
+      Coverage.Entry entry = asked.get(answered.partition());
+      if (entry == null || !errand.accepts(entry, answered)) {
+        throw new IllegalStateException("asked for %s but got %s".formatted(entry, answered));
+      }
+    }
+    return report;
+  }
+}

@@ -1,0 +1,123 @@
+package depot.cluster.tree;
+
+import depot.cluster.partition.Partitions;
+import depot.plan.Coverage;
+import depot.plan.Covered;
+import depot.plan.Survey;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+
+/// What each partition is asked to do. Pins and surveys travel the same tree in the same way.
+sealed interface Errand<R> {
+  /// Empty if this node cannot answer, though another replica may.
+  Optional<Covered<R>> run(Partitions partitions, Coverage.Entry entry);
+
+  /// Whether a partition that was asked about `asked` may answer for `answered`.
+  boolean accepts(Coverage.Entry asked, Coverage.Entry answered);
+
+  /// How long a live node may take, when there are no others to compare it with.
+  double allowanceSeconds();
+
+  Covered<R> none();
+
+  Covered<R> merge(Covered<R> left, Covered<R> right);
+
+  byte[] encoded();
+
+  byte[] encodeResult(R result);
+
+  R decodeResult(ByteBuffer bytes);
+
+  /// No survey encodes to nothing, so that stands for a pin.
+  static Errand<?> decode(byte[] encoded) {
+    return encoded.length == 0
+        ? new Pin()
+        : new Ask<>(Survey.decode(ByteBuffer.wrap(encoded)), encoded);
+  }
+
+  /// Asks for the current version. The coverage is the whole answer.
+  record Pin() implements Errand<Pin> {
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
+
+    @Override
+    public Optional<Covered<Pin>> run(Partitions partitions, Coverage.Entry entry) {
+      return partitions
+          .pin(entry.partition(), COMMIT_TIMEOUT)
+          .map(pinned -> new Covered<>(Coverage.of(pinned), this));
+    }
+
+    @Override
+    public boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
+      return asked.partition() == answered.partition();
+    }
+
+    @Override
+    public double allowanceSeconds() {
+      return 1;
+    }
+
+    @Override
+    public Covered<Pin> none() {
+      return new Covered<>(Coverage.NONE, this);
+    }
+
+    @Override
+    public Covered<Pin> merge(Covered<Pin> left, Covered<Pin> right) {
+      return new Covered<>(left.coverage().disjointUnion(right.coverage()), this);
+    }
+
+    @Override
+    public byte[] encoded() {
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] encodeResult(Pin result) {
+      return new byte[0];
+    }
+
+    @Override
+    public Pin decodeResult(ByteBuffer bytes) {
+      return this;
+    }
+  }
+
+  /// Puts a survey, which is encoded once however many nodes pass it on.
+  record Ask<R>(Survey<R> survey, byte[] encoded) implements Errand<R> {
+    @Override
+    public Optional<Covered<R>> run(Partitions partitions, Coverage.Entry entry) {
+      return partitions.read(entry.partition(), entry.version(), survey::run);
+    }
+
+    @Override
+    public boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
+      return asked.equals(answered);
+    }
+
+    @Override
+    public double allowanceSeconds() {
+      return 5;
+    }
+
+    @Override
+    public Covered<R> none() {
+      return survey.none();
+    }
+
+    @Override
+    public Covered<R> merge(Covered<R> left, Covered<R> right) {
+      return survey.merge(left, right);
+    }
+
+    @Override
+    public byte[] encodeResult(R result) {
+      return survey.encodeResult(result);
+    }
+
+    @Override
+    public R decodeResult(ByteBuffer bytes) {
+      return survey.decodeResult(bytes);
+    }
+  }
+}

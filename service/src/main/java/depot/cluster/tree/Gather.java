@@ -1,0 +1,226 @@
+package depot.cluster.tree;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import depot.search.Deadline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/// One node's part in one errand: it sends the tasks down, and merges what comes up. The root,
+/// inner nodes and leaves all run this.
+///
+/// A task is sent to another replica when its call fails, when its node falls silent, or when it
+/// lags far behind the rest. The earlier call stays open, and the [Tally] counts only one of them.
+/// A node below the root tries each replica once and reports what it has. The root goes on trying
+/// until its deadline, which outlasts an election.
+final class Gather<R> {
+  private static final long TICK_MILLIS = 20;
+  private static final double PING_AFTER_SECONDS = 0.1;
+  private static final double LONGEST_RETRY_GAP_SECONDS = 0.2;
+
+  /// A call lags once it has taken this long, plus this many times what half the tasks took.
+  private static final double LAG_SECONDS = 0.5;
+
+  private static final double LAG_FACTOR = 3;
+
+  /// A call under way.
+  ///
+  /// @param first whether it is the first call for its tasks
+  private record Trip(Branch branch, double startSeconds, boolean first) {}
+
+  private record End<R>(Trip trip, Optional<Report<R>> report) {}
+
+  private final Courier courier;
+  private final Suspects suspects;
+  private final int fanIn;
+  private final Errand<R> errand;
+  private final List<Task> tasks;
+  private final int depth;
+  private final Deadline deadline;
+
+  private final Tally<R> tally;
+
+  /// Each trip, with what abandons it.
+  private final Map<Trip, Runnable> trips = new HashMap<>();
+
+  /// Holds at most one element for each trip.
+  private final BlockingQueue<End<R>> ends = new LinkedBlockingQueue<>();
+
+  /// For each partition, the nodes that have let it down since the last retry.
+  private final Map<Integer, Set<String>> tried = new HashMap<>();
+
+  private boolean anySent;
+  private double halfDoneSeconds = Double.POSITIVE_INFINITY;
+  private double retrySeconds;
+  private long bytesMoved;
+
+  Gather(
+      Courier courier,
+      Suspects suspects,
+      int fanIn,
+      Errand<R> errand,
+      List<Task> tasks,
+      int depth,
+      Deadline patience) {
+    this.courier = courier;
+    this.suspects = suspects;
+    this.fanIn = fanIn;
+    this.errand = errand;
+    this.tasks = tasks;
+    this.depth = depth;
+    this.deadline = patience.fromNow(patience.secondsLeft());
+    this.tally = new Tally<>(errand);
+  }
+
+  Report<R> run() {
+    try {
+      while (tally.size() < tasks.size() && !deadline.passed()) {
+        dispatch();
+        if (depth > 0 && trips.keySet().stream().noneMatch(this::promising)) {
+          break;
+        }
+        awaitEnds();
+        retryIfDue();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      trips.values().forEach(Runnable::run);
+    }
+    return tally.total(bytesMoved);
+  }
+
+  private void dispatch() {
+    var remote = new ArrayList<Task>();
+    // This node's own partitions count as children too, which bounds the results in memory.
+    long room = fanIn - trips.keySet().stream().filter(this::isLocal).count();
+    for (Task task : neglected()) {
+      String node = task.nodes().getFirst();
+      if (!courier.isSelf(node)) {
+        remote.add(task);
+      } else if (room-- > 0) {
+        send(Branch.leaf(node, List.of(task)));
+      }
+    }
+    Branch.split(remote, fanIn, depth).forEach(this::send);
+    anySent = true;
+  }
+
+  /// The tasks that no timely call is working on, each with the nodes still worth asking.
+  private List<Task> neglected() {
+    var attended = new HashSet<Integer>();
+    var asked = new HashMap<Integer, Set<String>>();
+    for (Trip trip : trips.keySet()) {
+      boolean timely = promising(trip) && !lags(trip);
+      for (Task task : trip.branch().tasks()) {
+        if (timely) {
+          attended.add(task.partition());
+        } else {
+          nodesOf(asked, task).add(trip.branch().node());
+        }
+      }
+    }
+    var neglected = new ArrayList<Task>();
+    for (Task task : tasks) {
+      if (!tally.covers(task.partition()) && !attended.contains(task.partition())) {
+        var nodes = new ArrayList<>(task.nodes());
+        nodes.removeAll(nodesOf(asked, task));
+        nodes.removeAll(nodesOf(tried, task));
+        nodes.removeIf(suspects::contains);
+        if (!nodes.isEmpty()) {
+          neglected.add(task.on(nodes));
+        }
+      }
+    }
+    return neglected;
+  }
+
+  private void send(Branch branch) {
+    var trip = new Trip(branch, deadline.secondsElapsed(), !anySent);
+    trips.put(
+        trip,
+        courier.send(errand, branch, depth, deadline, report -> ends.add(new End<>(trip, report))));
+  }
+
+  private void awaitEnds() throws InterruptedException {
+    for (End<R> end = ends.poll(TICK_MILLIS, MILLISECONDS); end != null; end = ends.poll()) {
+      settle(end.trip(), end.report());
+    }
+    var underWay = new HashSet<Integer>();
+    for (Trip trip : trips.keySet()) {
+      trip.branch().tasks().forEach(task -> underWay.add(task.partition()));
+      if (age(trip) > PING_AFTER_SECONDS) {
+        suspects.check(trip.branch().node());
+      }
+    }
+    tally.mergeAllBut(underWay);
+    if (2 * tally.size() >= tasks.size()) {
+      halfDoneSeconds = Math.min(halfDoneSeconds, deadline.secondsElapsed());
+    }
+  }
+
+  private void settle(Trip trip, Optional<Report<R>> report) {
+    trips.remove(trip);
+    Branch branch = trip.branch();
+    if (report.isEmpty()) {
+      suspects.check(branch.node());
+      branch.tasks().forEach(task -> nodesOf(tried, task).add(branch.node()));
+      return;
+    }
+    bytesMoved += report.get().bytesMoved();
+    tally.offer(report.get());
+    for (Task task : branch.tasks()) {
+      if (!report.get().partitions().contains(task.partition())) {
+        nodesOf(tried, task).addAll(task.nodes());
+      }
+    }
+  }
+
+  /// Gives every replica of a partition a new chance, once they have all had one.
+  private void retryIfDue() {
+    double now = deadline.secondsElapsed();
+    if (depth == 0 && now >= retrySeconds) {
+      retrySeconds = now + Math.min(now, LONGEST_RETRY_GAP_SECONDS);
+      var hopeful = new HashSet<Integer>();
+      neglected().forEach(task -> hopeful.add(task.partition()));
+      trips.keySet().stream()
+          .filter(trip -> promising(trip) && !lags(trip))
+          .forEach(trip -> trip.branch().tasks().forEach(task -> hopeful.add(task.partition())));
+      tried.keySet().retainAll(hopeful);
+    }
+  }
+
+  private boolean promising(Trip trip) {
+    return !suspects.contains(trip.branch().node())
+        && trip.branch().tasks().stream().anyMatch(task -> !tally.covers(task.partition()));
+  }
+
+  /// An inner node gets twice a leaf's time, in which to hedge for itself. Only first calls are
+  /// compared with the rest: a partition that is slow on two replicas is large, not unlucky.
+  private boolean lags(Trip trip) {
+    double allowance = errand.allowanceSeconds();
+    if (trip.first()) {
+      allowance = Math.min(allowance, LAG_SECONDS + LAG_FACTOR * halfDoneSeconds);
+    }
+    return age(trip) > (trip.branch().leaf() ? allowance : 2 * allowance);
+  }
+
+  private double age(Trip trip) {
+    return deadline.secondsElapsed() - trip.startSeconds();
+  }
+
+  private boolean isLocal(Trip trip) {
+    return courier.isSelf(trip.branch().node());
+  }
+
+  private static Set<String> nodesOf(Map<Integer, Set<String>> nodes, Task task) {
+    return nodes.computeIfAbsent(task.partition(), _ -> new HashSet<>());
+  }
+}

@@ -1,0 +1,82 @@
+package depot.cluster.tree;
+
+import depot.plan.Coverage;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The message that travels down the tree.
+///
+/// ```
+/// format u8 | depth u8 | seconds f64 | tasks i32 | task... | the errand, to the end
+/// task: partition i32 | version i64 | drops i64 | nodes u8 | node UTF...
+/// ```
+///
+/// @param depth of the node that receives it; the root is at 0
+/// @param seconds how long that node has
+record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
+  private static final int FORMAT = 1;
+
+  /// Every level takes its own tasks out, so the descent ends; no real tree comes near this.
+  private static final int DEEPEST = 32;
+
+  Order {
+    if (depth < 1 || depth > DEEPEST || !(seconds >= 0 && seconds < 1e6)) {
+      throw new IllegalArgumentException("an order at depth %s for %s s".formatted(depth, seconds));
+    }
+  }
+
+  byte[] encode() throws IOException {
+    var bytes = new ByteArrayOutputStream(errand.encoded().length + 64 * (tasks.size() + 1));
+    var out = new DataOutputStream(bytes);
+    out.writeByte(FORMAT);
+    out.writeByte(depth);
+    out.writeDouble(seconds);
+    out.writeInt(tasks.size());
+    for (Task task : tasks) {
+      writeEntry(out, task.entry());
+      out.writeByte(task.nodes().size());
+      for (String node : task.nodes()) {
+        out.writeUTF(node);
+      }
+    }
+    out.write(errand.encoded());
+    return bytes.toByteArray();
+  }
+
+  static Order<?> decode(byte[] bytes) throws IOException {
+    var in = new DataInputStream(new ByteArrayInputStream(bytes));
+    int format = in.readUnsignedByte();
+    if (format != FORMAT) {
+      throw new IOException("an order in format %s, not %s".formatted(format, FORMAT));
+    }
+    int depth = in.readUnsignedByte();
+    double seconds = in.readDouble();
+    var tasks = new ArrayList<Task>();
+    for (int left = in.readInt(); left > 0; left--) {
+      Coverage.Entry entry = readEntry(in);
+      var nodes = new ArrayList<String>();
+      for (int count = in.readUnsignedByte(); count > 0; count--) {
+        nodes.add(in.readUTF());
+      }
+      tasks.add(new Task(entry, nodes));
+    }
+    return new Order<>(Errand.decode(in.readAllBytes()), tasks, depth, seconds);
+  }
+
+  static void writeEntry(DataOutput out, Coverage.Entry entry) throws IOException {
+    out.writeInt(entry.partition());
+    out.writeLong(entry.version());
+    out.writeLong(entry.drops());
+  }
+
+  static Coverage.Entry readEntry(DataInput in) throws IOException {
+    return new Coverage.Entry(in.readInt(), in.readLong(), in.readLong());
+  }
+}

@@ -1,0 +1,74 @@
+package depot.cluster.tree;
+
+import depot.plan.Coverage;
+import depot.plan.Covered;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/// The message that travels up the tree: a result, and exactly what went into it.
+///
+/// ```
+/// bytes moved i64 | entries i32 | entry... | the result, to the end
+/// entry: partition i32 | version i64 | drops i64 | node UTF
+/// ```
+///
+/// @param servedBy the node that answered for each covered partition
+/// @param bytesMoved over the network, below the node that reports
+record Report<R>(Covered<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
+  Report {
+    if (!servedBy.keySet().equals(covered.coverage().partitions())) {
+      throw new IllegalArgumentException(
+          "%s served, but %s covered".formatted(servedBy, covered.coverage()));
+    }
+  }
+
+  static <R> Report<R> nothing(Errand<R> errand) {
+    return new Report<>(errand.none(), Map.of(), 0);
+  }
+
+  Set<Integer> partitions() {
+    return servedBy.keySet();
+  }
+
+  Report<R> withBytesMoved(long bytes) {
+    return new Report<>(covered, servedBy, bytes);
+  }
+
+  byte[] encode(Errand<R> errand) throws IOException {
+    byte[] result = errand.encodeResult(covered.result());
+    var head = new ByteArrayOutputStream();
+    var out = new DataOutputStream(head);
+    out.writeLong(bytesMoved);
+    out.writeInt(servedBy.size());
+    for (Coverage.Entry entry : covered.coverage().entries()) {
+      Order.writeEntry(out, entry);
+      out.writeUTF(servedBy.getOrDefault(entry.partition(), ""));
+    }
+    return ByteBuffer.allocate(head.size() + result.length)
+        .put(head.toByteArray())
+        .put(result)
+        .array();
+  }
+
+  static <R> Report<R> decode(Errand<R> errand, byte[] bytes) throws IOException {
+    var in = new DataInputStream(new ByteArrayInputStream(bytes));
+    long bytesMoved = in.readLong();
+    var entries = new ArrayList<Coverage.Entry>();
+    var servedBy = new HashMap<Integer, String>();
+    for (int left = in.readInt(); left > 0; left--) {
+      entries.add(Order.readEntry(in));
+      servedBy.put(entries.getLast().partition(), in.readUTF());
+    }
+    int rest = in.available();
+    R result = errand.decodeResult(ByteBuffer.wrap(bytes, bytes.length - rest, rest).slice());
+    return new Report<>(new Covered<>(new Coverage(entries), result), servedBy, bytesMoved);
+  }
+}

@@ -1,0 +1,119 @@
+package depot.cluster.tree;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.wire.Wire;
+import depot.cluster.partition.Partitions;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Covered;
+import depot.plan.Drops;
+import depot.plan.Survey;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/// This node's place in the tree that carries pins and surveys to the partitions. Any node can be
+/// the root, an inner node or a leaf, and keeps nothing between errands.
+public final class Tree {
+  /// The most children of a node; see journal/tree-against-flat-merge.md.
+  public static final int FAN_IN = 16;
+
+  private final Courier courier;
+  private final Suspects suspects;
+  private final int fanIn;
+  private final LongSupplier nanoClock;
+
+  /// @param surveyors platform threads, about one for each core
+  public Tree(
+      Topology topology,
+      Wire wire,
+      Suspects suspects,
+      Partitions partitions,
+      Executor surveyors,
+      int fanIn,
+      LongSupplier nanoClock) {
+    this.courier = new Courier(topology, wire, partitions, surveyors);
+    this.suspects = suspects;
+    this.fanIn = fanIn;
+    this.nanoClock = nanoClock;
+    wire.handle(Courier.METHOD, request -> obey(Order.decode(request)));
+  }
+
+  /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes.
+  public Drops drops() {
+    return new Root();
+  }
+
+  private <R> byte[] obey(Order<R> order) throws IOException {
+    Deadline patience = Deadline.after(order.seconds(), nanoClock);
+    return gather(order.errand(), order.tasks(), order.depth(), patience).encode(order.errand());
+  }
+
+  private <R> Report<R> gather(Errand<R> errand, List<Task> tasks, int depth, Deadline patience) {
+    return new Gather<>(courier, suspects, fanIn, errand, tasks, depth, patience).run();
+  }
+
+  private final class Root implements Drops {
+    private final AtomicLong bytesMoved = new AtomicLong();
+
+    /// Who last answered for each partition, so that a plan pays for a slow replica once. The next
+    /// plan starts again from the placement, which is what balances the load.
+    private final Map<Integer, String> lastServedBy = new ConcurrentHashMap<>();
+
+    @Override
+    public Space space() {
+      return courier.topology().map().space();
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return IntStream.range(0, courier.topology().map().partitions())
+          .boxed()
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    @Override
+    public Coverage pin(Deadline patience) {
+      var all = partitions().stream().map(partition -> new Coverage.Entry(partition, 0, 0));
+      return run(new Errand.Pin(), all.toList(), patience).coverage();
+    }
+
+    @Override
+    public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
+      return run(new Errand.Ask<>(survey, survey.encode()), cut.entries(), patience);
+    }
+
+    @Override
+    public long bytesMoved() {
+      return bytesMoved.get();
+    }
+
+    private <R> Covered<R> run(Errand<R> errand, List<Coverage.Entry> entries, Deadline patience) {
+      Report<R> report = gather(errand, entries.stream().map(this::taskFor).toList(), 0, patience);
+      bytesMoved.addAndGet(report.bytesMoved());
+      lastServedBy.putAll(report.servedBy());
+      return report.covered();
+    }
+
+  private Task taskFor(Coverage.Entry entry) {
+    var nodes = new ArrayList<String>();
+    for (Member replica : courier.topology().map().replicas(entry.partition())) {
+      boolean last = replica.id().equals(lastServedBy.get(entry.partition()));
+      nodes.add(last ? 0 : nodes.size(), replica.id());
+    }
+    return new Task(entry, nodes);
+  }
+
+  }
+}

@@ -1,0 +1,122 @@
+package depot.server;
+
+import depot.cluster.archive.Archive;
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.Role;
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Partitions;
+import depot.cluster.planning.Capacity;
+import depot.cluster.planning.Desk;
+import depot.cluster.planning.Requests;
+import depot.cluster.tree.Suspects;
+import depot.cluster.tree.Tree;
+import depot.cluster.wire.Wire;
+import depot.plan.Outcome;
+import depot.plan.Plan;
+import depot.plan.Planner;
+import depot.plan.Progress;
+import depot.plan.Question;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Assembles a node's part in plans: the tree, the archive, the planner if it is one, and the API.
+final class Planning implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Planning.class);
+  private static final int MOST_QUEUED_SURVEYS = 1_024;
+  private static final long TENDING_GAP_SECONDS = 5;
+
+  private final ThreadPoolExecutor surveyors;
+  private final ScheduledExecutorService tending =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
+  private final Tree tree;
+  private final Archive archive;
+  private final Requests requests;
+
+  Planning(
+      Topology topology,
+      Wire wire,
+      Catalog catalog,
+      Partitions partitions,
+      Path directory,
+      long archiveLimitBytes)
+      throws IOException {
+    Runtime runtime = Runtime.getRuntime();
+    var suspects = new Suspects(topology, wire, System::nanoTime);
+    surveyors = surveyors(runtime.availableProcessors());
+    tree = new Tree(topology, wire, suspects, partitions, surveyors, Tree.FAN_IN, System::nanoTime);
+    archive = new Archive(topology, wire, catalog, suspects, directory, archiveLimitBytes);
+    requests =
+        new Requests(topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
+    if (topology.self().has(Role.PLANNER)) {
+      var capacity = new Capacity(runtime.availableProcessors(), runtime.maxMemory());
+      new Desk(topology.self().id(), capacity, this::answer, System::nanoTime).serve(wire);
+    }
+    var _ =
+        tending.scheduleWithFixedDelay(
+            this::tend, TENDING_GAP_SECONDS, TENDING_GAP_SECONDS, TimeUnit.SECONDS);
+  }
+
+  void addTo(Router router) {
+    var plans = new PlanRoutes(archive);
+    plans.addTo(router);
+    new RequestRoutes(requests, plans, UUID::randomUUID).addTo(router);
+  }
+
+  @Override
+  public void close() {
+    tending.shutdown();
+    surveyors.shutdown();
+  }
+
+  private Outcome answer(
+      String request, Question question, Deadline deadline, Consumer<Progress> progress) {
+    Plan earlier =
+        question.fresh() || question.oneRound() ? null : archive.earlier(question).orElse(null);
+    var planner =
+        new Planner(
+            tree.drops(),
+            archive.publisherFor(request),
+            InstantSource.system(),
+            request.hashCode());
+    Outcome outcome = planner.answer(question, deadline, earlier, progress);
+    if (outcome instanceof Outcome.Issued(Plan plan)) {
+      log.info("Published plan {} with factor {}: {}", plan.id(), plan.factor(), plan.steps());
+    } else {
+      log.warn("Refused {}: {}", question, outcome);
+    }
+    return outcome;
+  }
+
+  private void tend() {
+    try {
+      archive.tend();
+    } catch (IOException | RuntimeException e) {
+      log.warn("The archive is left untended for now: {}", e.toString());
+    }
+  }
+
+  /// Idle threads end, since most nodes are idle most of the day.
+  private static ThreadPoolExecutor surveyors(int cores) {
+    var pool =
+        new ThreadPoolExecutor(
+            cores,
+            cores,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MOST_QUEUED_SURVEYS),
+            Thread.ofPlatform().daemon().name("survey-", 0).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

@@ -1,0 +1,110 @@
+package depot.server;
+
+import static depot.server.PlanRoutes.orUnavailable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.QuestionJson;
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.planning.Requests;
+import depot.cluster.planning.Standing;
+import depot.plan.Progress;
+import depot.plan.Question;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.Supplier;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Asking for a plan, and following a request that was left to run.
+record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomIds) {
+  private static final int LARGEST_QUESTION_BYTES = 64 << 10;
+
+  void addTo(Router router) {
+    router
+        .post("/v1/plans", orUnavailable(this::ask))
+        .get("/v1/requests/{id}", orUnavailable(this::follow))
+        .delete("/v1/requests/{id}", orUnavailable(this::withdraw));
+  }
+
+  private Reply ask(Call call) throws ArchiveUnavailableException, InterruptedException {
+    Question question = question(call);
+    String request = idOf(call, question);
+    if (call.header("Prefer").orElse("").toLowerCase(Locale.ROOT).contains("respond-async")) {
+      return Reply.json(202, describe(request, requests.start(request, question)))
+          .withHeader("Location", "/v1/requests/" + request)
+          .withHeader("Preference-Applied", "respond-async");
+    }
+    Standing end = requests.answer(request, question);
+    if (end instanceof Standing.Published(long plan)) {
+      return plans.created(plan);
+    }
+    throw refusal(end);
+  }
+
+  private Reply follow(Call call) throws ArchiveUnavailableException, InterruptedException {
+    String request = call.path("id");
+    Standing standing = requests.standing(request).orElseThrow(() -> unknown(request));
+    ObjectNode description = describe(request, standing);
+    return standing instanceof Standing.Published(long plan)
+        ? Reply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan))
+        : Reply.json(200, description).withHeader("Cache-Control", "no-store");
+  }
+
+  private Reply withdraw(Call call) throws ArchiveUnavailableException {
+    if (!requests.withdraw(call.path("id"))) {
+      throw unknown(call.path("id"));
+    }
+    return Reply.of(204, "text/plain", new byte[0]);
+  }
+
+  private static Question question(Call call) {
+    try {
+      return QuestionJson.read(call.body(LARGEST_QUESTION_BYTES));
+    } catch (IllegalArgumentException e) {
+      throw new ProblemException(400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /// The question is part of the id, so a key that is used again cannot fetch another's answer.
+  private String idOf(Call call, Question question) {
+    return call.header("Idempotency-Key")
+        .map(key -> key + new String(QuestionJson.write(question), UTF_8))
+        .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)))
+        .orElseGet(randomIds)
+        .toString();
+  }
+
+  private static ObjectNode describe(String request, Standing standing) {
+    ObjectNode tree = JsonMapper.shared().createObjectNode().put("request", request);
+    switch (standing) {
+      case Standing.Published(long plan) -> tree.put("state", "published").put("plan", plan);
+      case Standing.Working(String planner, Progress progress) -> {
+        tree.put("state", "working").put("planner", planner);
+        if (progress != null && Double.isFinite(progress.factor())) {
+          tree.put("seconds", progress.seconds()).put("radius", progress.radius());
+          tree.put("lowerBound", progress.lowerBound()).put("factor", progress.factor());
+        }
+      }
+      case Standing.Refusal _ -> throw refusal(standing);
+    }
+    return tree;
+  }
+
+  /// `state` tells the end of a request from the passing trouble of the node that was asked.
+  private static ProblemException refusal(Standing standing) {
+    ProblemException problem =
+        switch ((Standing.Refusal) standing) {
+          case Standing.Unavailable(String reason, var missing) ->
+              new ProblemException(503, reason).with("missing", missing);
+          case Standing.Unanswerable(String reason) -> new ProblemException(422, reason);
+          case Standing.Busy(String reason) -> new ProblemException(429, reason);
+          case Standing.Withdrawn() -> new ProblemException(410, "the request was withdrawn");
+          case Standing.Failed(String reason) -> new ProblemException(500, reason);
+        };
+    return problem.with("state", "refused");
+  }
+
+  private static ProblemException unknown(String request) {
+    return new ProblemException(404, "there is no recent request '%s'".formatted(request));
+  }
+}

@@ -1,0 +1,161 @@
+package depot.cluster;
+
+import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.catalog.Topology;
+import depot.cluster.wire.Endpoint;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import depot.geometry.Space;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/// Nodes `n0`, `n1`... in one process, each on its own machine; the first three are planners.
+/// Partition p is on nodes p, p + 1 and p + 2, wrapping round.
+public final class FakeNetwork implements ClusterMap {
+  public record Sent(String from, String to, String method) {}
+
+  public final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
+  public final Set<String> dead = ConcurrentHashMap.newKeySet();
+
+  /// Calls to these wait, and are answered if the node wakes in time.
+  public final Set<String> paused = ConcurrentHashMap.newKeySet();
+
+  /// The handlers that are running.
+  public final AtomicInteger underWay = new AtomicInteger();
+
+  private final List<Member> members;
+  private final int partitions;
+  private final Map<String, Wire.Handler> handlers = new ConcurrentHashMap<>();
+
+  public FakeNetwork(int nodes, int partitions) {
+    this.members = IntStream.range(0, nodes).mapToObj(FakeNetwork::numbered).toList();
+    this.partitions = partitions;
+  }
+
+  public Topology topologyOf(String node) {
+    Member self = member(node).orElseThrow();
+    return new Topology() {
+      @Override
+      public Member self() {
+        return self;
+      }
+
+      @Override
+      public ClusterMap map() {
+        return FakeNetwork.this;
+      }
+
+      @Override
+      public void doubt() {}
+    };
+  }
+
+  public Wire wireOf(String node) {
+    return new Wire() {
+      @Override
+      public byte[] call(Endpoint to, String method, byte[] request, Duration timeout)
+          throws WireException {
+        sent.add(new Sent(node, to.node(), method));
+        return deliver(to.node(), method, request, timeout);
+      }
+
+      @Override
+      public void handle(String method, Handler handler) {
+        handlers.put(node + "/" + method, handler);
+      }
+    };
+  }
+
+  private byte[] deliver(String node, String method, byte[] request, Duration timeout)
+      throws WireException {
+    Wire.Handler handler = handlers.get(node + "/" + method);
+    if (handler == null || dead.contains(node)) {
+      throw new WireException(WireException.Kind.UNREACHABLE, node + " is dead");
+    }
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    var reply = new FutureTask<>(() -> run(handler, request));
+    try {
+      while (paused.contains(node) && System.nanoTime() < endNanos) {
+        Thread.sleep(10);
+      }
+      if (!paused.contains(node)) {
+        Thread.startVirtualThread(reply);
+      }
+      return reply.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw new WireException(WireException.Kind.FAILED, e.toString());
+    } catch (InterruptedException | TimeoutException e) {
+      throw new WireException(WireException.Kind.NO_REPLY, e.toString());
+    }
+  }
+
+  private byte[] run(Wire.Handler handler, byte[] request) throws Exception {
+    underWay.incrementAndGet();
+    try {
+      return handler.answer(request);
+    } finally {
+      underWay.decrementAndGet();
+    }
+  }
+
+  private static Member numbered(int number) {
+    List<Role> roles = number < 3 ? List.of(Role.DATA, Role.PLANNER) : List.of(Role.DATA);
+    return new Member("n" + number, "nowhere", 1, 2, "m" + number, roles, List.of());
+  }
+
+  @Override
+  public long epoch() {
+    return 1;
+  }
+
+  @Override
+  public Space space() {
+    return Space.EUCLIDEAN_2;
+  }
+
+  @Override
+  public int partitions() {
+    return partitions;
+  }
+
+  @Override
+  public int copiesToSave() {
+    return 2;
+  }
+
+  @Override
+  public List<Member> members() {
+    return members;
+  }
+
+  @Override
+  public List<Member> membersWith(Role role) {
+    return members.stream().filter(member -> member.has(role)).toList();
+  }
+
+  @Override
+  public Optional<Member> member(String id) {
+    return Optional.of(members.get(Integer.parseInt(id.substring(1))));
+  }
+
+  @Override
+  public List<Member> replicas(int partition) {
+    return IntStream.range(partition, partition + 3)
+        .mapToObj(node -> members.get(node % members.size()))
+        .toList();
+  }
+}

@@ -1,0 +1,206 @@
+package depot.cluster.archive;
+
+import static depot.cluster.archive.SamplePlans.MISSING;
+import static depot.cluster.archive.SamplePlans.at;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import depot.cluster.tree.Suspects;
+import depot.plan.Plan;
+import depot.plan.Publisher;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveTest {
+  private static final long LIMIT_BYTES = 3L * Body.of(at(null, 1, 1)).bytes().length + 30;
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(5, 2);
+  private final FakeCatalog catalog = new FakeCatalog();
+  private final List<Archive> archives = new ArrayList<>();
+
+  @BeforeEach
+  void start() throws IOException {
+    for (Member member : network.members()) {
+      var topology = network.topologyOf(member.id());
+      var wire = network.wireOf(member.id());
+      var suspects = new Suspects(topology, wire, System::nanoTime);
+      Path shelf = directory.resolve(member.id());
+      archives.add(new Archive(topology, wire, catalog, suspects, shelf, LIMIT_BYTES));
+    }
+  }
+
+  /// The third copy of a body is made in the background, and would race the directory's removal.
+  @AfterEach
+  void awaitCopies() {
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
+  void anyNodeReadsBackExactlyWhatWasPublished() throws IOException {
+    Plan plan = publish(at("nightly", 3, 4)).orElseThrow();
+    Listing listing = archives.get(4).latest("nightly").orElseThrow();
+
+    assertThat(archives.get(4).read(listing)).usingRecursiveComparison().isEqualTo(plan);
+    assertThat(archives.get(4).readWithoutRows(listing).lowerBound()).isEqualTo(2);
+    assertThat(archives.get(1).earlier(plan.question()).map(Plan::id)).hasValue(1L);
+  }
+
+  @Test
+  void noVersionFallsBelowThatOfAnyEarlierPlanEvenAPartialOne() throws IOException {
+    assertThat(publish(at(null, 3, 4))).isPresent();
+    assertThat(publish(at(null, 5, MISSING))).isPresent();
+
+    assertThat(publish(at(null, 4, 9))).isEmpty();
+    assertThat(publish(at(null, MISSING, 3))).isEmpty();
+    assertThat(archives.get(2).latest(null).map(Listing::id)).hasValue(1L);
+    assertThat(publish(at(null, 5, 4)).map(Plan::id)).hasValue(3L);
+  }
+
+  @Test
+  void twoPlannersOnOneRequestPublishOnePlan() {
+    Plan first = publish(0, "request", at(null, 1, 1)).orElseThrow();
+    Plan second = publish(1, "request", at(null, 2, 2)).orElseThrow();
+
+    assertThat(second).usingRecursiveComparison().isEqualTo(first);
+  }
+
+  @Test
+  void aPlanIsListedOnlyOnceItIsOnTwoMachines() throws IOException {
+    network.dead.addAll(List.of("n1", "n2", "n3", "n4"));
+    assertThat(publish(at(null, 1, 1))).isEmpty();
+    assertThat(archives.getFirst().latest(null)).isEmpty();
+
+    network.dead.removeAll(List.of("n1", "n4"));
+    network.paused.add("n1");
+    assertThat(publish(at(null, 1, 1))).isPresent();
+    assertThat(copies(latest())).containsExactly("n0", "n4");
+  }
+
+  @Test
+  void unnamedPlansExpireButNamedOnesAndTheLatestStay() throws IOException {
+    publish(at("nightly", 1, 1));
+    publish(at("nightly", 1, 1));
+    publish(at(null, 1, 1));
+    for (int partial = 0; partial < 5; partial++) {
+      publish(at(null, 1, MISSING));
+    }
+
+    assertThat(archives.get(3).before(Long.MAX_VALUE, null, 100).listings())
+        .extracting(listing -> listing.id() + (listing.superseded() ? " superseded" : ""))
+        .containsExactly("8", "7 superseded", "6 superseded", "3 superseded", "2", "1 superseded");
+  }
+
+  @Test
+  void expiredBodiesAreSweptAndTooLateAPlanIsRefused() throws IOException {
+    Publisher.Turn overtaken = turn(1, "overtaken");
+    overtaken.close();
+    for (int plan = 0; plan < 50; plan++) {
+      publish(at(null, 1, 1));
+      archives.getFirst().tend();
+    }
+
+    try (Stream<Path> files = Files.list(directory.resolve("n0"))) {
+      assertThat(files.count()).isBetween(3L, 4L + PlanChain.LONGEST_LAG);
+    }
+    assertThat(overtaken.publish(at(null, 1, 1))).isEmpty();
+  }
+
+  @Test
+  void aDamagedCopyIsNeverServedAndALostOneIsReplaced() throws IOException {
+    Plan plan = publish(at(null, 1, 1)).orElseThrow();
+    await().until(() -> copies(latest()).size() == 3);
+    Path file = directory.resolve("n0").resolve(latest().header().body());
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(file, bytes);
+    network.dead.addAll(List.of("n1", "n2"));
+    assertThatThrownBy(() -> archives.getFirst().read(latest()))
+        .isInstanceOf(ArchiveUnavailableException.class);
+
+    network.dead.remove("n2");
+    assertThat(archives.getFirst().read(latest())).usingRecursiveComparison().isEqualTo(plan);
+    archives.get(2).tend();
+    assertThat(latest().holders()).hasSize(3).contains("n0", "n2").doesNotContain("n1");
+    assertThat(copies(latest())).containsAll(latest().holders());
+  }
+
+  /// Each planner takes its cut during its turn, so none is ever overtaken and has to try again.
+  @Test
+  void concurrentPlannersAllPublishInOrder() throws Exception {
+    var version = new AtomicLong();
+    var versionById = new TreeMap<Long, Long>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Plan>> plans = new ArrayList<>();
+      for (int planner = 0; planner < 12; planner++) {
+        int node = planner % 3;
+        plans.add(threads.submit(() -> publishNewest(node, version)));
+      }
+      for (var plan : plans) {
+        versionById.put(plan.get().id(), plan.get().coverage().entries().getFirst().version());
+      }
+    }
+    assertThat(List.copyOf(versionById.values())).hasSize(12).isSorted();
+  }
+
+  @Test
+  void theTicketsOfADeadPlannerExpire() throws IOException {
+    for (int ticket = 0; ticket < 5; ticket++) {
+      new Chain(catalog)
+          .submit(new Command.Attend("dead " + ticket, true, List.of()), Duration.ZERO);
+    }
+    assertThat(publish(at(null, 1, 1))).isPresent();
+  }
+
+  private Plan publishNewest(int node, AtomicLong version) {
+    try (Publisher.Turn turn = turn(node, UUID.randomUUID().toString())) {
+      return turn.publish(at(null, version.incrementAndGet(), 1)).orElseThrow();
+    }
+  }
+
+  private Optional<Plan> publish(Plan plan) {
+    return publish(0, UUID.randomUUID().toString(), plan);
+  }
+
+  private Optional<Plan> publish(int node, String request, Plan plan) {
+    try (Publisher.Turn turn = turn(node, request)) {
+      return turn.publish(plan);
+    }
+  }
+
+  private Publisher.Turn turn(int node, String request) {
+    Deadline patience = Deadline.after(60, System::nanoTime);
+    return archives.get(node).publisherFor(request).awaitTurn(patience).orElseThrow();
+  }
+
+  private Listing latest() throws IOException {
+    return archives.getFirst().latest(null).orElseThrow();
+  }
+
+  private List<String> copies(Listing listing) {
+    return network.members().stream()
+        .map(Member::id)
+        .filter(node -> Files.exists(directory.resolve(node).resolve(listing.header().body())))
+        .toList();
+  }
+}

@@ -1,0 +1,44 @@
+package depot.cluster.archive;
+
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Small plans, no two alike.
+public final class SamplePlans {
+  /// In place of a version, for a partition that the plan lacks.
+  static final long MISSING = -1;
+
+  private static final AtomicLong made = new AtomicLong();
+
+  private SamplePlans() {}
+
+  public static Plan at(@Nullable String name, long... versions) {
+    List<Coverage.Entry> covered =
+        IntStream.range(0, versions.length)
+            .filter(partition -> versions[partition] != MISSING)
+            .mapToObj(partition -> new Coverage.Entry(partition, versions[partition], 5))
+            .toList();
+    return new Plan(
+        0,
+        Instant.ofEpochSecond(made.incrementAndGet()),
+        new Question(1, 0, 1, 0.1, Siting.ANYWHERE, true, false, true, 0, name),
+        new Coverage(covered),
+        IntStream.range(0, versions.length).filter(p -> versions[p] == MISSING).boxed().toList(),
+        Points.of(Space.EUCLIDEAN_2, 0.1, 0.2),
+        3,
+        new Certificate(Points.of(Space.EUCLIDEAN_2, 0, 0.3, 4.1, 0), new long[] {7, 7}, 2),
+        null,
+        null,
+        List.of());
+  }
+}

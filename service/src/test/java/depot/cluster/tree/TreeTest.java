@@ -1,0 +1,240 @@
+package depot.cluster.tree;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.audit.Audit;
+import depot.audit.Verdict;
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import depot.cluster.partition.Partitions;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.AuditSurvey;
+import depot.plan.Coverage;
+import depot.plan.Covered;
+import depot.plan.Drops;
+import depot.plan.Holding;
+import depot.search.Deadline;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Sixty nodes under a fan-in of four, which makes a tree three or four deep. The survey counts the
+/// drops of each site, so a partition that is lost or doubled changes its result.
+class TreeTest {
+  private static final int NODES = 60;
+  private static final int PARTITIONS = 150;
+  private static final int FAN_IN = 4;
+  private static final AuditSurvey SURVEY =
+      new AuditSurvey(Audit.tally(Points.of(Space.EUCLIDEAN_2, 0.2, 0.2, 0.7, 0.9)));
+  private static final List<Holding> HOLDINGS =
+      IntStream.range(0, PARTITIONS).mapToObj(TreeTest::holding).toList();
+  private static final Coverage CUT = new Coverage(HOLDINGS.stream().map(Holding::entry).toList());
+
+  private final FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
+  private final Set<String> stuck = ConcurrentHashMap.newKeySet();
+  private final Set<String> behind = ConcurrentHashMap.newKeySet();
+  private final Set<String> mistaken = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+  private final List<Tree> trees = network.members().stream().map(this::treeOn).toList();
+  private final Drops drops = trees.getFirst().drops();
+
+  @AfterEach
+  void releaseTheStuck() {
+    finished.complete(true);
+  }
+
+  @Test
+  void pinsAndSurveysCoverEveryPartitionOnce() {
+    assertThat(drops.pin(patience(60))).isEqualTo(CUT);
+    assertWhole(ask(60));
+    assertThat(drops.bytesMoved()).isGreaterThan(2L * PARTITIONS * 20);
+  }
+
+  @Test
+  void noBranchingExceedsTheFanInAndALostNodeDisturbsOnlyItsOwnBranch() {
+    List<Task> tasks =
+        IntStream.range(0, 3_000)
+            .mapToObj(node -> new Task(new Coverage.Entry(node, 0, 0), List.of("node-" + node)))
+            .toList();
+    List<Branch> before = Branch.split(tasks, 16, 0);
+    List<Branch> after = Branch.split(tasks.subList(1, tasks.size()), 16, 0);
+
+    assertThat(before).hasSize(16).allMatch(branch -> branch.tasks().size() < 250);
+    assertThat(before.stream().flatMap(branch -> branch.tasks().stream()))
+        .containsExactlyInAnyOrderElementsOf(tasks);
+    assertThat(after).filteredOn(branch -> !before.contains(branch)).hasSize(1);
+  }
+
+  @Test
+  void aDeadInnerNodeIsReplaced() {
+    network.dead.add(innerNode());
+
+    assertThat(drops.pin(patience(60))).isEqualTo(CUT);
+    assertWhole(ask(60));
+  }
+
+  @Test
+  void aPausedInnerNodeIsWaitedForOnceAndUsedAgainWhenItWakes() {
+    String inner = innerNode();
+    network.paused.add(inner);
+    assertWhole(ask(60));
+
+    network.sent.clear();
+    assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+    assertThat(ordersTo(inner)).isZero();
+
+    network.paused.clear();
+    await()
+        .until(
+            () -> {
+              assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+              return ordersTo(inner) > 0;
+            });
+  }
+
+  @Test
+  void aNodeThatAnswersPingsButNeverFinishesIsHedged() {
+    stuck.addAll(List.of("n0", "n17"));
+    assertWhole(ask(60));
+  }
+
+  @Test
+  void replicasThatAreBehindOrAnswerForAnotherVersionAreNotCounted() {
+    behind.add("n20");
+    mistaken.addAll(List.of("n0", "n21"));
+    assertWhole(ask(60));
+  }
+
+  @Test
+  void aPartitionWithNoReplicaIsLeftOutAndAskedAgainUntilOneReturns() {
+    network.dead.addAll(List.of("n31", "n32", "n33"));
+    var lacking = new ArrayList<>(HOLDINGS);
+    lacking.removeIf(holding -> holding.partition() % NODES == 31);
+    await().until(() -> ask(1).coverage().entries().size() == lacking.size());
+    assertThat(summary(ask(1))).isEqualTo(summary(plainly(lacking)));
+
+    var answer = CompletableFuture.supplyAsync(() -> ask(60));
+    network.sent.clear();
+    await().until(() -> network.sent.stream().anyMatch(sent -> sent.to().equals("n32")));
+    network.dead.remove("n32");
+    assertWhole(answer.join());
+  }
+
+  /// Nodes wake while their hedges are under way, so that rival reports overlap.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodesThatPauseAndWakeAtRandomNeverDoubleAPartition(int seed) throws InterruptedException {
+    var random = new Random(seed);
+    random.ints(25, 1, NODES).forEach(node -> network.paused.add("n" + node));
+    var answer = CompletableFuture.supplyAsync(() -> ask(60));
+    Thread.sleep(600);
+    for (String node : List.copyOf(network.paused)) {
+      Thread.sleep(random.nextInt(30));
+      network.paused.remove(node);
+    }
+    assertWhole(answer.join());
+  }
+
+  /// A child of the root that has children.
+  private String innerNode() {
+    assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+    var children =
+        network.sent.stream()
+            .filter(sent -> sent.method().equals(Courier.METHOD))
+            .collect(groupingBy(FakeNetwork.Sent::from, counting()));
+    return network.sent.stream()
+        .filter(sent -> sent.from().equals("n0") && children.containsKey(sent.to()))
+        .findFirst()
+        .orElseThrow()
+        .to();
+  }
+
+  private long ordersTo(String node) {
+    return network.sent.stream()
+        .filter(new FakeNetwork.Sent("n0", node, Courier.METHOD)::equals)
+        .count();
+  }
+
+  private Covered<Verdict> ask(double seconds) {
+    return drops.ask(CUT, SURVEY, patience(seconds));
+  }
+
+  private static void assertWhole(Covered<Verdict> answer) {
+    assertThat(summary(answer)).isEqualTo(summary(plainly(HOLDINGS)));
+  }
+
+  private static Covered<Verdict> plainly(List<Holding> holdings) {
+    return holdings.stream().map(SURVEY::run).reduce(SURVEY.none(), SURVEY::merge);
+  }
+
+  private static List<Object> summary(Covered<Verdict> answer) {
+    return List.of(answer.coverage(), ByteBuffer.wrap(SURVEY.encodeResult(answer.result())));
+  }
+
+  private static Deadline patience(double seconds) {
+    return Deadline.after(seconds, System::nanoTime);
+  }
+
+  private static Holding holding(int partition) {
+    double[] coordinates = new Random(partition).doubles(2L * (partition + 1)).toArray();
+    return new Holding(
+        partition, partition + 1, List.of(Segment.of(Points.of(Space.EUCLIDEAN_2, coordinates))));
+  }
+
+  private Tree treeOn(Member member) {
+    var topology = network.topologyOf(member.id());
+    var wire = network.wireOf(member.id());
+    return new Tree(
+        topology,
+        wire,
+        new Suspects(topology, wire, System::nanoTime),
+        new FakePartitions(member.id()),
+        Executors.newVirtualThreadPerTaskExecutor(),
+        FAN_IN,
+        System::nanoTime);
+  }
+
+  private final class FakePartitions implements Partitions {
+    private final String node;
+
+    FakePartitions(String node) {
+      this.node = node;
+    }
+
+    @Override
+    public Optional<Coverage.Entry> pin(int partition, Duration patience) {
+      return Optional.of(HOLDINGS.get(partition).entry());
+    }
+
+    @Override
+    public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+      assertThat(network.replicas(partition)).extracting(Member::id).contains(node);
+      if (behind.contains(node) || (stuck.contains(node) && finished.join())) {
+        return Optional.empty();
+      }
+      Holding holding =
+          mistaken.contains(node)
+              ? new Holding(partition, version - 1, List.of())
+              : HOLDINGS.get(partition);
+      return Optional.of(reader.apply(holding));
+    }
+  }
+}
