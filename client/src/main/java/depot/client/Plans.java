@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Asks a cluster for plans, and reads them with their certificates. Safe for any number of threads.
+/// Asks a cluster for plans, and reads them with their certificates. Safe for any number of
+/// threads.
 ///
 /// It remembers the newest plan that it has returned, and [#latest] refuses to return an older one.
 public final class Plans {
@@ -47,8 +48,7 @@ public final class Plans {
     ///
     /// @throws ClusterException if the request was refused; a 503 lists the `missing` partitions
     public Plan await(Consumer<Progress> progress) throws IOException {
-      Request follow =
-          Request.get(path).withTimeout(FOLLOW_TIMEOUT).retryingOnly(Plans::isPassing);
+      Request follow = Request.get(path).withTimeout(FOLLOW_TIMEOUT).retryingOnly(Plans::isPassing);
       while (true) {
         JsonNode standing = json(connection.send(follow));
         if (standing.has("plan")) {
@@ -94,8 +94,8 @@ public final class Plans {
 
   /// The newest complete plan with a name; empty if there is none.
   ///
-  /// @throws ClusterException 409 if it is older than any plan that this object has returned; [#get]
-  ///   or a new object reads an older plan on purpose
+  /// @throws ClusterException 409 if it is older than any plan that this object has returned;
+  ///   [#get] or a new object reads an older plan on purpose
   public Optional<Plan> latest(String name) throws IOException {
     return latestWhere("&name=" + URLEncoder.encode(name, UTF_8));
   }

@@ -159,16 +159,15 @@ final class PlanRoutes {
 
   private static Optional<Long> number(Call call, String name, long least, long most) {
     return call.query(name)
-        .map(
-            text -> {
-              long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
-              if (value < least || value > most) {
-                throw new ProblemException(
-                    400,
-                    "%s must be a whole number from %s to %s, not '%s'"
-                        .formatted(name, least, most, text));
-              }
-              return value;
-            });
+        .map(text -> {
+          long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
+          if (value < least || value > most) {
+            throw new ProblemException(
+                400,
+                "%s must be a whole number from %s to %s, not '%s'"
+                    .formatted(name, least, most, text));
+          }
+          return value;
+        });
   }
 }

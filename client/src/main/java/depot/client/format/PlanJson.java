@@ -3,9 +3,12 @@ package depot.client.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import depot.bound.Certificate;
+import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,8 +34,15 @@ public final class PlanJson {
   ///
   /// @throws BadInputException if either document is malformed, or contradicts itself
   public static Plan read(byte[] planJson, byte[] certificateCsv) {
+    return read(planJson, (space, bound) -> CertificateCsv.read(certificateCsv, space, bound));
+  }
+
+  /// Reads a plan whose certificate is kept in some other form.
+  ///
+  /// @param certificate makes it, given the plan's space and lower bound
+  public static Plan read(byte[] planJson, BiFunction<Space, Double, Certificate> certificate) {
     try {
-      return new PlanReader(Fields.parse(planJson)).read(certificateCsv);
+      return new PlanReader(Fields.parse(planJson)).read(certificate);
     } catch (BadInputException e) {
       throw e;
     } catch (IllegalArgumentException | ArithmeticException e) {

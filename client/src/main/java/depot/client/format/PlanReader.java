@@ -1,5 +1,6 @@
 package depot.client.format;
 
+import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
@@ -8,6 +9,7 @@ import depot.plan.Question;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Reads `plan.json`. A [Plan] derives some of the fields from others, so those are compared here:
@@ -16,7 +18,7 @@ record PlanReader(Fields json) {
   /// The factor may be rounded up, to as few as four decimals.
   private static final double FACTOR_ROUNDING = 1e-4;
 
-  Plan read(byte[] certificateCsv) {
+  Plan read(BiFunction<Space, Double, Certificate> certificate) {
     Space space = Space.named(json.get("space").text());
     List<Fields> sites = json.get("sites").list();
     var places = new Points.Builder(space, sites.size());
@@ -33,7 +35,7 @@ record PlanReader(Fields json) {
             json.get("missing").list().stream().map(Fields::integer).toList(),
             places.build(),
             json.get("radius").number(),
-            CertificateCsv.read(certificateCsv, space, json.get("lowerBound").number()),
+            certificate.apply(space, json.get("lowerBound").number()),
             exact ? service(space, sites) : null,
             movement(),
             steps());

@@ -109,11 +109,10 @@ public final class Archive {
   private Plan read(Listing listing, Body.Extent extent) throws ArchiveUnavailableException {
     return shelves
         .load(listing, extent)
-        .orElseThrow(
-            () ->
-                new ArchiveUnavailableException(
-                    "none of the nodes that hold plan %s, %s, can serve it"
-                        .formatted(listing.id(), listing.holders())))
+        .orElseThrow(() ->
+            new ArchiveUnavailableException(
+                "none of the nodes that hold plan %s, %s, can serve it"
+                    .formatted(listing.id(), listing.holders())))
         .plan()
         .withId(listing.id());
   }

@@ -19,8 +19,8 @@ import java.util.regex.Pattern;
 /// back:  the certificate's coordinates f64... | its weights i64...
 /// ```
 ///
-/// The back can be a hundred times the front, and most readers want only the front. So each has
-/// its own checksum, and the two together are the body's name: a file or a reply proves itself.
+/// The back can be a hundred times the front, and most readers want only the front. So each has its
+/// own checksum, and the two together are the body's name: a file or a reply proves itself.
 ///
 /// @param bytes both parts, or the front alone
 record Body(byte[] bytes) {
@@ -83,8 +83,7 @@ record Body(byte[] bytes) {
     if (bytes[0] != FORMAT) {
       throw new IllegalStateException("a body in format %s, not %s".formatted(bytes[0], FORMAT));
     }
-    Plan plan = PlanJson.read(Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength()));
-    return plan.withCertificate(certificate(plan.space(), plan.lowerBound()));
+    return PlanJson.read(Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength()), this::certificate);
   }
 
   private Certificate certificate(Space space, double lowerBound) {

@@ -10,10 +10,9 @@ record Chain(Catalog catalog) {
     byte[] reply =
         catalog
             .submit(PlanChain.NAME, JsonMapper.shared().writeValueAsBytes(command), timeout)
-            .orElseThrow(
-                () ->
-                    new ArchiveUnavailableException(
-                        "the catalog did not answer within %s ms".formatted(timeout.toMillis())));
+            .orElseThrow(() ->
+                new ArchiveUnavailableException(
+                    "the catalog did not answer within %s ms".formatted(timeout.toMillis())));
     return JsonMapper.shared().readValue(reply, Findings.class);
   }
 }

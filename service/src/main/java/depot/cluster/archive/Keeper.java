@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
 /// Keeps three sound copies of each plan that this node holds, and frees the space of the rest.
 ///
 /// A node that has lost its disk does not know what it had, so the holders look after each other:
-/// the first that has a body copies it to those that lack it, and replaces those that have left.
-/// A node with an empty shelf does nothing, and so costs the catalog nothing.
+/// the first that has a body copies it to those that lack it, and replaces those that have left. A
+/// node with an empty shelf does nothing, and so costs the catalog nothing.
 final class Keeper {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -78,13 +78,12 @@ final class Keeper {
     listings.stream()
         .flatMap(listing -> listing.holders().stream())
         .distinct()
-        .forEach(
-            node ->
-                shelves
-                    .keys(node)
-                    .ifPresentOrElse(
-                        keys -> stock.put(node, keys),
-                        () -> away.put(node, roundsAway.getOrDefault(node, 0) + 1)));
+        .forEach(node ->
+            shelves
+                .keys(node)
+                .ifPresentOrElse(
+                    keys -> stock.put(node, keys),
+                    () -> away.put(node, roundsAway.getOrDefault(node, 0) + 1)));
     roundsAway = away;
     return stock;
   }

@@ -53,8 +53,8 @@ final class Shelves {
     }
   }
 
-  /// Saves a body on enough machines, turning to a further node when one fails or is slow, and
-  /// then starts the remaining copies. Returns the holders, or nothing if too few took it.
+  /// Saves a body on enough machines, turning to a further node when one fails or is slow, and then
+  /// starts the remaining copies. Returns the holders, or nothing if too few took it.
   Optional<List<String>> save(Body body, String key) throws InterruptedException {
     record Receipt(String node, boolean saved) {}
     int needed = topology.map().copiesToSave();
@@ -97,7 +97,7 @@ final class Shelves {
     var holders = new ArrayList<>(listing.holders());
     Set<String> suspect = holders.stream().filter(suspects::contains).collect(Collectors.toSet());
     holders.sort(
-        Comparator.comparing(node -> isSelf(node) ? 0 : suspect.contains(node) ? 2 : 1));
+        Comparator.comparingInt(node -> isSelf(node) ? 0 : suspect.contains(node) ? 2 : 1));
     // First briefly, in case a holder is paused; then patiently, in case all are slow.
     for (long millis : new long[] {usualMillis(bytes), longestMillis(bytes)}) {
       for (String node : holders) {

@@ -101,7 +101,10 @@ public final class Desk {
     if (enquiry.wish() == Wish.WITHDRAW) {
       bulletin.post(new Standing.Withdrawn());
     } else {
-      Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(enquiry.secondsElapsed()).orWhen(bulletin::hasEnded);
+      Deadline deadline =
+          Deadline.after(question.seconds(), nanoClock)
+              .begunAgo(enquiry.secondsElapsed())
+              .orWhen(bulletin::hasEnded);
       Thread.ofPlatform()
           .daemon()
           .name("plan-" + enquiry.request())

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Sees one request through: finds it a planner, and another whenever that one stops answering.
-/// Two planners may then work on it at once, but the chain takes only one plan for a request.
+/// Sees one request through: finds it a planner, and another whenever that one stops answering. Two
+/// planners may then work on it at once, but the chain takes only one plan for a request.
 record Follower(
     Topology topology,
     Wire wire,

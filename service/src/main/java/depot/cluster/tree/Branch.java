@@ -17,14 +17,12 @@ record Branch(String node, List<Task> tasks, boolean leaf) {
     for (Task task : tasks) {
       byNode.computeIfAbsent(task.nodes().getFirst(), _ -> new ArrayList<>()).add(task);
     }
-    SortedMap<Integer, List<String>> groups = new TreeMap<>();
-    for (String node : byNode.keySet()) {
+    SortedMap<Integer, List<Task>> groups = new TreeMap<>();
+    byNode.forEach((node, own) -> {
       int group = byNode.size() <= fanIn ? groups.size() : groupOf(node, fanIn, depth);
-      groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
-    }
-    return groups.values().stream()
-        .map(nodes -> over(nodes, nodes.stream().flatMap(n -> byNode.get(n).stream()).toList()))
-        .toList();
+      groups.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(own);
+    });
+    return groups.values().stream().map(Branch::headedByFirstNode).toList();
   }
 
   /// A leaf answers for itself alone: whoever called it turns to the other replicas.
@@ -32,9 +30,10 @@ record Branch(String node, List<Task> tasks, boolean leaf) {
     return new Branch(node, tasks.stream().map(task -> task.on(List.of(node))).toList(), true);
   }
 
-  private static Branch over(List<String> nodes, List<Task> tasks) {
-    String head = nodes.getFirst();
-    return nodes.size() == 1 ? leaf(head, tasks) : new Branch(head, tasks, false);
+  private static Branch headedByFirstNode(List<Task> tasks) {
+    String head = tasks.getFirst().nodes().getFirst();
+    boolean alone = tasks.getLast().nodes().getFirst().equals(head);
+    return alone ? leaf(head, tasks) : new Branch(head, tasks, false);
   }
 
   /// Names differ in a digit or two, so the hash is stirred as in SplitMix64.

@@ -2,9 +2,9 @@ package depot.cluster.tree;
 
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Partitions;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
-import depot.cluster.partition.Partitions;
 import depot.plan.Coverage;
 import depot.search.Deadline;
 import java.io.IOException;

@@ -12,9 +12,9 @@ import java.util.function.LongSupplier;
 
 /// Tells a silent node from a busy one, by pinging it, and remembers the silent.
 ///
-/// A plan makes dozens of round trips, and only the first should wait for a paused node. Nothing
-/// is sent unless someone is waiting on a node or wants to use a suspect, so an idle cluster is
-/// quiet. A wrong verdict costs some repeated work and never a wrong answer.
+/// A plan makes dozens of round trips, and only the first should wait for a paused node. Nothing is
+/// sent unless someone is waiting on a node or wants to use a suspect, so an idle cluster is quiet.
+/// A wrong verdict costs some repeated work and never a wrong answer.
 public final class Suspects {
   private static final String METHOD = "tree.ping";
   private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();

@@ -2,8 +2,8 @@ package depot.cluster.tree;
 
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
-import depot.cluster.wire.Wire;
 import depot.cluster.partition.Partitions;
+import depot.cluster.wire.Wire;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Covered;
@@ -106,14 +106,13 @@ public final class Tree {
       return report.covered();
     }
 
-  private Task taskFor(Coverage.Entry entry) {
-    var nodes = new ArrayList<String>();
-    for (Member replica : courier.topology().map().replicas(entry.partition())) {
-      boolean last = replica.id().equals(lastServedBy.get(entry.partition()));
-      nodes.add(last ? 0 : nodes.size(), replica.id());
+    private Task taskFor(Coverage.Entry entry) {
+      var nodes = new ArrayList<String>();
+      for (Member replica : courier.topology().map().replicas(entry.partition())) {
+        boolean last = replica.id().equals(lastServedBy.get(entry.partition()));
+        nodes.add(last ? 0 : nodes.size(), replica.id());
+      }
+      return new Task(entry, nodes);
     }
-    return new Task(entry, nodes);
-  }
-
   }
 }

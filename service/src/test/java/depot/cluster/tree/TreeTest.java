@@ -103,11 +103,10 @@ class TreeTest {
 
     network.paused.clear();
     await()
-        .until(
-            () -> {
-              assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
-              return ordersTo(inner) > 0;
-            });
+        .until(() -> {
+          assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+          return ordersTo(inner) > 0;
+        });
   }
 
   @Test
