@@ -1,5 +1,6 @@
 package depot.index;
 
+import depot.geometry.Grid;
 import java.util.ArrayDeque;
 
 /// A cursor over the places of a segment, in Z-order. It starts before the first.
@@ -32,6 +33,24 @@ public final class Places {
     leaf = reader.places(node);
     place = 0;
     return true;
+  }
+
+  /// In place of the first [#next]: moves to the first place after a given one, down one path.
+  boolean firstAfter(double[] passed) {
+    while (!unread.isEmpty() && !unread.getFirst().isLeaf()) {
+      Node node = unread.pop();
+      Node right = reader.right(node);
+      unread.push(right);
+      if (Grid.compare(reader.leastPlace(right), 0, passed, 0, axes) > 0) {
+        unread.push(reader.left(node));
+      }
+    }
+    while (next()) {
+      if (Grid.compare(coordinates(), offset(), passed, 0, axes) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// Holds the current place at [#offset], until the next move.

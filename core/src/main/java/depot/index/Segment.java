@@ -7,6 +7,7 @@ import depot.geometry.ZOrder;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
@@ -60,6 +61,22 @@ public final class Segment {
 
   /// Streams the drops of all the parts into one segment, in a few kilobytes for each part.
   public static void merge(Space space, List<Segment> parts, Sink sink) {
+    merge(space, parts, Optional.empty(), Long.MAX_VALUE, sink);
+  }
+
+  /// A segment on the heap with the next places of all the parts, in Z-order. It depends on their
+  /// drops alone, not on how the parts divide them.
+  ///
+  /// @param after the last place of the page before
+  public static Segment page(
+      Space space, List<Segment> parts, Optional<double[]> after, int mostPlaces) {
+    var sink = new HeapSink();
+    merge(space, parts, after, mostPlaces, sink);
+    return sink.segment();
+  }
+
+  private static void merge(
+      Space space, List<Segment> parts, Optional<double[]> after, long mostPlaces, Sink sink) {
     var heads =
         new PriorityQueue<Places>((a, b) ->
             Grid.compare(a.coordinates(), a.offset(), b.coordinates(), b.offset(), space.axes()));
@@ -69,13 +86,16 @@ public final class Segment {
             "a segment of %s among those of %s".formatted(part.space, space));
       }
       Places places = part.places();
-      if (places.next()) {
+      if (after.isPresent() ? places.firstAfter(after.get()) : places.next()) {
         heads.add(places);
       }
     }
     var writer = new SegmentWriter(space, sink);
     while (!heads.isEmpty()) {
       Places least = heads.remove();
+      if (writer.places() == mostPlaces && !writer.endsWith(least.coordinates(), least.offset())) {
+        break;
+      }
       writer.add(least.coordinates(), least.offset(), least.count());
       if (least.next()) {
         heads.add(least);

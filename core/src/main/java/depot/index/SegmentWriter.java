@@ -18,6 +18,7 @@ final class SegmentWriter {
   private final int[] splitBefore = new int[Leaf.CAPACITY + 1];
   private final ArrayDeque<Subtree> path = new ArrayDeque<>();
   private long written;
+  private long placesAdded;
 
   SegmentWriter(Space space, Segment.Sink sink) {
     this.space = space;
@@ -42,11 +43,22 @@ final class SegmentWriter {
       }
       waiting.coordinates[waiting.size * axes + axis] = value + 0.0;
     }
+    placesAdded++;
     waiting.counts[waiting.size] = count;
     splitBefore[waiting.size++] = split;
     if (waiting.size > Leaf.CAPACITY) {
       writeLeaf();
     }
+  }
+
+  long places() {
+    return placesAdded;
+  }
+
+  /// Whether this is the place that was added last. There must be one.
+  boolean endsWith(double[] coordinates, int offset) {
+    int last = (waiting.size - 1) * axes;
+    return Grid.compare(waiting.coordinates, last, coordinates, offset, axes) == 0;
   }
 
   void finish() {

@@ -1,0 +1,88 @@
+package depot.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.DropBlock;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Saves batches in a cluster's partitions, and reads their drops back. Safe for any number of
+/// threads; [Backfill] keeps many batches in flight.
+public final class PartitionClient {
+  /// On the reply to a batch: the URL of the partition's leader, where the next is best sent.
+  public static final String LEADER_HEADER = "Depot-Leader";
+
+  /// A page of drops as the bytes of a [Segment].
+  public static final String SEGMENT_MEDIA_TYPE = "application/vnd.depot.segment";
+
+  /// By then a paused leader has been replaced, and another node can do better.
+  private static final Duration SMALL_BATCH_TIMEOUT = Duration.ofMillis(2500);
+
+  private static final int SLOWEST_BYTES_A_MILLISECOND = 50;
+
+  /// What never changes about a cluster. Its partitions are numbered from 0.
+  public record Shape(Space space, int partitions) {}
+
+  private final Connection connection;
+  private final Map<Integer, URI> leaders = new ConcurrentHashMap<>();
+
+  public PartitionClient(Connection connection) {
+    this.connection = connection;
+  }
+
+  public Shape shape() throws IOException {
+    JsonNode shape = connection.getJson("/v1/partitions");
+    return new Shape(Space.named(shape.path("space").asString()), shape.path("partitions").asInt());
+  }
+
+  /// Saves a batch exactly once, however often it has to be sent, now or by a later call.
+  ///
+  /// @param id of the caller's choosing, and never used for other drops in this partition
+  /// @throws ClusterException with status 409 if it was
+  /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
+  public Saved save(int partition, String id, Points drops) throws IOException {
+    byte[] block = DropBlock.encode(drops);
+    String path =
+        "/v1/partitions/%s/batches/%s"
+            .formatted(partition, URLEncoder.encode(id, UTF_8).replace("+", "%20"));
+    Request request =
+        Request.of("PUT", path, DropBlock.MEDIA_TYPE, block)
+            .withTimeout(
+                SMALL_BATCH_TIMEOUT.plusMillis(block.length / SLOWEST_BYTES_A_MILLISECOND));
+    URI leader = leaders.get(partition);
+    HttpResponse<byte[]> reply =
+        connection.send(leader == null ? request : request.preferring(leader));
+    reply
+        .headers()
+        .firstValue(LEADER_HEADER)
+        .ifPresent(url -> leaders.put(partition, URI.create(url)));
+    JsonNode saved = JsonMapper.shared().readTree(reply.body());
+    return new Saved(partition, saved.path("version").asLong(), saved.path("drops").asLong());
+  }
+
+  /// Hands over the drops of a partition at a version that a recent plan named, page by page.
+  ///
+  /// @throws ClusterException with status 410 if the version is no longer kept
+  public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
+    var next = Optional.of("/v1/partitions/%s/drops?version=%s".formatted(partition, version));
+    while (next.isPresent()) {
+      HttpResponse<byte[]> page =
+          connection.send(Request.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
+      pages.accept(Segment.open(MemorySegment.ofArray(page.body())));
+      next = page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
+    }
+  }
+}

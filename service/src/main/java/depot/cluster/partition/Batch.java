@@ -1,0 +1,67 @@
+package depot.cluster.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.DropBlock;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.store.BatchKey;
+import depot.store.Digest;
+import java.util.ArrayList;
+import java.util.List;
+
+/// A batch as the log takes it: cut into blocks that each fit one entry. The blocks depend on the
+/// drops and their order alone, so the digest is the same whatever form the client sent.
+public record Batch(BatchKey key, List<byte[]> blocks) {
+  /// A mebibyte of doubles.
+  private static final int BLOCK_COORDINATES = 1 << 17;
+
+  /// Encodes drops as they come, so that a large batch is never on the heap as doubles.
+  public static final class Builder {
+    private final Points.Builder waiting;
+    private final int blockDrops;
+    private final List<byte[]> blocks = new ArrayList<>();
+    private int drops;
+
+    public Builder(Space space) {
+      this.waiting = new Points.Builder(space);
+      this.blockDrops = BLOCK_COORDINATES / space.axes();
+    }
+
+    /// Adding this many at a time saves a copy.
+    public int blockDrops() {
+      return blockDrops;
+    }
+
+    public int drops() {
+      return drops;
+    }
+
+    public void add(Points more) {
+      drops += more.size();
+      if (waiting.size() == 0 && more.size() == blockDrops) {
+        blocks.add(DropBlock.encode(more));
+        return;
+      }
+      for (int drop = 0, size = more.size(); drop < size; drop++) {
+        waiting.add(more, drop);
+        if (waiting.size() == blockDrops) {
+          endBlock();
+        }
+      }
+    }
+
+    public Batch build(String id) {
+      if (waiting.size() > 0) {
+        endBlock();
+      }
+      var key = new BatchKey(Digest.of(List.of(id.getBytes(UTF_8))), Digest.of(blocks));
+      return new Batch(key, List.copyOf(blocks));
+    }
+
+    private void endBlock() {
+      blocks.add(DropBlock.encode(waiting.build()));
+      waiting.clear();
+    }
+  }
+}

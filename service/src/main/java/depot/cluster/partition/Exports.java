@@ -1,0 +1,90 @@
+package depot.cluster.partition;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import depot.geometry.Space;
+import depot.index.Segment;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+
+/// Reads a partition's drops at a version, a page at a time, from any node. A page is named by the
+/// place before it, so any replica can serve any page, and nothing is held between them.
+public final class Exports {
+  /// A page with fewer places is the last.
+  public static final int PAGE_PLACES = 65_536;
+
+  private static final String PAGE = "partition.page";
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /// A page, or why there is none.
+  public sealed interface Outcome {
+    record Page(Segment places) implements Outcome {}
+
+    /// Every replica has passed the version and let it go.
+    record Gone() implements Outcome {}
+
+    record Unavailable() implements Outcome {}
+  }
+
+  /// The whole reply of a replica that has let the version go. One that cannot say sends nothing.
+  private static final byte[] GONE = {0};
+
+  private final Topology topology;
+  private final Wire wire;
+  private final PartitionHost host;
+
+  public Exports(Topology topology, Wire wire, PartitionHost host) {
+    this.topology = topology;
+    this.wire = wire;
+    this.host = host;
+    wire.handle(PAGE, this::serve);
+  }
+
+  /// Asks each replica in turn.
+  ///
+  /// @param after the coordinates of the last place of the page before; none for the first page
+  public Outcome page(int partition, long version, double[] after) {
+    var request = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + after.length * Double.BYTES);
+    request.putInt(partition).putLong(version).asDoubleBuffer().put(after);
+    var replicas = topology.map().replicas(partition);
+    boolean gone = !replicas.isEmpty();
+    for (Member replica : replicas) {
+      byte[] reply = ask(replica, request.array());
+      if (reply.length > GONE.length) {
+        return new Outcome.Page(Segment.open(MemorySegment.ofArray(reply)));
+      }
+      gone &= Arrays.equals(reply, GONE);
+    }
+    topology.doubt();
+    return gone ? new Outcome.Gone() : new Outcome.Unavailable();
+  }
+
+  private byte[] ask(Member replica, byte[] request) {
+    try {
+      return wire.call(replica.endpoint(), PAGE, request, TIMEOUT);
+    } catch (WireException silent) {
+      return new byte[0];
+    }
+  }
+
+  private byte[] serve(byte[] bytes) {
+    Space space = topology.map().space();
+    var request = ByteBuffer.wrap(bytes);
+    int partition = request.getInt();
+    long version = request.getLong();
+    var place = new double[space.axes()];
+    Optional<double[]> after = Optional.of(place).filter(_ -> request.hasRemaining());
+    after.ifPresent(request.asDoubleBuffer()::get);
+    return host.read(
+            partition, version, held -> Segment.page(space, held.segments(), after, PAGE_PLACES))
+        .map(page -> page.bytes().toArray(JAVA_BYTE))
+        .orElseGet(() -> host.hasLetGo(partition, version) ? GONE : new byte[0]);
+  }
+}

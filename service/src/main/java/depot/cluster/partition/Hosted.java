@@ -1,0 +1,69 @@
+package depot.cluster.partition;
+
+import depot.cluster.partition.Answer.Kind;
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.replication.Reply;
+import depot.plan.Holding;
+import depot.store.Lease;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/// This node's replica of one partition.
+record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes) {
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
+
+  /// A follower hears of a commit a little after the leader has answered.
+  private static final Duration CATCH_UP = Duration.ofMillis(200);
+
+  /// With more runs than this, merging has fallen behind and batches must wait for it.
+  private static final int MOST_RUNS = 200;
+
+  Optional<String> leader() {
+    return replica.status().leader().map(Peer::id);
+  }
+
+  Answer submit(Command command, byte[] encoded) throws InterruptedException, ExecutionException {
+    if (command instanceof Command.Save && replica.status().phase() == Phase.LEADING) {
+      if (roomBytes.getAsLong() < 0) {
+        return Answer.of(Kind.REFUSED, "the disk of its leader is nearly full");
+      }
+      if (machine.store().filter(store -> store.liveRuns() > MOST_RUNS).isPresent()) {
+        return Answer.of(Kind.BUSY, "its leader must compact first");
+      }
+    }
+    return switch (replica.submit(encoded, COMMIT_TIMEOUT).get()) {
+      case Reply.Done(byte[] value) -> Answer.decode(value);
+      case Reply.NotLeader(Optional<Peer> leader) ->
+          Answer.of(Kind.ELSEWHERE, leader.map(Peer::id).orElse(""));
+      case Reply.Overloaded() -> Answer.of(Kind.BUSY, "its leader has too much in flight");
+      case Reply.Unavailable(String reason) -> Answer.of(Kind.UNKNOWN, reason);
+    };
+  }
+
+  <R> Optional<R> read(long version, Function<Holding, R> reader) {
+    if (!replica.status().phase().running()) {
+      return Optional.empty();
+    }
+    try {
+      return machine.use(store -> {
+        store.awaitVersion(version, CATCH_UP);
+        return store.read(version).map(lease -> readAndClose(lease, reader));
+      });
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static <R> R readAndClose(Lease lease, Function<Holding, R> reader) {
+    try (lease) {
+      return reader.apply(lease.holding());
+    }
+  }
+}

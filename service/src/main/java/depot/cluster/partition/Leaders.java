@@ -1,0 +1,143 @@
+package depot.cluster.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Answer.Kind;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import depot.search.Deadline;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
+
+/// Carries a command to whichever node leads its partition, from any node. Commands may be applied
+/// twice, so one whose fate is unknown is simply sent again.
+final class Leaders {
+  static final String SUBMIT = "partition.submit";
+
+  /// Answers with the id of the node that the replica follows, or its own, or nothing.
+  static final String WHO_LEADS = "partition.leader";
+
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration SUSPICION = Duration.ofMillis(300);
+
+  private final Topology topology;
+  private final Wire wire;
+  private final IntFunction<Optional<String>> localBelief;
+  private final Map<Integer, String> lastLeader = new ConcurrentHashMap<>();
+
+  /// @param localBelief who leads a partition, according to this node's own replica of it
+  Leaders(Topology topology, Wire wire, IntFunction<Optional<String>> localBelief) {
+    this.topology = topology;
+    this.wire = wire;
+    this.localBelief = localBelief;
+  }
+
+  /// Returns a leader's answer, or [Kind#UNKNOWN] once the deadline has passed.
+  Answer submit(Command command, Deadline deadline) throws InterruptedException {
+    byte[] encoded = command.encode();
+    Answer answer = tryEach(command.partition(), encoded, deadline);
+    while (answer.kind() == Kind.UNKNOWN && !deadline.passed()) {
+      topology.doubt();
+      Thread.sleep(PAUSE);
+      answer = tryEach(command.partition(), encoded, deadline);
+    }
+    return answer;
+  }
+
+  /// Asks each node that might lead, once, the likeliest first.
+  private Answer tryEach(int partition, byte[] command, Deadline deadline)
+      throws InterruptedException {
+    var untried = new ArrayDeque<String>();
+    localBelief.apply(partition).ifPresent(untried::add);
+    Optional.ofNullable(lastLeader.get(partition)).ifPresent(untried::add);
+    topology.map().replicas(partition).forEach(replica -> untried.add(replica.id()));
+    var tried = new HashSet<String>();
+    String trouble = "it has no leader";
+    while (!untried.isEmpty() && !deadline.passed()) {
+      Optional<Member> node = topology.map().member(untried.removeFirst());
+      if (node.isEmpty() || !tried.add(node.get().id())) {
+        continue;
+      }
+      Answer answer = attempt(partition, node.get(), command, deadline);
+      switch (answer.kind()) {
+        case ELSEWHERE -> untried.addFirst(answer.text());
+        case UNKNOWN -> trouble = answer.text();
+        case DONE, CONFLICT, INCOMPLETE, BUSY, REFUSED -> {
+          lastLeader.put(partition, node.get().id());
+          return answer.from(node.get().id());
+        }
+      }
+    }
+    return Answer.of(Kind.UNKNOWN, trouble);
+  }
+
+  /// A slow leader and a paused one look alike. Sending again would only add to a slow one's load,
+  /// so this waits for as long as the other replicas have elected nobody else.
+  private Answer attempt(int partition, Member node, byte[] command, Deadline deadline)
+      throws InterruptedException {
+    var call = new FutureTask<>(() -> call(node, command, deadline));
+    Thread.startVirtualThread(call);
+    try {
+      while (!deadline.passed()) {
+        try {
+          return call.get(
+              Math.min(SUSPICION.toNanos(), deadline.timeLeft().toNanos()), NANOSECONDS);
+        } catch (TimeoutException slow) {
+          Optional<String> successor = successorOf(node, partition, deadline);
+          if (successor.isPresent() && !call.isDone()) {
+            lastLeader.put(partition, successor.get());
+            return Answer.of(Kind.ELSEWHERE, successor.get());
+          }
+        }
+      }
+      return Answer.of(Kind.UNKNOWN, "node %s did not answer in time".formatted(node.id()));
+    } catch (ExecutionException bug) {
+      throw new IllegalStateException(bug.getCause());
+    } finally {
+      call.cancel(true);
+    }
+  }
+
+  private Answer call(Member node, byte[] command, Deadline deadline) {
+    try {
+      Duration timeout = deadline.timeLeft().plus(PAUSE);
+      return Answer.decode(wire.call(node.endpoint(), SUBMIT, command, timeout));
+    } catch (WireException failure) {
+      Kind kind = failure.kind() == WireException.Kind.OVERLOADED ? Kind.BUSY : Kind.UNKNOWN;
+      return Answer.of(kind, "node %s: %s".formatted(node.id(), failure.getMessage()));
+    }
+  }
+
+  /// Another replica that says that it leads.
+  private Optional<String> successorOf(Member node, int partition, Deadline deadline) {
+    List<Member> replicas = topology.map().replicas(partition);
+    return replicas.stream()
+        .filter(other -> !other.id().equals(node.id()) && !deadline.passed())
+        .filter(other -> leads(other, partition))
+        .map(Member::id)
+        .findFirst();
+  }
+
+  private boolean leads(Member node, int partition) {
+    byte[] question = ByteBuffer.allocate(Integer.BYTES).putInt(partition).array();
+    try {
+      byte[] leader = wire.call(node.endpoint(), WHO_LEADS, question, SUSPICION);
+      return new String(leader, UTF_8).equals(node.id());
+    } catch (WireException silent) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package depot.cluster.partition;
+
+import depot.client.format.DropBlock;
+import depot.cluster.partition.Answer.Kind;
+import depot.cluster.replication.StateMachine;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.DamagedSegmentException;
+import depot.plan.Coverage;
+import depot.store.Part;
+import depot.store.PartitionStore;
+import depot.store.Saving;
+import depot.store.Tuning;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A partition's replicated state: its log, applied to a [PartitionStore].
+final class PartitionMachine implements StateMachine, AutoCloseable {
+  /// Work on a store, which may find it damaged.
+  interface Use<R> {
+    Optional<R> of(PartitionStore store) throws IOException, InterruptedException;
+  }
+
+  private final int partition;
+  private final Space space;
+  private final Path scratch;
+  private final Tuning tuning;
+  private final InstantSource clock;
+  private final Consumer<String> onDamage;
+  private volatile @Nullable PartitionStore store;
+
+  /// Has no state until it is restored.
+  ///
+  /// @param onDamage must have this replica restored from a peer
+  PartitionMachine(
+      int partition,
+      Space space,
+      Path scratch,
+      Tuning tuning,
+      InstantSource clock,
+      Consumer<String> onDamage) {
+    this.partition = partition;
+    this.space = space;
+    this.scratch = scratch;
+    this.tuning = tuning;
+    this.clock = clock;
+    this.onDamage = onDamage;
+  }
+
+  @Override
+  public void restore(Path checkpoint) throws IOException {
+    close();
+    try {
+      store = new PartitionStore(partition, space, checkpoint, scratch, tuning, clock);
+    } catch (DamagedSegmentException | IllegalArgumentException damage) {
+      throw new IOException(
+          "%s is unusable: %s".formatted(checkpoint, damage.getMessage()), damage);
+    }
+  }
+
+  @Override
+  public byte[] apply(byte[] command) throws IOException {
+    Use<Answer> step;
+    try {
+      step = parse(command);
+    } catch (IllegalArgumentException malformed) {
+      return Answer.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage()).encode();
+    }
+    return use(step).orElseThrow(this::unusable).encode();
+  }
+
+  @Override
+  public void checkpoint(Path directory) throws IOException {
+    store().orElseThrow(this::unusable).checkpoint(directory);
+  }
+
+  /// Empty if there is no store just now, if it proves damaged, or if the thread is interrupted.
+  <R> Optional<R> use(Use<R> use) throws IOException {
+    PartitionStore current = store;
+    try {
+      return current == null ? Optional.empty() : use.of(current);
+    } catch (DamagedSegmentException | InternalError damage) {
+      // The error is how the JVM reports a mapped file that is cut short or cannot be read.
+      if (current == store) {
+        onDamage.accept("partition %s: %s".formatted(partition, damage.getMessage()));
+      }
+      return Optional.empty();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    } catch (UncheckedIOException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  Optional<PartitionStore> store() {
+    return Optional.ofNullable(store);
+  }
+
+  @Override
+  public void close() throws IOException {
+    PartitionStore old = store;
+    store = null;
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  private Use<Answer> parse(byte[] bytes) {
+    Command command = Command.decode(bytes);
+    if (command.partition() != partition) {
+      throw new IllegalArgumentException(
+          "it is for partition %s, not %s".formatted(command.partition(), partition));
+    }
+    return switch (command) {
+      case Command.Pin _ -> current -> Optional.of(answer(current.pin()));
+      case Command.Save(int _, Part part, var encoded) -> {
+        var block = DropBlock.open(space, encoded);
+        Points drops = block.drops(0, block.size());
+        yield current -> Optional.of(answer(current.save(part, drops)));
+      }
+    };
+  }
+
+  private static Answer answer(Coverage.Entry pinned) {
+    return new Answer(Kind.DONE, pinned.version(), pinned.drops(), "");
+  }
+
+  private static Answer answer(Saving saving) {
+    return switch (saving) {
+      case Saving.Saved(long version, int drops) -> new Answer(Kind.DONE, version, drops, "");
+      case Saving.Conflict(long version) -> new Answer(Kind.CONFLICT, version, 0, "");
+      case Saving.Incomplete() -> Answer.of(Kind.INCOMPLETE, "some of its parts were crowded out");
+    };
+  }
+
+  private IOException unusable() {
+    return new IOException("partition %s must be restored first".formatted(partition));
+  }
+}

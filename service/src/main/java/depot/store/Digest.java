@@ -1,0 +1,41 @@
+package depot.store;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+
+/// The first 128 bits of a SHA-256. Among a trillion of them, the chance that any two agree by
+/// accident is about 1e-15.
+public record Digest(long high, long low) implements Comparable<Digest> {
+  public static final int BYTES = 2 * Long.BYTES;
+
+  /// The digest of the pieces, one after another.
+  public static Digest of(List<byte[]> pieces) {
+    try {
+      var sha = MessageDigest.getInstance("SHA-256");
+      pieces.forEach(sha::update);
+      return read(ByteBuffer.wrap(sha.digest()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  static Digest read(ByteBuffer bytes) {
+    return new Digest(bytes.getLong(), bytes.getLong());
+  }
+
+  void write(ByteBuffer bytes) {
+    bytes.putLong(high).putLong(low);
+  }
+
+  @Override
+  public int compareTo(Digest other) {
+    return high != other.high ? Long.compare(high, other.high) : Long.compare(low, other.low);
+  }
+
+  @Override
+  public String toString() {
+    return "%016x%016x".formatted(high, low);
+  }
+}

@@ -1,0 +1,95 @@
+package depot.store;
+
+import depot.index.DamagedSegmentException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// What a checkpoint holds. Big-endian:
+///
+/// ```
+/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 runs parts pins seal:4
+/// runs     = count:4 (length:1 file name)*
+/// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
+/// pins     = count:4 (version:8 usedAtMillis:8)*
+/// ```
+record Manifest(
+    int partition,
+    long version,
+    long drops,
+    List<String> runs,
+    List<Part> parts,
+    SortedMap<Long, Long> pins) {
+  static final String FILE_NAME = "manifest";
+
+  private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
+  private static final byte FORMAT = 1;
+  private static final int FIXED_BYTES = 37 + Seal.BYTES;
+
+  Manifest {
+    for (String run : runs) {
+      if (!run.matches("\\d+-\\d+\\.[a-z]+")) {
+        throw new IllegalArgumentException("'%s' is not the name of a run".formatted(run));
+      }
+    }
+  }
+
+  static Manifest empty(int partition) {
+    return new Manifest(partition, 0, 0, List.of(), List.of(), new TreeMap<>());
+  }
+
+  static Manifest decode(byte[] sealed) {
+    ByteBuffer bytes = Seal.open(sealed, 0, "the manifest");
+    try {
+      int magic = bytes.getInt();
+      byte format = bytes.get();
+      if (magic != MAGIC || format != FORMAT) {
+        throw new IllegalArgumentException("it has format %s, not %s".formatted(format, FORMAT));
+      }
+      return decodeBody(bytes);
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new DamagedSegmentException("the manifest makes no sense: " + e);
+    }
+  }
+
+  private static Manifest decodeBody(ByteBuffer bytes) {
+    int partition = bytes.getInt();
+    long version = bytes.getLong();
+    long drops = bytes.getLong();
+    var runs = new ArrayList<String>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      var name = new byte[Byte.toUnsignedInt(bytes.get())];
+      bytes.get(name);
+      runs.add(new String(name, StandardCharsets.US_ASCII));
+    }
+    var parts = new ArrayList<Part>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      parts.add(Part.read(bytes));
+    }
+    var pins = new TreeMap<Long, Long>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      pins.put(bytes.getLong(), bytes.getLong());
+    }
+    return new Manifest(partition, version, drops, runs, parts, pins);
+  }
+
+  byte[] encode() {
+    int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
+    var bytes =
+        ByteBuffer.allocate(
+            FIXED_BYTES + runsBytes + parts.size() * Part.BYTES + pins.size() * 2 * Long.BYTES);
+    bytes.putInt(MAGIC).put(FORMAT).putInt(partition).putLong(version).putLong(drops);
+    bytes.putInt(runs.size());
+    runs.forEach(
+        name -> bytes.put((byte) name.length()).put(name.getBytes(StandardCharsets.US_ASCII)));
+    bytes.putInt(parts.size());
+    parts.forEach(part -> part.write(bytes));
+    bytes.putInt(pins.size());
+    pins.forEach((pinned, usedAtMillis) -> bytes.putLong(pinned).putLong(usedAtMillis));
+    return Seal.close(bytes, 0);
+  }
+}

@@ -1,0 +1,51 @@
+package depot.store;
+
+import depot.index.Segment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/// The newest live runs of a partition, which are to become one.
+record Merge(List<Run> inputs) {
+  /// Smaller runs count as this large, so that crumbs do not form tiers of their own.
+  private static final long LEAST_WEIGHT_BYTES = 16 << 10;
+
+  /// Size-tiered: starts at the oldest run that the newer ones together outweigh `ratio` times.
+  /// When there is none, sizes fall geometrically, so the runs are logarithmic in number.
+  ///
+  /// @param roomBytes the most that the inputs may weigh
+  static Optional<Merge> choose(List<Run> live, double ratio, LongSupplier roomBytes) {
+    int first = live.size();
+    long newerBytes = 0;
+    for (int run = live.size() - 1; run >= 0; run--) {
+      long bytes = Math.max(live.get(run).sizeBytes(), LEAST_WEIGHT_BYTES);
+      if (newerBytes >= ratio * bytes && newerBytes + bytes <= roomBytes.getAsLong()) {
+        first = run;
+      }
+      newerBytes += bytes;
+    }
+    return first == live.size()
+        ? Optional.empty()
+        : Optional.of(new Merge(live.subList(first, live.size())));
+  }
+
+  Run writeInto(Path directory, BooleanSupplier abandoned) throws IOException {
+    var span = new Span(inputs.getFirst().span().from(), inputs.getLast().span().to());
+    List<Segment> segments = inputs.stream().map(Run::segment).toList();
+    try (var writer = new RunWriter(directory.resolve(span + ".merged"), abandoned)) {
+      Segment.merge(segments.getFirst().space(), segments, writer);
+      ReceiptTable.merge(inputs.stream().map(Run::receipts).toList(), writer::add);
+      Run merged = writer.finish(span);
+      long drops = segments.stream().mapToLong(Segment::drops).sum();
+      if (merged.segment().drops() != drops) {
+        merged.delete();
+        throw new IllegalStateException(
+            "merging %s drops gave %s".formatted(drops, merged.segment().drops()));
+      }
+      return merged;
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package depot.store;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.DamagedSegmentException;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Holding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// One partition on disk: an append-only multiset of drops, whose version counts its batches.
+///
+/// Batches gather in a [Tail], which is flushed to a [Run], and runs are [merged][Merge] in the
+/// background. A [pinned][Pins] version keeps the files that it needs and never holds a merge back.
+/// Only a checkpoint survives the process; a log must supply whatever came after it.
+///
+/// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
+public final class PartitionStore implements AutoCloseable {
+  /// Each run is then more than twice the size of all the newer ones together.
+  private static final double QUIET_MERGE_RATIO = 0.5;
+
+  /// @param runs the live ones, which every read and every new batch must consult
+  public record Statistics(
+      long version, long drops, int runs, long liveBytes, long retainedBytes) {}
+
+  /// The drops of a span that no run holds by itself, sorted for a reader.
+  private record Young(Span span, Segment segment) {}
+
+  private final int partition;
+  private final Path directory;
+  private final Tuning tuning;
+  private final InstantSource clock;
+  private final Contents contents;
+  private volatile @Nullable Young lastYoung;
+  private volatile boolean closed;
+  private boolean merging;
+  private long flushedVersion;
+  private long flushedAtMillis;
+
+  /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
+  ///
+  /// @param scratch where to make a working directory, on the checkpoints' file system
+  public PartitionStore(
+      int partition, Space space, Path checkpoint, Path scratch, Tuning tuning, InstantSource clock)
+      throws IOException {
+    Manifest manifest = readManifest(partition, checkpoint);
+    this.partition = partition;
+    this.tuning = tuning;
+    this.clock = clock;
+    this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
+    try {
+      this.contents = new Contents(space, directory, tuning, manifest, checkpoint);
+    } catch (IOException | RuntimeException failure) {
+      Directories.delete(directory);
+      throw failure;
+    }
+  }
+
+  /// Saves a batch once all its parts have come, unless its id was used before.
+  public synchronized Saving save(Part part, Points drops) throws IOException {
+    requireOpen();
+    notifyAll();
+    return contents.save(part, drops);
+  }
+
+  /// The current version, which stays readable from now on, within the limits of [Tuning].
+  public synchronized Coverage.Entry pin() {
+    contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
+    return new Coverage.Entry(partition, contents.version(), contents.drops());
+  }
+
+  /// Waits until the store has reached a version or is closed, but no longer than `patience`.
+  public synchronized void awaitVersion(long version, Duration patience)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + patience.toNanos();
+    while (!closed && contents.version() < version && endNanos - System.nanoTime() > 0) {
+      NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
+    }
+  }
+
+  /// Exactly the drops of the batches up to a version, whose pin this renews. Empty if the version
+  /// has not been reached, or has been merged away unpinned.
+  public Optional<Lease> read(long version) {
+    Runs.Cover cover;
+    Supplier<Points> rest;
+    synchronized (this) {
+      if (closed || version < 0 || version > contents.version()) {
+        return Optional.empty();
+      }
+      cover = contents.runs.cover(version);
+      if (cover.partly().isPresent()) {
+        rest = () -> cover.partly().get().arrivalsUpTo(version);
+      } else if (cover.reach() == version || cover.reach() == contents.runs.lastVersion()) {
+        rest = contents.tailUpTo(Math.max(version, contents.runs.lastVersion()));
+      } else {
+        return Optional.empty();
+      }
+      contents.pins.use(version, cover.reach(), clock.millis());
+      cover.runs().forEach(Run::hold);
+    }
+    try {
+      var segments = new ArrayList<>(cover.whole().stream().map(Run::segment).toList());
+      if (cover.reach() < version) {
+        segments.add(young(new Span(cover.reach(), version), rest));
+      }
+      return Optional.of(new Lease(new Holding(partition, version, segments), cover.runs()));
+    } catch (RuntimeException | InternalError failure) {
+      cover.runs().forEach(Run::release);
+      throw failure;
+    }
+  }
+
+  /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.
+  public synchronized void checkpoint(Path checkpoint) throws IOException {
+    requireOpen();
+    contents.checkpoint(checkpoint);
+  }
+
+  /// Does one merge if one is due, without holding up batches or readers, and deletes what no
+  /// version needs any more. Says whether it merged.
+  ///
+  /// @param roomBytes how much more disk it may take meanwhile
+  public boolean compact(LongSupplier roomBytes) throws IOException {
+    Optional<Merge> merge = beginMerge(roomBytes);
+    if (merge.isEmpty()) {
+      return false;
+    }
+    try {
+      install(merge.get().writeInto(directory, () -> closed));
+      return true;
+    } catch (CancellationException abandoned) {
+      return false;
+    } finally {
+      endMerge(merge.get());
+    }
+  }
+
+  /// Reads every file against its checksum, telling `pace` the size of each piece.
+  public void scrub(IntConsumer pace) {
+    for (Run run : files()) {
+      if (run.hold()) {
+        try {
+          run.check(pace);
+        } finally {
+          run.release();
+        }
+      }
+    }
+  }
+
+  /// Does not wait for a batch that is being saved.
+  public int liveRuns() {
+    return contents.runs.live().size();
+  }
+
+  public synchronized Statistics statistics() {
+    Runs runs = contents.runs;
+    return new Statistics(
+        contents.version(),
+        contents.drops(),
+        runs.live().size(),
+        runs.liveBytes(),
+        runs.retainedBytes());
+  }
+
+  /// Deletes the working directory. Leases and checkpoints stay good.
+  @Override
+  public synchronized void close() throws IOException {
+    if (!closed) {
+      closed = true;
+      notifyAll();
+      contents.files().forEach(Run::release);
+      if (!merging) {
+        Directories.delete(directory);
+      }
+    }
+  }
+
+  private static Manifest readManifest(int partition, Path checkpoint) throws IOException {
+    try (var files = Files.list(checkpoint)) {
+      if (files.findAny().isEmpty()) {
+        return Manifest.empty(partition);
+      }
+    }
+    var manifest = Manifest.decode(Files.readAllBytes(checkpoint.resolve(Manifest.FILE_NAME)));
+    if (manifest.partition() != partition) {
+      throw new DamagedSegmentException(
+          "%s is of partition %s, not %s".formatted(checkpoint, manifest.partition(), partition));
+    }
+    return manifest;
+  }
+
+  /// A plan asks many times at one version, so the last is kept.
+  private Segment young(Span span, Supplier<Points> drops) {
+    Young young = lastYoung;
+    if (young == null || !young.span().equals(span)) {
+      young = new Young(span, Segment.of(drops.get()));
+      lastYoung = young;
+    }
+    return young.segment();
+  }
+
+  private synchronized Optional<Merge> beginMerge(LongSupplier roomBytes) throws IOException {
+    if (closed || merging) {
+      return Optional.empty();
+    }
+    long now = clock.millis();
+    if (flushedVersion != contents.runs.lastVersion()) {
+      flushedVersion = contents.runs.lastVersion();
+      flushedAtMillis = now;
+    }
+    contents.dropCostlyPins(now);
+    boolean quiet = Math.abs(now - flushedAtMillis) >= tuning.quietAfter().toMillis();
+    double ratio = quiet ? QUIET_MERGE_RATIO : tuning.busyMergeRatio();
+    Optional<Merge> merge = Merge.choose(contents.runs.live(), ratio, roomBytes);
+    merge.ifPresent(chosen -> chosen.inputs().forEach(Run::hold));
+    merging = merge.isPresent();
+    return merge;
+  }
+
+  private synchronized void install(Run merged) throws IOException {
+    if (closed) {
+      merged.release();
+    } else {
+      contents.runs.add(merged);
+      contents.sweep();
+    }
+  }
+
+  private void endMerge(Merge merge) throws IOException {
+    merge.inputs().forEach(Run::release);
+    synchronized (this) {
+      merging = false;
+      if (closed) {
+        Directories.delete(directory);
+      }
+    }
+  }
+
+  private synchronized List<Run> files() {
+    return contents.files();
+  }
+
+  private void requireOpen() throws IOException {
+    if (closed) {
+      throw new IOException("the store of partition %s is closed".formatted(partition));
+    }
+  }
+}

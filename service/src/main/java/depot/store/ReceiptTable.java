@@ -1,0 +1,69 @@
+package depot.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/// Receipts in order of id, off the heap. Each is sealed, because a flipped bit that turned a
+/// search the wrong way would let a batch count twice.
+record ReceiptTable(MemorySegment bytes) {
+  static final int ROW_BYTES = Receipt.BYTES + Seal.BYTES;
+
+  private record Head(ReceiptTable table, long row, Receipt receipt) {}
+
+  static byte[] encodeRow(Receipt receipt, long row) {
+    var bytes = ByteBuffer.allocate(ROW_BYTES);
+    receipt.write(bytes);
+    return Seal.close(bytes, row);
+  }
+
+  /// Streams the receipts of all the tables, in order of id.
+  static void merge(List<ReceiptTable> tables, Consumer<Receipt> sink) {
+    var heads = new PriorityQueue<Head>(Comparator.comparing(head -> head.receipt().id()));
+    tables.forEach(table -> table.offer(0, heads));
+    while (!heads.isEmpty()) {
+      Head least = heads.remove();
+      sink.accept(least.receipt());
+      least.table().offer(least.row() + 1, heads);
+    }
+  }
+
+  Optional<Receipt> find(Digest id) {
+    long low = 0;
+    long high = rows();
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      Receipt receipt = read(middle);
+      int order = receipt.id().compareTo(id);
+      if (order == 0) {
+        return Optional.of(receipt);
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void offer(long row, PriorityQueue<Head> heads) {
+    if (row < rows()) {
+      heads.add(new Head(this, row, read(row)));
+    }
+  }
+
+  private long rows() {
+    return bytes.byteSize() / ROW_BYTES;
+  }
+
+  private Receipt read(long row) {
+    byte[] sealed = bytes.asSlice(row * ROW_BYTES, ROW_BYTES).toArray(JAVA_BYTE);
+    return Receipt.read(Seal.open(sealed, row, "the receipt"));
+  }
+}

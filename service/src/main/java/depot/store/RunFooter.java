@@ -1,0 +1,64 @@
+package depot.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import depot.index.DamagedSegmentException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/// The layout of a [Run]'s file, big-endian apart from the segment.
+///
+/// ```
+/// run      = segment receipt* arrivals? footer               a receipt for each batch, by id
+/// receipt  = id:16 content:16 version:8 drops:4 seal:4
+/// arrivals = (drops so far:4)* (coordinate:8)*               batch by batch, as they came
+/// footer   = "DRUN" format:1 from:8 to:8 segmentBytes:8 arrivalsBytes:4 bodyChecksum:4 seal:4
+/// ```
+record RunFooter(Span span, long segmentBytes, int arrivalsBytes, int bodyChecksum) {
+  static final int BYTES = 41;
+
+  private static final int MAGIC = 'D' << 24 | 'R' << 16 | 'U' << 8 | 'N';
+  private static final byte FORMAT = 1;
+
+  static RunFooter read(MemorySegment file) {
+    long body = file.byteSize() - BYTES;
+    if (body < 0) {
+      throw new DamagedSegmentException("a run of only %s bytes".formatted(file.byteSize()));
+    }
+    ByteBuffer bytes = Seal.open(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
+    int magic = bytes.getInt();
+    byte format = bytes.get();
+    if (magic != MAGIC || format != FORMAT) {
+      throw new DamagedSegmentException("not a run of format %s, but %s".formatted(FORMAT, format));
+    }
+    var span = new Span(bytes.getLong(), bytes.getLong());
+    var footer = new RunFooter(span, bytes.getLong(), bytes.getInt(), bytes.getInt());
+    if (!footer.fits(body)) {
+      throw new DamagedSegmentException("%s does not fit %s bytes".formatted(footer, body));
+    }
+    return footer;
+  }
+
+  byte[] encode() {
+    var bytes = ByteBuffer.allocate(BYTES).putInt(MAGIC).put(FORMAT);
+    bytes.putLong(span.from()).putLong(span.to());
+    bytes.putLong(segmentBytes).putInt(arrivalsBytes).putInt(bodyChecksum);
+    return Seal.close(bytes, bodyBytes());
+  }
+
+  long receiptsBytes() {
+    return span.batches() * ReceiptTable.ROW_BYTES;
+  }
+
+  long bodyBytes() {
+    return segmentBytes + receiptsBytes() + arrivalsBytes;
+  }
+
+  private boolean fits(long body) {
+    return segmentBytes >= 0
+        && segmentBytes <= body
+        && arrivalsBytes >= 0
+        && span.batches() <= body
+        && bodyBytes() == body;
+  }
+}
