@@ -8,12 +8,26 @@ import java.nio.file.NoSuchFileException;
 public final class BadInputException extends IllegalArgumentException {
   private static final int LONGEST_QUOTATION = 80;
 
+  private final long line;
+  private final String reason;
+
   public BadInputException(String source, String reason) {
-    super(source + ": " + reason);
+    this(source, 0, reason);
   }
 
   BadInputException(String source, long line, String reason) {
-    this(source + ":" + line, reason);
+    super(source + (line > 0 ? ":" + line : "") + ": " + reason);
+    this.line = line;
+    this.reason = reason;
+  }
+
+  /// From 1, or 0 if no one line is at fault.
+  public long line() {
+    return line;
+  }
+
+  public String reason() {
+    return reason;
   }
 
   static BadInputException unreadable(String source, IOException cause) {

@@ -20,7 +20,7 @@ final class BlockReader implements AutoCloseable {
   private long nextLine = 1;
   private boolean finished;
 
-  private BlockReader(String source, InputStream in) throws IOException {
+  BlockReader(String source, InputStream in) throws IOException {
     this.in = in;
     unread = Header.withoutMark(in.readNBytes(Header.MOST_BYTES));
     header = Header.parse(source, unread);

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /// Drops as CSV, for text that fits in memory; [DropFiles] reads any amount.
@@ -21,6 +24,21 @@ public final class DropCsv {
   public static Points read(String source, byte[] csv) {
     Block block = Block.whole(csv);
     return Rows.parse(Header.parse(source, block.bytes()), block);
+  }
+
+  /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
+  ///
+  /// @throws BadInputException also if the header is not of the cluster's space
+  public static void read(String source, byte[] csv, Space space, Consumer<Points> sink) {
+    try (var blocks = new BlockReader(source, new ByteArrayInputStream(csv))) {
+      Header header = blocks.header().requireSpace(space, "the cluster");
+      var buffer = new byte[Math.min(csv.length + 1, BlockReader.BLOCK_BYTES)];
+      for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
+        sink.accept(Rows.parse(header, block.get()));
+      }
+    } catch (IOException e) {
+      throw BadInputException.unreadable(source, e);
+    }
   }
 
   public static byte[] write(Points drops) {

@@ -78,7 +78,7 @@ record Header(String source, Space space, List<String> names, int[] axisByColumn
     }
   }
 
-  private static String usualSpelling(String name) {
+  static String usualSpelling(String name) {
     String bare =
         name.toLowerCase(Locale.ROOT)
             .replaceAll("[\\s_()°-]", "")

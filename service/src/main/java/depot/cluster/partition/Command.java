@@ -21,7 +21,11 @@ sealed interface Command {
   record Pin(int partition) implements Command {
     @Override
     public byte[] encode() {
-      return header(partition, 'P', 0).array();
+      return ByteBuffer.allocate(HEADER_BYTES)
+          .put(FORMAT)
+          .putInt(partition)
+          .put((byte) 'P')
+          .array();
     }
   }
 
@@ -29,7 +33,8 @@ sealed interface Command {
   record Save(int partition, Part part, ByteBuffer block) implements Command {
     @Override
     public byte[] encode() {
-      ByteBuffer bytes = header(partition, 'S', Part.BYTES + block.remaining());
+      var bytes = ByteBuffer.allocate(HEADER_BYTES + Part.BYTES + block.remaining());
+      bytes.put(FORMAT).putInt(partition).put((byte) 'S');
       part.write(bytes);
       return bytes.put(block.duplicate()).array();
     }
@@ -52,10 +57,5 @@ sealed interface Command {
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("a command of only %s bytes".formatted(command.length), e);
     }
-  }
-
-  private static ByteBuffer header(int partition, char kind, int bodyBytes) {
-    var bytes = ByteBuffer.allocate(HEADER_BYTES + bodyBytes);
-    return bytes.put(FORMAT).putInt(partition).put((byte) kind);
   }
 }
