@@ -1,8 +1,5 @@
 package depot.server;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import depot.client.PartitionClient;
 import depot.client.Saved;
 import depot.cluster.catalog.Topology;
@@ -10,16 +7,10 @@ import depot.cluster.partition.Answer;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.Exports;
 import depot.cluster.partition.PartitionHost;
-import depot.geometry.Space;
-import depot.index.Places;
 import depot.index.Segment;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /// `/v1/partitions`: batches in, and drops out.
 final class PartitionRoutes {
@@ -97,23 +88,15 @@ final class PartitionRoutes {
 
   private Reply export(Call call) {
     int partition = partition(call);
-    double[] after = call.query("after").map(this::place).orElse(new double[0]);
+    double[] after =
+        call.query("after")
+            .map(text -> DropPages.cursor(topology.map().space(), text))
+            .orElse(new double[0]);
     long version =
         call.query("version").map(PartitionRoutes::version).orElseGet(() -> pin(partition));
     return switch (exports.page(partition, version, after)) {
-      case Exports.Outcome.Page(Segment page) -> {
-        boolean packed =
-            call.header("Accept").orElse("").contains(PartitionClient.SEGMENT_MEDIA_TYPE);
-        Reply reply =
-            packed
-                ? Reply.of(200, PartitionClient.SEGMENT_MEDIA_TYPE, page.bytes().toArray(JAVA_BYTE))
-                : Reply.of(200, "text/csv", csv(page));
-        String link = "</v1/partitions/%s/drops?version=%s&after=%s>; rel=\"next\"";
-        yield lastOfFull(page)
-            .map(last -> reply.withHeader("Link", link.formatted(partition, version, last)))
-            .orElse(reply)
-            .withHeader("Depot-Version", Long.toString(version));
-      }
+      case Exports.Outcome.Page(Segment page) ->
+          DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
       case Exports.Outcome.Gone() ->
           throw new ProblemException(
               410,
@@ -150,48 +133,5 @@ final class PartitionRoutes {
       throw new ProblemException(400, "'%s' is not a version".formatted(text));
     }
     return Long.parseLong(text);
-  }
-
-  private double[] place(String text) {
-    Space space = topology.map().space();
-    var refusal = new ProblemException(400, "'%s' is not a place of %s".formatted(text, space));
-    try {
-      double[] place =
-          Arrays.stream(text.split(",", -1)).mapToDouble(Double::parseDouble).toArray();
-      if (place.length == space.axes()
-          && IntStream.range(0, place.length).allMatch(axis -> space.allows(axis, place[axis]))) {
-        return place;
-      }
-      throw refusal;
-    } catch (NumberFormatException notNumbers) {
-      throw refusal;
-    }
-  }
-
-  private static byte[] csv(Segment page) {
-    var text = new StringBuilder(String.join(",", page.space().axisNames())).append(",drops\n");
-    for (Places places = page.places(); places.next(); ) {
-      text.append(coordinates(places, page.space()))
-          .append(',')
-          .append(places.count())
-          .append('\n');
-    }
-    return text.toString().getBytes(US_ASCII);
-  }
-
-  private static Optional<String> lastOfFull(Segment page) {
-    Places places = page.places();
-    for (int place = 0; place < Exports.PAGE_PLACES; place++) {
-      if (!places.next()) {
-        return Optional.empty();
-      }
-    }
-    return Optional.of(coordinates(places, page.space()));
-  }
-
-  private static String coordinates(Places places, Space space) {
-    return Arrays.stream(places.coordinates(), places.offset(), places.offset() + space.axes())
-        .mapToObj(Double::toString)
-        .collect(Collectors.joining(","));
   }
 }

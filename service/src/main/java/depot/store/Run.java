@@ -37,6 +37,7 @@ final class Run {
   }
 
   /// The caller becomes the first holder.
+  @SuppressWarnings("MustBeClosedChecker") // The last holder closes the arena.
   static Run open(Path path) throws IOException {
     Arena arena = Arena.ofShared();
     try (var file = FileChannel.open(path)) {

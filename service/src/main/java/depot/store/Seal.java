@@ -11,9 +11,12 @@ final class Seal {
 
   private Seal() {}
 
-  /// Seals a buffer that is full but for the seal.
+  /// Seals a newly allocated buffer that is full but for the seal.
+  @SuppressWarnings("ByteBufferBackingArray")
   static byte[] close(ByteBuffer record, long position) {
-    return record.putInt(checksum(record.array(), position)).array();
+    byte[] bytes = record.array();
+    record.putInt(checksum(bytes, position));
+    return bytes;
   }
 
   /// The record without its seal.
