@@ -90,7 +90,6 @@ class PartitionStoreTest {
           () -> {
             while (!done.get()) {
               rig.compactFully();
-              Thread.yield();
             }
             return null;
           };
