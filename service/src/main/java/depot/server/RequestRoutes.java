@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.format.QuestionJson;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
-import depot.cluster.planning.Standing;
 import depot.plan.Progress;
 import depot.plan.Question;
 import java.util.Locale;
@@ -34,8 +34,8 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
           .withHeader("Location", "/v1/requests/" + request)
           .withHeader("Preference-Applied", "respond-async");
     }
-    Standing end = requests.answer(request, question);
-    if (end instanceof Standing.Published(long plan)) {
+    RequestState end = requests.answer(request, question);
+    if (end instanceof RequestState.Published(long plan)) {
       return plans.created(plan);
     }
     throw refusal(end);
@@ -43,9 +43,9 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
 
   private Reply follow(Call call) throws ArchiveUnavailableException, InterruptedException {
     String request = call.path("id");
-    Standing standing = requests.standing(request).orElseThrow(() -> unknown(request));
-    ObjectNode description = describe(request, standing);
-    return standing instanceof Standing.Published(long plan)
+    RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
+    ObjectNode description = describe(request, state);
+    return state instanceof RequestState.Published(long plan)
         ? Reply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan))
         : Reply.json(200, description).withHeader("Cache-Control", "no-store");
   }
@@ -74,32 +74,32 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
         .toString();
   }
 
-  private static ObjectNode describe(String request, Standing standing) {
+  private static ObjectNode describe(String request, RequestState state) {
     ObjectNode tree = JsonMapper.shared().createObjectNode().put("request", request);
-    switch (standing) {
-      case Standing.Published(long plan) -> tree.put("state", "published").put("plan", plan);
-      case Standing.Working(String planner, Progress progress) -> {
+    switch (state) {
+      case RequestState.Published(long plan) -> tree.put("state", "published").put("plan", plan);
+      case RequestState.Working(String planner, Progress progress) -> {
         tree.put("state", "working").put("planner", planner);
         if (progress != null && Double.isFinite(progress.factor())) {
           tree.put("seconds", progress.seconds()).put("radius", progress.radius());
           tree.put("lowerBound", progress.lowerBound()).put("factor", progress.factor());
         }
       }
-      case Standing.Refusal _ -> throw refusal(standing);
+      case RequestState.Refusal _ -> throw refusal(state);
     }
     return tree;
   }
 
   /// `state` tells the end of a request from the passing trouble of the node that was asked.
-  private static ProblemException refusal(Standing standing) {
+  private static ProblemException refusal(RequestState state) {
     ProblemException problem =
-        switch ((Standing.Refusal) standing) {
-          case Standing.Unavailable(String reason, var missing) ->
+        switch ((RequestState.Refusal) state) {
+          case RequestState.Unavailable(String reason, var missing) ->
               new ProblemException(503, reason).with("missing", missing);
-          case Standing.Unanswerable(String reason) -> new ProblemException(422, reason);
-          case Standing.Busy(String reason) -> new ProblemException(429, reason);
-          case Standing.Withdrawn() -> new ProblemException(410, "the request was withdrawn");
-          case Standing.Failed(String reason) -> new ProblemException(500, reason);
+          case RequestState.Unanswerable(String reason) -> new ProblemException(422, reason);
+          case RequestState.Busy(String reason) -> new ProblemException(429, reason);
+          case RequestState.Withdrawn() -> new ProblemException(410, "the request was withdrawn");
+          case RequestState.Failed(String reason) -> new ProblemException(500, reason);
         };
     return problem.with("state", "refused");
   }

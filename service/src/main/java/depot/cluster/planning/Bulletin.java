@@ -4,20 +4,20 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/// The latest standing of a request, for any number of readers. The first final one stays.
+/// The latest state of a request, for any number of readers. The first final one stays.
 final class Bulletin {
   private final CountDownLatch ended = new CountDownLatch(1);
-  private Standing standing;
+  private RequestState state;
 
-  Bulletin(Standing first) {
-    standing = first;
+  Bulletin(RequestState first) {
+    state = first;
     post(first);
   }
 
-  synchronized void post(Standing news) {
+  synchronized void post(RequestState news) {
     if (!hasEnded()) {
-      standing = news;
-      if (!(news instanceof Standing.Working)) {
+      state = news;
+      if (!(news instanceof RequestState.Working)) {
         ended.countDown();
       }
     }
@@ -27,12 +27,12 @@ final class Bulletin {
     return ended.getCount() == 0;
   }
 
-  synchronized Standing read() {
-    return standing;
+  synchronized RequestState read() {
+    return state;
   }
 
   /// Returns early if the request ends.
-  Standing readAfter(Duration wait) throws InterruptedException {
+  RequestState readAfter(Duration wait) throws InterruptedException {
     boolean _ = ended.await(wait.toNanos(), TimeUnit.NANOSECONDS);
     return read();
   }

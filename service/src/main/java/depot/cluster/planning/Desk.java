@@ -70,7 +70,7 @@ public final class Desk {
     wire.handle(METHOD, in -> json.writeValueAsBytes(answer(json.readValue(in, Enquiry.class))));
   }
 
-  private Standing answer(Enquiry enquiry) throws InterruptedException {
+  private RequestState answer(Enquiry enquiry) throws InterruptedException {
     Bulletin bulletin;
     synchronized (requests) {
       bulletin = requests.get(enquiry.request());
@@ -79,18 +79,18 @@ public final class Desk {
       }
     }
     if (enquiry.wish() == Wish.WITHDRAW) {
-      bulletin.post(new Standing.Withdrawn());
+      bulletin.post(new RequestState.Withdrawn());
     }
     return bulletin.readAfter(HOLD);
   }
 
-  private Standing admit(Enquiry enquiry) {
+  private RequestState admit(Enquiry enquiry) {
     long open = requests.values().stream().filter(bulletin -> !bulletin.hasEnded()).count();
     if (enquiry.wish() != Wish.WITHDRAW && open >= (enquiry.wish() == Wish.START ? MOST_OPEN : 1)) {
-      return new Standing.Busy("%s is working on %s plans".formatted(node, open));
+      return new RequestState.Busy("%s is working on %s plans".formatted(node, open));
     }
     Question question = QuestionJson.read(enquiry.question());
-    var bulletin = new Bulletin(new Standing.Working(node, null));
+    var bulletin = new Bulletin(new RequestState.Working(node, null));
     requests.put(enquiry.request(), bulletin);
     if (requests.size() > MOST_REMEMBERED) {
       requests.values().stream()
@@ -99,7 +99,7 @@ public final class Desk {
           .ifPresent(requests.values()::remove);
     }
     if (enquiry.wish() == Wish.WITHDRAW) {
-      bulletin.post(new Standing.Withdrawn());
+      bulletin.post(new RequestState.Withdrawn());
     } else {
       Deadline deadline =
           Deadline.after(question.seconds(), nanoClock)
@@ -113,25 +113,27 @@ public final class Desk {
     return bulletin.read();
   }
 
-  private Standing run(String request, Question question, Deadline deadline, Bulletin bulletin) {
+  private RequestState run(
+      String request, Question question, Deadline deadline, Bulletin bulletin) {
     try {
       Optional<Capacity.Seat> granted =
           capacity.await(question, deadline, deadline.extendedBy(QUEUEING_SECONDS_PAST_DEADLINE));
       if (granted.isEmpty()) {
-        return new Standing.Busy(node + " was busy with other plans for all of this one's time");
+        return new RequestState.Busy(
+            node + " was busy with other plans for all of this one's time");
       }
       try (Capacity.Seat seat = granted.get()) {
         double least = Math.min(LATE_SHARE * question.seconds(), LATE_LIMIT_SECONDS);
-        return Standing.of(
+        return RequestState.of(
             work.answer(
                 request,
                 question.withThreads(seat.threads()),
                 deadline.secondsLeft() >= least ? deadline : endingIn(deadline, least),
-                progress -> bulletin.post(new Standing.Working(node, progress))));
+                progress -> bulletin.post(new RequestState.Working(node, progress))));
       }
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed: {}", request, question, e);
-      return new Standing.Failed("the planner on %s failed: %s".formatted(node, e));
+      return new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));
     }
   }
 

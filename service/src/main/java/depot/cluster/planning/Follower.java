@@ -36,43 +36,43 @@ record Follower(
 
   /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
   /// failing that any with room.
-  Standing place() throws InterruptedException {
+  RequestState place() throws InterruptedException {
     while (true) {
       List<String> planners = planners();
       var busy = new ArrayList<String>();
       for (String planner : planners) {
-        Optional<Standing> standing = enquire(planner, Desk.Wish.START_IF_IDLE);
-        if (standing.orElse(null) instanceof Standing.Busy) {
+        Optional<RequestState> state = enquire(planner, Desk.Wish.START_IF_IDLE);
+        if (state.orElse(null) instanceof RequestState.Busy) {
           busy.add(planner);
-        } else if (standing.isPresent()) {
-          return standing.get();
+        } else if (state.isPresent()) {
+          return state.get();
         }
       }
       Collections.rotate(busy, request.hashCode());
-      Optional<Standing> standing = placeAmong(busy);
-      if (standing.isPresent()) {
-        return standing.get();
+      Optional<RequestState> state = placeAmong(busy);
+      if (state.isPresent()) {
+        return state.get();
       }
       if (deadline.extendedBy(SECONDS_PAST_DEADLINE).passed()) {
-        return new Standing.Unavailable("no planner answers, of " + planners, List.of());
+        return new RequestState.Unavailable("no planner answers, of " + planners, List.of());
       }
       topology.doubt();
       Thread.sleep(PAUSE);
     }
   }
 
-  /// Posts each standing until one is final. That one it returns.
-  Standing follow(Bulletin bulletin) throws InterruptedException {
-    Standing standing = bulletin.read();
-    while (standing instanceof Standing.Working working) {
+  /// Posts each state until one is final. That one it returns.
+  RequestState follow(Bulletin bulletin) throws InterruptedException {
+    RequestState state = bulletin.read();
+    while (state instanceof RequestState.Working working) {
       bulletin.post(working);
-      Optional<Standing> news = enquire(working.planner(), Desk.Wish.START);
+      Optional<RequestState> news = enquire(working.planner(), Desk.Wish.START);
       if (news.isEmpty()) {
         log.info("{} does not answer for request {}; seeking another", working.planner(), request);
       }
-      standing = news.isPresent() ? news.get() : place();
+      state = news.isPresent() ? news.get() : place();
     }
-    return standing;
+    return state;
   }
 
   /// Tells every planner, since any might be asked to take the request over.
@@ -80,14 +80,14 @@ record Follower(
     planners().forEach(planner -> enquire(planner, Desk.Wish.WITHDRAW));
   }
 
-  private Optional<Standing> placeAmong(List<String> planners) {
-    Optional<Standing> refusal = Optional.empty();
+  private Optional<RequestState> placeAmong(List<String> planners) {
+    Optional<RequestState> refusal = Optional.empty();
     for (String planner : planners) {
-      Optional<Standing> standing = enquire(planner, Desk.Wish.START);
-      if (standing.orElse(null) instanceof Standing.Busy) {
-        refusal = standing;
-      } else if (standing.isPresent()) {
-        return standing;
+      Optional<RequestState> state = enquire(planner, Desk.Wish.START);
+      if (state.orElse(null) instanceof RequestState.Busy) {
+        refusal = state;
+      } else if (state.isPresent()) {
+        return state;
       }
     }
     return refusal;
@@ -108,7 +108,7 @@ record Follower(
         .noneMatch(member -> member.id().equals(planner));
   }
 
-  private Optional<Standing> enquire(String planner, Desk.Wish wish) {
+  private Optional<RequestState> enquire(String planner, Desk.Wish wish) {
     Optional<Member> member = topology.map().member(planner);
     if (member.isEmpty()) {
       return Optional.empty();
@@ -121,7 +121,7 @@ record Follower(
     try {
       byte[] reply =
           wire.call(member.get().endpoint(), Desk.METHOD, json.writeValueAsBytes(enquiry), TIMEOUT);
-      return Optional.of(json.readValue(reply, Standing.class));
+      return Optional.of(json.readValue(reply, RequestState.class));
     } catch (WireException _) {
       return Optional.empty();
     }

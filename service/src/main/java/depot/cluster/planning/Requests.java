@@ -27,13 +27,13 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Requests {
   private static final Logger log = LoggerFactory.getLogger(Requests.class);
   private static final int MOST_FOLLOWED = 256;
-  private static final Standing FULL =
-      new Standing.Busy("this node is following %s requests".formatted(MOST_FOLLOWED));
+  private static final RequestState FULL =
+      new RequestState.Busy("this node is following %s requests".formatted(MOST_FOLLOWED));
 
   /// What another node needs in order to follow a request.
   ///
   /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
-  private record Note(byte[] question, long askedAtMillis, Standing standing) {}
+  private record Note(byte[] question, long askedAtMillis, RequestState state) {}
 
   private final Topology topology;
   private final Wire wire;
@@ -59,8 +59,8 @@ public final class Requests {
     this.calendar = calendar;
   }
 
-  /// Waits for a final standing.
-  public Standing answer(String request, Question question) throws InterruptedException {
+  /// Waits for a final state.
+  public RequestState answer(String request, Question question) throws InterruptedException {
     if (!room.tryAcquire()) {
       return FULL;
     }
@@ -73,31 +73,31 @@ public final class Requests {
   }
 
   /// Returns once a planner has taken the request, or none would.
-  public Standing start(String request, Question question)
+  public RequestState start(String request, Question question)
       throws InterruptedException, ArchiveUnavailableException {
     Follower follower = follower(request, question, 0);
     long askedAtMillis = calendar.millis();
-    Standing standing = follower.place();
-    if (!(standing instanceof Standing.Working)) {
-      return standing;
+    RequestState state = follower.place();
+    if (!(state instanceof RequestState.Working)) {
+      return state;
     }
-    var note = new Note(QuestionJson.write(question), askedAtMillis, standing);
+    var note = new Note(QuestionJson.write(question), askedAtMillis, state);
     write(request, note);
     return follow(follower, note).read();
   }
 
   /// How a started request stands, after a short wait for its end. Empty if it is unknown.
-  public Optional<Standing> standing(String request)
+  public Optional<RequestState> state(String request)
       throws InterruptedException, ArchiveUnavailableException {
     Bulletin bulletin = followed.get(request);
     if (bulletin == null) {
       Findings trace = archive.trace(request, null);
       if (trace.first().isPresent() || trace.note() == null) {
-        return trace.first().map(listing -> new Standing.Published(listing.id()));
+        return trace.first().map(listing -> new RequestState.Published(listing.id()));
       }
       Note note = JsonMapper.shared().readValue(trace.note(), Note.class);
-      if (!(note.standing() instanceof Standing.Working)) {
-        return Optional.of(note.standing());
+      if (!(note.state() instanceof RequestState.Working)) {
+        return Optional.of(note.state());
       }
       bulletin = follow(follower(request, note), note);
     }
@@ -116,9 +116,9 @@ public final class Requests {
 
   private Bulletin follow(Follower follower, Note note) {
     if (!room.tryAcquire()) {
-      return new Bulletin(note.standing());
+      return new Bulletin(note.state());
     }
-    var bulletin = new Bulletin(note.standing());
+    var bulletin = new Bulletin(note.state());
     Bulletin rival = followed.putIfAbsent(follower.request(), bulletin);
     if (rival != null) {
       room.release();
@@ -130,9 +130,9 @@ public final class Requests {
 
   private void followToTheEnd(Follower follower, Note note, Bulletin bulletin) {
     try {
-      Standing end = follower.follow(bulletin);
+      RequestState end = follower.follow(bulletin);
       bulletin.post(end);
-      if (!(end instanceof Standing.Published)) {
+      if (!(end instanceof RequestState.Published)) {
         write(follower.request(), new Note(note.question(), note.askedAtMillis(), end));
       }
     } catch (InterruptedException | ArchiveUnavailableException e) {

@@ -7,15 +7,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// How a request for a plan stands. All but [Working] are final.
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "standing")
-public sealed interface Standing {
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "state")
+public sealed interface RequestState {
   /// @param progress absent until there is a first plan to improve on
-  record Working(String planner, @Nullable Progress progress) implements Standing {}
+  record Working(String planner, @Nullable Progress progress) implements RequestState {}
 
-  record Published(long plan) implements Standing {}
+  record Published(long plan) implements RequestState {}
 
   /// The request has ended without a plan.
-  sealed interface Refusal extends Standing {}
+  sealed interface Refusal extends RequestState {}
 
   /// @param missing the partitions that did not answer, if that was the trouble
   record Unavailable(String reason, List<Integer> missing) implements Refusal {}
@@ -30,7 +30,7 @@ public sealed interface Standing {
   /// The planner broke: a bug, or too little memory.
   record Failed(String reason) implements Refusal {}
 
-  static Standing of(Outcome outcome) {
+  static RequestState of(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Issued issued -> new Published(issued.plan().id());
       case Outcome.Unavailable(String reason, List<Integer> missing) ->

@@ -1,0 +1,150 @@
+package depot.cluster.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.archive.Archive;
+import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.SamplePlans;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.tree.Suspects;
+import depot.plan.Outcome;
+import depot.plan.Progress;
+import depot.plan.Question;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Three planners whose work ends when the test says so.
+class RequestsTest {
+  private static final Question NIGHTLY = Question.of(5, 600);
+  private static final Progress PROGRESS = new Progress(1, 3, 2);
+  private static final Outcome ISSUED = new Outcome.Issued(SamplePlans.at(null, 1).withId(7));
+
+  private record Job(Deadline deadline, CompletableFuture<Outcome> outcome) {}
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(5, 1);
+  private final List<Requests> nodes = new ArrayList<>();
+  private final Map<String, Job> jobs = new ConcurrentHashMap<>();
+  private volatile boolean ended;
+
+  @BeforeEach
+  void start() throws IOException {
+    var catalog = new FakeCatalog();
+    for (Member member : network.members()) {
+      var topology = network.topologyOf(member.id());
+      var wire = network.wireOf(member.id());
+      var suspects = new Suspects(topology, wire, System::nanoTime);
+      var archive =
+          new Archive(topology, wire, catalog, suspects, directory.resolve(member.id()), 0);
+      nodes.add(
+          new Requests(
+              topology, wire, suspects, archive, System::nanoTime, InstantSource.system()));
+      if (member.has(Role.PLANNER)) {
+        new Desk(member.id(), new Capacity(16, 0), workOn(member.id()), System::nanoTime)
+            .serve(wire);
+      }
+    }
+  }
+
+  @AfterEach
+  void endAllWork() {
+    ended = true;
+    jobs.values().forEach(job -> job.outcome().complete(ISSUED));
+  }
+
+  @Test
+  void aPlannerThatPausesOrDiesIsReplacedAndTheClockRunsOn() throws Exception {
+    var answer = new FutureTask<>(() -> nodes.get(4).answer("a", NIGHTLY));
+    Thread.startVirtualThread(answer);
+    job("a on n0");
+    network.paused.add("n0");
+    assertThat(job("a on n1").deadline().secondsLeft()).isLessThan(599);
+    network.dead.add("n1");
+    job("a on n2").outcome().complete(ISSUED);
+
+    assertThat(answer.get()).isEqualTo(new RequestState.Published(7));
+  }
+
+  @Test
+  void anyNodeShowsProgressAndThenTheRefusal() throws Exception {
+    nodes.get(3).start("a", NIGHTLY);
+    awaitState(4, new RequestState.Working("n0", PROGRESS));
+    job("a on n0").outcome().complete(new Outcome.Unavailable("gone", List.of(2)));
+
+    awaitState(1, new RequestState.Unavailable("gone", List.of(2)));
+    assertThat(jobs).containsOnlyKeys("a on n0");
+    assertThat(nodes.get(1).state("b")).isEmpty();
+  }
+
+  @Test
+  void aWithdrawnRequestStopsItsPlanner() throws Exception {
+    nodes.get(3).start("a", NIGHTLY);
+    Job job = job("a on n0");
+    nodes.get(4).withdraw("a");
+
+    assertThat(job.deadline().passed()).isTrue();
+    awaitState(3, new RequestState.Withdrawn());
+  }
+
+  @Test
+  void idlePlannersAreUsedFirstAndOverloadIsRefused() throws Exception {
+    var states = new ArrayList<RequestState>();
+    for (int request = 0; request < 100; request++) {
+      states.add(nodes.get(3).start("r" + request, NIGHTLY));
+    }
+
+    List.of("r0 on n0", "r1 on n1", "r2 on n2").forEach(this::job);
+    assertThat(states).filteredOn(RequestState.Busy.class::isInstance).hasSize(100 - 3 * 32);
+  }
+
+  @Test
+  void whatIfsNeitherStarveTheNightlyPlanNorWaitForIt() throws InterruptedException {
+    var capacity = new Capacity(16, 4L << 30);
+    Question whatIf = Question.of(5, 1);
+    for (int seat = 0; seat < 3; seat++) {
+      assertThat(capacity.await(whatIf, after(1), after(0))).isPresent();
+    }
+
+    assertThat(capacity.await(NIGHTLY, after(600), after(0)).orElseThrow().threads()).isEqualTo(16);
+    assertThat(capacity.await(whatIf, after(1), after(0)).orElseThrow().threads()).isOne();
+    assertThat(capacity.await(whatIf, after(1), after(0))).isEmpty();
+  }
+
+  private Desk.Work workOn(String node) {
+    return (request, _, deadline, progress) -> {
+      var job = new Job(deadline, new CompletableFuture<>());
+      jobs.put(request + " on " + node, job);
+      progress.accept(PROGRESS);
+      return ended ? ISSUED : job.outcome().join();
+    };
+  }
+
+  private Job job(String name) {
+    await().until(() -> jobs.containsKey(name));
+    return Objects.requireNonNull(jobs.get(name));
+  }
+
+  private void awaitState(int node, RequestState expected) {
+    await().untilAsserted(() -> assertThat(nodes.get(node).state("a")).hasValue(expected));
+  }
+
+  private static Deadline after(double seconds) {
+    return Deadline.after(seconds, System::nanoTime);
+  }
+}
