@@ -6,6 +6,6 @@ public enum Role {
   DATA,
   /// Solves plans, and so has the cores and the heap for it.
   PLANNER,
-  /// May hold a replica of the catalog.
+  /// Is chosen before others when the catalog needs a new member.
   CATALOG
 }

@@ -1,0 +1,168 @@
+package depot.cluster.catalog;
+
+import depot.geometry.Space;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// The whole [ClusterMap], as the catalog keeps it.
+///
+/// Each record bears the epoch of its last change and none is ever deleted, so the difference
+/// between any two epochs is a filter, and nobody keeps a history.
+public final class Atlas implements ClusterMap {
+  /// The records that changed after the epoch `since`; all of them if that is 0.
+  ///
+  /// @param identity drawn at random when the cluster was founded
+  public record Update(
+      String identity,
+      Charter charter,
+      long since,
+      long epoch,
+      List<Enrolment> enrolments,
+      List<Assignment> assignments) {}
+
+  private final String identity;
+  private final Charter charter;
+  private final long epoch;
+  private final SortedMap<String, Enrolment> enrolments;
+  private final SortedMap<Integer, Assignment> assignments;
+
+  private Atlas(
+      Update update,
+      SortedMap<String, Enrolment> enrolments,
+      SortedMap<Integer, Assignment> assignments) {
+    this.identity = update.identity();
+    this.charter = update.charter();
+    this.epoch = update.epoch();
+    this.enrolments = new TreeMap<>(enrolments);
+    this.assignments = new TreeMap<>(assignments);
+    update.enrolments().forEach(record -> this.enrolments.put(record.member().id(), record));
+    update.assignments().forEach(record -> this.assignments.put(record.group(), record));
+  }
+
+  public static Atlas of(Update whole) {
+    if (whole.since() != 0) {
+      throw new IllegalArgumentException("not a whole map: it follows epoch " + whole.since());
+    }
+    return new Atlas(whole, Collections.emptySortedMap(), Collections.emptySortedMap());
+  }
+
+  /// This map brought up to date; or itself if the update is old, foreign or leaves a gap.
+  public Atlas updatedBy(Update update) {
+    boolean follows =
+        update.identity().equals(identity) && update.since() <= epoch && epoch < update.epoch();
+    return follows ? new Atlas(update, enrolments, assignments) : this;
+  }
+
+  public Update since(long known) {
+    return new Update(
+        identity,
+        charter,
+        known,
+        epoch,
+        enrolments.values().stream().filter(record -> record.epoch() > known).toList(),
+        assignments.values().stream().filter(record -> record.epoch() > known).toList());
+  }
+
+  /// The next epoch's map, with records that bear that epoch; or this one if there are none.
+  Atlas with(List<Enrolment> enrolled, List<Assignment> assigned) {
+    return enrolled.isEmpty() && assigned.isEmpty()
+        ? this
+        : updatedBy(new Update(identity, charter, epoch, epoch + 1, enrolled, assigned));
+  }
+
+  public String identity() {
+    return identity;
+  }
+
+  public Charter charter() {
+    return charter;
+  }
+
+  /// Whether every partition has been placed.
+  public boolean formed() {
+    return assignments.size() == charter.partitions() + 1;
+  }
+
+  /// Removed nodes included.
+  public Collection<Enrolment> enrolments() {
+    return Collections.unmodifiableCollection(enrolments.values());
+  }
+
+  public Optional<Enrolment> enrolment(String id) {
+    return Optional.ofNullable(enrolments.get(id));
+  }
+
+  /// The catalog's first.
+  public Collection<Assignment> assignments() {
+    return Collections.unmodifiableCollection(assignments.values());
+  }
+
+  public Optional<Assignment> assignment(int group) {
+    return Optional.ofNullable(assignments.get(group));
+  }
+
+  /// The groups that a node should host.
+  public List<Assignment> assignmentsOf(String id) {
+    return assignments.values().stream()
+        .filter(group -> group.replicas().contains(id) || group.target().contains(id))
+        .toList();
+  }
+
+  /// The record of a node that an assignment names.
+  public Enrolment enrolled(String id) {
+    return Objects.requireNonNull(enrolments.get(id), id);
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public Space space() {
+    return charter.space();
+  }
+
+  @Override
+  public int partitions() {
+    return charter.partitions();
+  }
+
+  @Override
+  public int copiesToSave() {
+    return charter.replicas() / 2 + 1;
+  }
+
+  @Override
+  public List<Member> members() {
+    return enrolments.values().stream()
+        .filter(record -> record.standing().member())
+        .map(Enrolment::member)
+        .toList();
+  }
+
+  @Override
+  public List<Member> membersWith(Role role) {
+    return enrolments.values().stream()
+        .filter(record -> record.usable() && record.member().has(role))
+        .map(Enrolment::member)
+        .toList();
+  }
+
+  @Override
+  public Optional<Member> member(String id) {
+    return enrolment(id).map(Enrolment::member);
+  }
+
+  @Override
+  public List<Member> replicas(int partition) {
+    return assignment(partition).map(Assignment::hosts).orElse(List.of()).stream()
+        .map(id -> enrolled(id).member())
+        .toList();
+  }
+}

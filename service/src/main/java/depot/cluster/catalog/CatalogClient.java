@@ -1,0 +1,123 @@
+package depot.cluster.catalog;
+
+import depot.cluster.catalog.CatalogState.Command;
+import depot.cluster.catalog.CatalogState.Verdict;
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.Reply;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/// Finds the catalog's leader over the wire, and submits commands to it.
+public final class CatalogClient implements Catalog {
+  private static final String METHOD = "catalog.submit";
+
+  /// A paused leader is given up after about the time that the others need to elect a new one.
+  private static final Duration ATTEMPT = Duration.ofSeconds(2);
+
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  /// How a [Change] ended.
+  public sealed interface Outcome {
+    record Accepted() implements Outcome {}
+
+    record Refused(String reason) implements Outcome {}
+
+    /// No answer came in time. It may yet be applied.
+    record Unknown() implements Outcome {}
+  }
+
+  /// A member's answer: the verdict if it leads, else perhaps who does.
+  record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
+
+  private final Wire wire;
+  private final MapCache cache;
+  private volatile String likelyLeader = "";
+
+  /// @param local this node's replica of the catalog, while it has one
+  public CatalogClient(Wire wire, MapCache cache, Supplier<Optional<Replica>> local) {
+    this.wire = wire;
+    this.cache = cache;
+    wire.handle(METHOD, command -> Codec.encode(answer(local.get(), command)));
+  }
+
+  private static Answer answer(Optional<Replica> local, byte[] command) {
+    Reply reply =
+        local
+            .map(replica -> replica.submit(command, ATTEMPT).join())
+            .orElse(new Reply.NotLeader(Optional.empty()));
+    return switch (reply) {
+      case Reply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
+      case Reply.NotLeader other -> new Answer(Optional.empty(), other.leader().map(Peer::id));
+      case Reply.Overloaded _, Reply.Unavailable _ -> new Answer(Optional.empty(), Optional.empty());
+    };
+  }
+
+  @Override
+  public Optional<byte[]> submit(String ledger, byte[] command, Duration timeout) {
+    Optional<Verdict> verdict = commit(ledger, command, timeout);
+    Optional<String> refusal = verdict.flatMap(Verdict::refusal);
+    if (refusal.isPresent()) {
+      throw new IllegalStateException("the catalog refused: " + refusal.get());
+    }
+    return verdict.map(Verdict::reply);
+  }
+
+  /// Commits a change, then brings this node's map up to it if it can.
+  public Outcome change(Change change, Duration timeout) {
+    Optional<Verdict> verdict = commit(CatalogState.MAP, Codec.encode(change), timeout);
+    if (verdict.isEmpty()) {
+      return new Outcome.Unknown();
+    }
+    if (verdict.get().epoch() > cache.map().epoch()) {
+      cache.map().member(likelyLeader).ifPresent(leader -> cache.exchange(leader.endpoint()));
+    }
+    return verdict.get().refusal().<Outcome>map(Outcome.Refused::new).orElse(new Outcome.Accepted());
+  }
+
+  private Optional<Verdict> commit(String ledger, byte[] body, Duration timeout) {
+    byte[] command = Codec.encode(new Command(cache.map().identity(), ledger, body));
+    long deadline = System.nanoTime() + timeout.toNanos();
+    Optional<Member> hinted = cache.map().member(likelyLeader);
+    int turn = 0;
+    for (int attempt = 0; !Thread.currentThread().isInterrupted(); attempt++) {
+      long leftNanos = deadline - System.nanoTime();
+      if (leftNanos <= 0) {
+        break;
+      }
+      List<Member> members = cache.map().replicas(Assignment.CATALOG);
+      Member asked = hinted.isPresent() ? hinted.get() : members.get(turn++ % members.size());
+      Answer answer = ask(asked, command, Math.min(leftNanos, ATTEMPT.toNanos()));
+      if (answer.verdict().isPresent()) {
+        likelyLeader = asked.id();
+        return answer.verdict().map(bytes -> Codec.decode(bytes, Verdict.class));
+      }
+      // One hint at a time: two members may each name the other.
+      hinted = hinted.isPresent() ? Optional.empty() : answer.leader().flatMap(cache.map()::member);
+      if (attempt >= members.size()) {
+        cache.doubt();
+        long pauseMillis = Math.min(10L * attempt, LONGEST_PAUSE_MILLIS);
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Answer ask(Member member, byte[] command, long nanos) {
+    try {
+      return Codec.decode(
+          wire.call(member.endpoint(), METHOD, command, Duration.ofNanos(nanos)), Answer.class);
+    } catch (WireException e) {
+      if (likelyLeader.equals(member.id())) {
+        likelyLeader = "";
+      }
+      return new Answer(Optional.empty(), Optional.empty());
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package depot.cluster.catalog;
+
+import depot.cluster.wire.Endpoint;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A node's copy of the [Atlas], kept on disk and spread by gossip.
+///
+/// Only committed maps exist, so of two the newer is simply the better. Each round, a node compares
+/// epochs with one other, and whichever is ahead sends the difference. A change thus reaches n
+/// nodes in about log n rounds, and the catalog takes no more calls than any other node.
+public final class MapCache implements Topology {
+  private static final Logger log = LoggerFactory.getLogger(MapCache.class);
+  private static final String METHOD = "map.exchange";
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /// @param epoch the sender's; 0 if it has no map
+  record Offer(long epoch, Optional<Atlas.Update> update) {}
+
+  private final Member self;
+  private final Wire wire;
+  private final Path file;
+  private final AtomicReference<@Nullable Atlas> map = new AtomicReference<>();
+  private final AtomicBoolean doubted = new AtomicBoolean(true);
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private long savedEpoch;
+
+  public MapCache(Member self, Wire wire, Path file) {
+    this.self = self;
+    this.wire = wire;
+    this.file = file;
+    load();
+    wire.handle(METHOD, bytes -> Codec.encode(answer(Codec.decode(bytes, Offer.class))));
+  }
+
+  private void load() {
+    try {
+      accept(Codec.decode(Files.readAllBytes(file), Atlas.Update.class));
+      savedEpoch = epoch();
+    } catch (NoSuchFileException e) {
+      log.info("no map of the cluster in {}; asking the seeds", file.getParent());
+    } catch (IOException | IllegalArgumentException e) {
+      log.warn("{} is unreadable; asking the seeds: {}", file, e.toString());
+    }
+  }
+
+  /// Writes the map to disk if it has changed.
+  public synchronized void save() throws IOException {
+    Atlas current = map.get();
+    if (current != null && current.epoch() > savedEpoch) {
+      Path draft = file.resolveSibling(file.getFileName() + ".new");
+      Files.write(
+          draft,
+          Codec.encodeChecked(current.since(0)),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      savedEpoch = current.epoch();
+    }
+  }
+
+  @Override
+  public Member self() {
+    return self;
+  }
+
+  /// Only once a map is [#known].
+  @Override
+  public Atlas map() {
+    return Objects.requireNonNull(map.get(), "this node has not found its cluster yet");
+  }
+
+  public Optional<Atlas> known() {
+    return Optional.ofNullable(map.get());
+  }
+
+  private long epoch() {
+    return known().map(Atlas::epoch).orElse(0L);
+  }
+
+  @Override
+  public void doubt() {
+    doubted.set(true);
+  }
+
+  /// The listener runs after each change, on any thread, and must not block.
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /// Takes a map from this node's replica of the catalog.
+  public void adopt(Atlas committed) {
+    if (committed.epoch() > epoch()) {
+      accept(committed.since(epoch()));
+    }
+  }
+
+  private void accept(Atlas.Update update) {
+    long before = epoch();
+    map.updateAndGet(
+        old -> old != null ? old.updatedBy(update) : update.since() == 0 ? Atlas.of(update) : null);
+    if (epoch() > before) {
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /// One round: with any member, or with one of the catalog's if the map is in doubt.
+  public void gossip(RandomGenerator random) {
+    boolean askCatalog = doubted.getAndSet(false);
+    if (!askCatalog || !exchangeWithOneOf(map().replicas(Assignment.CATALOG), random)) {
+      exchangeWithOneOf(map().members(), random);
+    }
+  }
+
+  private boolean exchangeWithOneOf(List<Member> members, RandomGenerator random) {
+    List<Member> others = members.stream().filter(node -> !node.id().equals(self.id())).toList();
+    return !others.isEmpty() && exchange(others.get(random.nextInt(others.size())).endpoint());
+  }
+
+  /// Leaves this node and another with the newer of their maps. Returns whether it answered.
+  public boolean exchange(Endpoint other) {
+    try {
+      Offer theirs = call(other, new Offer(epoch(), Optional.empty()));
+      Offer mine = answer(theirs);
+      if (mine.update().isPresent()) {
+        call(other, mine);
+      }
+      return true;
+    } catch (WireException e) {
+      log.debug("no exchange of maps: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private Offer call(Endpoint other, Offer offer) throws WireException {
+    return Codec.decode(wire.call(other, METHOD, Codec.encode(offer), PATIENCE), Offer.class);
+  }
+
+  private Offer answer(Offer theirs) {
+    theirs.update().ifPresent(this::accept);
+    Optional<Atlas> newer = known().filter(mine -> mine.epoch() > theirs.epoch());
+    return new Offer(epoch(), newer.map(mine -> mine.since(theirs.epoch())));
+  }
+}

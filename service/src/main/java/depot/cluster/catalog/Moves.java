@@ -1,0 +1,183 @@
+package depot.cluster.catalog;
+
+import depot.cluster.catalog.Change.Aim.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/// One round of repair and rebalancing. A group changes one replica at a time, and a node takes part
+/// in few copies at once. Repairs go first, and have more room.
+final class Moves {
+  static final int REPAIRS_INTO_A_NODE = 4;
+  static final int REBALANCES_AT_A_NODE = 2;
+
+  private final Atlas map;
+  private final Loads loads;
+  private final int leastHeld;
+  private final Map<String, Integer> copying = new HashMap<>();
+  private final Map<Integer, Step> steps = new HashMap<>();
+
+  Moves(Atlas map) {
+    this.map = map;
+    this.loads = new Loads(map);
+    this.leastHeld = loads.leastHeld();
+  }
+
+  List<Step> plan() {
+    // A group without a majority can change nothing, and must not use up others' room.
+    List<Assignment> able =
+        map.assignments().stream().filter(group -> group.founded() && hasMajority(group)).toList();
+    able.forEach(group -> occupy(group.replicas(), group.target()));
+    forEach(able, this::callOff);
+    List<Assignment> still = able.stream().filter(group -> !group.moving()).toList();
+    forEach(still, this::repair);
+    List<Assignment> sound =
+        still.stream()
+            .filter(group -> group.group() != Assignment.CATALOG && unfit(group).isEmpty())
+            .toList();
+    forEach(sound, this::bringHome);
+    forEach(sound, this::rebalance);
+    forEach(sound, this::spreadLeaders);
+    return steps.values().stream().sorted(Comparator.comparingInt(Step::group)).toList();
+  }
+
+  private void forEach(List<Assignment> groups, Function<Assignment, Optional<List<String>>> rule) {
+    for (Assignment group : groups) {
+      if (!steps.containsKey(group.group())) {
+        rule.apply(group).ifPresent(target -> aim(group, target));
+      }
+    }
+  }
+
+  private void aim(Assignment group, List<String> target) {
+    loads.count(group.group(), group.target(), -1);
+    loads.count(group.group(), target, 1);
+    occupy(group.replicas(), target);
+    steps.put(group.group(), new Step(group.group(), group.epoch(), target));
+  }
+
+  private void occupy(List<String> from, List<String> to) {
+    from.stream().filter(node -> !to.contains(node)).forEach(this::occupy);
+    to.stream().filter(node -> !from.contains(node)).forEach(this::occupy);
+  }
+
+  private void occupy(String node) {
+    copying.merge(node, 1, Integer::sum);
+  }
+
+  private boolean hasRoom(String node, int limit) {
+    return copying.getOrDefault(node, 0) < limit;
+  }
+
+  private boolean hasMajority(Assignment group) {
+    long present = group.replicas().stream().filter(node -> !map.enrolled(node).away()).count();
+    return 2 * present > group.replicas().size();
+  }
+
+  /// A move whose newcomer has gone would never end.
+  private Optional<List<String>> callOff(Assignment group) {
+    boolean doomed = group.joining().stream().anyMatch(node -> !map.enrolled(node).usable());
+    return doomed ? Optional.of(group.replicas()) : Optional.empty();
+  }
+
+  /// The replica that most needs to go, if any does.
+  private Optional<String> unfit(Assignment group) {
+    return group.replicas().reversed().stream()
+        .filter(
+            node ->
+                !map.enrolled(node).usable()
+                    || (group.group() != Assignment.CATALOG && !member(node).has(Role.DATA))
+                    || loads.machinesOf(without(group, node)).contains(member(node).machine()))
+        .min(Comparator.comparing(node -> !map.enrolled(node).away()));
+  }
+
+  private Optional<List<String>> repair(Assignment group) {
+    return unfit(group)
+        .flatMap(
+            leaving ->
+                newcomer(group, leaving, REPAIRS_INTO_A_NODE)
+                    .map(joining -> replace(group, leaving, joining)));
+  }
+
+  private Optional<List<String>> bringHome(Assignment group) {
+    for (Member home : loads.homes(group.group())) {
+      if (!group.replicas().contains(home.id()) && hasRoom(home.id(), REBALANCES_AT_A_NODE)) {
+        Optional<String> leaving =
+            guests(group).stream()
+                .filter(node -> !loads.machinesOf(without(group, node)).contains(home.machine()))
+                .findFirst();
+        if (leaving.isPresent()) {
+          return Optional.of(replace(group, leaving.get(), home.id()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// Only a gap of two or more is closed, so the sum of squared loads falls and this ends.
+  private Optional<List<String>> rebalance(Assignment group) {
+    for (String leaving : guests(group)) {
+      if (loads.held(leaving) >= leastHeld + 2 && hasRoom(leaving, REBALANCES_AT_A_NODE)) {
+        Optional<String> joining =
+            newcomer(group, leaving, Integer.MAX_VALUE)
+                .filter(node -> loads.held(leaving) >= loads.held(node) + 2)
+                .filter(node -> hasRoom(node, REBALANCES_AT_A_NODE));
+        if (joining.isPresent()) {
+          return Optional.of(replace(group, leaving, joining.get()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<List<String>> spreadLeaders(Assignment group) {
+    String leader = group.replicas().getFirst();
+    if (loads.isHome(group.group(), leader)) {
+      return Optional.empty();
+    }
+    return group.replicas().stream()
+        .filter(node -> loads.isHome(group.group(), node))
+        .findFirst()
+        .or(
+            () ->
+                group.replicas().stream()
+                    .filter(node -> loads.led(leader) >= loads.led(node) + 2)
+                    .min(Comparator.comparingInt(loads::led)))
+        .map(
+            better -> {
+              var order = new ArrayList<>(group.replicas());
+              Collections.swap(order, 0, order.indexOf(better));
+              return order;
+            });
+  }
+
+  /// The replicas that are not at home, the most loaded first.
+  private List<String> guests(Assignment group) {
+    return group.replicas().stream()
+        .filter(node -> !loads.isHome(group.group(), node))
+        .sorted(Comparator.comparingInt(loads::held).reversed())
+        .toList();
+  }
+
+  private Optional<String> newcomer(Assignment group, String leaving, int limit) {
+    return loads.choose(
+        group.group(), without(group, leaving), node -> !node.equals(leaving) && hasRoom(node, limit));
+  }
+
+  private Member member(String node) {
+    return map.enrolled(node).member();
+  }
+
+  private static List<String> without(Assignment group, String node) {
+    return group.replicas().stream().filter(other -> !other.equals(node)).toList();
+  }
+
+  private static List<String> replace(Assignment group, String leaving, String joining) {
+    return group.replicas().stream().map(node -> node.equals(leaving) ? joining : node).toList();
+  }
+}

@@ -1,0 +1,62 @@
+package depot.cluster.catalog;
+
+import depot.cluster.catalog.Change.Aim.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// Where replicas should be: each of a group on a different machine, at its homes, in even numbers,
+/// with the leaders spread. A pure function of the map, which the catalog's leader evaluates outside
+/// the log, so that the policy can change without changing how old entries replay.
+public final class Placement {
+  private Placement() {}
+
+  /// The next steps towards that; none if the map is as good as it can be for now.
+  public static List<Step> next(Atlas map) {
+    if (map.formed()) {
+      return new Moves(map).plan();
+    }
+    List<Member> nodes = map.membersWith(Role.DATA);
+    boolean enough =
+        nodes.size() >= map.charter().nodesToForm()
+            && nodes.stream().map(Member::machine).distinct().count() >= map.charter().replicas();
+    return enough ? first(map) : List.of();
+  }
+
+  /// Deals every partition its leader before any gets a follower, so leaders are spread as evenly
+  /// as replicas. Homes are dealt first in each round, so that the rest can make up for them.
+  private static List<Step> first(Atlas map) {
+    var loads = new Loads(map);
+    Map<Integer, List<String>> dealt = new TreeMap<>();
+    for (int partition = 0; partition < map.partitions(); partition++) {
+      if (map.assignment(partition).isEmpty()) {
+        dealt.put(partition, new ArrayList<>());
+      }
+    }
+    var order = new ArrayList<>(dealt.entrySet());
+    order.sort((a, b) -> loads.homes(b.getKey()).size() - loads.homes(a.getKey()).size());
+    for (int round = 0; round < map.charter().replicas(); round++) {
+      for (var entry : order) {
+        List<String> nodes = entry.getValue();
+        loads.count(entry.getKey(), nodes, -1);
+        nodes.add(loads.choose(entry.getKey(), nodes, _ -> true).orElseThrow());
+        loads.count(entry.getKey(), nodes, 1);
+      }
+    }
+    return dealt.entrySet().stream().map(it -> new Step(it.getKey(), 0, it.getValue())).toList();
+  }
+
+  /// @throws IllegalArgumentException if one of the node's replicas would have nowhere to go
+  static void requireRoomWithout(Atlas map, String node) {
+    var loads = new Loads(map);
+    for (Assignment held : map.assignmentsOf(node)) {
+      List<String> staying = held.target().stream().filter(id -> !id.equals(node)).toList();
+      if (held.target().contains(node)
+          && loads.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
+        throw new IllegalArgumentException(
+            "no machine can take the place of %s beside %s: add a node first".formatted(node, staying));
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package depot.cluster.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.cluster.wire.WireException.Kind;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/// The wire as `POST /wire/{node}/{method}` on the port of the API. The server hands such requests
+/// to [#handler].
+public final class HttpWire implements Wire, AutoCloseable {
+  public static final String PATH = "/wire/{node}/{method}";
+
+  /// Names the caller's cluster, so that one cluster never acts on another's calls.
+  public static final String CLUSTER_HEADER = "Depot-Cluster";
+
+  /// The status for a node, cluster or method that is not here.
+  public static final int MISDIRECTED = 421;
+
+  static {
+    // A node may meet thousands of others. Idle connections close before the server's 30 s.
+    System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "256");
+    System.getProperties().putIfAbsent("jdk.httpclient.keepalive.timeout", "20");
+  }
+
+  private final String cluster;
+  private final String self;
+  private final Optional<String> secret;
+  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpClient client;
+
+  public HttpWire(String cluster, String self, Optional<String> secret) {
+    this.cluster = cluster;
+    this.self = self;
+    this.secret = secret;
+    this.client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(Duration.ofSeconds(3))
+            .executor(threads)
+            .build();
+  }
+
+  @Override
+  public void handle(String method, Handler handler) {
+    if (handlers.putIfAbsent(method, handler) != null) {
+      throw new IllegalStateException("the method " + method + " already has a handler");
+    }
+  }
+
+  /// The handler for a call that arrived, unless it was meant for someone else.
+  public Optional<Handler> handler(String node, Optional<String> callersCluster, String method) {
+    boolean foreign = !callersCluster.equals(Optional.of(cluster));
+    boolean mine = node.equals(self) || node.equals(Endpoint.ANY_NODE);
+    return mine && !foreign ? Optional.ofNullable(handlers.get(method)) : Optional.empty();
+  }
+
+  @Override
+  public byte[] call(Endpoint node, String method, byte[] request, Duration timeout)
+      throws WireException {
+    String call = "%s on %s at %s".formatted(method, node.node(), node.url());
+    if (request.length > LARGEST_MESSAGE_BYTES) {
+      throw new WireException(Kind.FAILED, "%s: %s bytes".formatted(call, request.length));
+    }
+    if (node.node().equals(self)) {
+      Handler handler = handlers.get(method);
+      if (handler == null) {
+        throw new WireException(Kind.UNREACHABLE, call + ": not served yet");
+      }
+      return await(call, threads.submit(() -> handler.answer(request)), timeout, Kind.FAILED);
+    }
+    // The request's own timeout would not cover a reply that stalls half way.
+    Future<HttpResponse<byte[]>> sent = threads.submit(() -> send(node, method, request));
+    return bodyOf(call, await(call, sent, timeout, Kind.NO_REPLY));
+  }
+
+  private HttpResponse<byte[]> send(Endpoint node, String method, byte[] body)
+      throws IOException, InterruptedException {
+    URI uri = URI.create("%s/wire/%s/%s".formatted(node.url(), node.node(), method));
+    var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
+    secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
+    request.header(CLUSTER_HEADER, cluster);
+    return client.send(
+        request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), LARGEST_MESSAGE_BYTES));
+  }
+
+  private static byte[] bodyOf(String call, HttpResponse<byte[]> response) throws WireException {
+    if (response.statusCode() == 200) {
+      return response.body();
+    }
+    Kind kind =
+        switch (response.statusCode()) {
+          case MISDIRECTED -> Kind.UNREACHABLE;
+          case 429 -> Kind.OVERLOADED;
+          default -> Kind.FAILED;
+        };
+    String reason = new String(response.body(), 0, Math.min(response.body().length, 500), UTF_8);
+    throw new WireException(kind, "%s: %s %s".formatted(call, response.statusCode(), reason));
+  }
+
+  /// A local handler is left to finish, as a remote one would be: an interrupt would close any
+  /// file channel that it is using. A request in flight is abandoned.
+  private static <T> T await(String call, Future<T> reply, Duration timeout, Kind ifThrown)
+      throws WireException {
+    boolean remote = ifThrown == Kind.NO_REPLY;
+    try {
+      return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new WireException(
+          Kind.NO_REPLY, "%s: no reply in %s ms".formatted(call, timeout.toMillis()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new WireException(Kind.NO_REPLY, call + ": abandoned");
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause();
+      boolean neverSent =
+          remote
+              && (cause instanceof ConnectException
+                  || cause instanceof HttpConnectTimeoutException);
+      throw new WireException(neverSent ? Kind.UNREACHABLE : ifThrown, call + ": " + cause);
+    } finally {
+      reply.cancel(remote);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}
