@@ -38,7 +38,7 @@ public final class Codec {
   }
 
   /// For a file: always gzipped, for the sake of gzip's checksum.
-  static byte[] encodeChecked(Object value) {
+  public static byte[] encodeChecked(Object value) {
     return gzipped(JSON.writeValueAsBytes(value));
   }
 

@@ -1,0 +1,75 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.Change;
+import depot.cluster.catalog.Enrolment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps the catalog's record of this node true. While it is, the catalog hears nothing.
+final class Attendance {
+  private static final Logger log = LoggerFactory.getLogger(Attendance.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final MapCache cache;
+  private final CatalogClient catalog;
+  private final LocalReplicas replicas;
+  private final Duration repairDelay;
+  private final LongSupplier nanoClock;
+  private final Map<Integer, Long> failedSinceNanos = new HashMap<>();
+
+  Attendance(
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
+    this.cache = cache;
+    this.catalog = catalog;
+    this.replicas = replicas;
+    this.repairDelay = repairDelay;
+    this.nanoClock = nanoClock;
+  }
+
+  void check() {
+    Optional<Enrolment> record = cache.map().enrolment(cache.self().id());
+    if (record.isPresent() && !record.get().standing().member()) {
+      return;
+    }
+    boolean failing = failing();
+    if (record.isPresent() && failing && !record.get().away()) {
+      log.error("this node's disk has been failing for {} s: asking to be replaced", repairDelay.toSeconds());
+      catalog.change(new Change.Away(cache.self().id(), record.get().epoch()), PATIENCE);
+    } else if (!failing && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
+      if (catalog.change(new Change.Join(cache.self()), PATIENCE) instanceof CatalogClient.Outcome.Accepted) {
+        log.info("joined the cluster at epoch {}", cache.map().epoch());
+      }
+    }
+  }
+
+  /// Whether a replica failed a repair delay ago and has not run since. Such a replica still answers
+  /// its leader, so nobody else would notice.
+  private boolean failing() {
+    long now = nanoClock.getAsLong();
+    failedSinceNanos.keySet().retainAll(replicas.all().keySet());
+    replicas
+        .all()
+        .forEach(
+            (group, replica) -> {
+              Phase phase = replica.status().phase();
+              if (phase == Phase.FAILED) {
+                failedSinceNanos.putIfAbsent(group, now);
+              } else if (phase.running() || phase == Phase.OUTSIDE) {
+                failedSinceNanos.remove(group);
+              }
+            });
+    return failedSinceNanos.values().stream().anyMatch(since -> now - since > repairDelay.toNanos());
+  }
+}

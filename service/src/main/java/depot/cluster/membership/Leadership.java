@@ -1,0 +1,197 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.Assignment;
+import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.Change;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Member;
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.replication.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// What a node owes the groups that it leads: it reports their silent members, makes their
+/// membership what the map says, and hands them to their preferred leaders.
+///
+/// Each round compares a group with the map afresh, so a step that was cut short by any failure is
+/// simply taken again, by whoever leads then.
+final class Leadership {
+  private static final Logger log = LoggerFactory.getLogger(Leadership.class);
+  private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(5);
+
+  /// Writes wait during a handover, so one is brief, and after a failure not soon tried again.
+  private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration REST_AFTER_HANDOVER = Duration.ofSeconds(20);
+  private static final long MOST_LAG_TO_LEAD = 32;
+  private static final int MOST_GROUPS_AT_ONCE = 16;
+
+  private final MapCache cache;
+  private final CatalogClient catalog;
+  private final LocalReplicas replicas;
+  private final Reports reports;
+  private final Watch watch;
+  private final LongSupplier nanoClock;
+  private final String self;
+  private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> handedOverNanos = new ConcurrentHashMap<>();
+
+  /// Newcomers that do not answer. Their groups know nothing of them yet.
+  private final Map<String, Long> missedSinceNanos = new ConcurrentHashMap<>();
+
+  Leadership(
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      Reports reports,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
+    this.cache = cache;
+    this.catalog = catalog;
+    this.replicas = replicas;
+    this.reports = reports;
+    this.watch = new Watch(repairDelay, nanoClock);
+    this.nanoClock = nanoClock;
+    this.self = cache.self().id();
+  }
+
+  private record Led(Assignment group, Replica replica, ReplicaStatus status) {
+    boolean asMapped() {
+      List<String> members = status.members().stream().map(Peer::id).toList();
+      return !group.moving() && Set.copyOf(members).equals(Set.copyOf(group.target()));
+    }
+
+    boolean keepsUp(String node) {
+      return status.followers().stream()
+          .anyMatch(
+              follower ->
+                  follower.peer().id().equals(node)
+                      && follower.lagEntries() <= MOST_LAG_TO_LEAD
+                      && follower.silence().compareTo(HANDOVER_PATIENCE) < 0);
+    }
+  }
+
+  void tend() {
+    Atlas map = cache.map();
+    var led = new ArrayList<Led>();
+    for (var entry : replicas.all().entrySet()) {
+      ReplicaStatus status = entry.getValue().status();
+      if (status.phase() == Phase.LEADING) {
+        map.assignment(entry.getKey()).ifPresent(it -> led.add(new Led(it, entry.getValue(), status)));
+      }
+    }
+    for (Led one : led) {
+      String preferred = one.group().target().getFirst();
+      if (!one.asMapped()) {
+        inBackground(one, () -> move(map, one));
+      } else if (one.group().group() != Assignment.CATALOG && mayHandOver(one, preferred)) {
+        inBackground(one, () -> handOver(map, one, preferred));
+      }
+    }
+    List<Integer> unfounded =
+        led.stream().map(Led::group).filter(it -> !it.founded()).map(Assignment::group).toList();
+    if (!unfounded.isEmpty()) {
+      catalog.change(new Change.Founded(unfounded), CATALOG_PATIENCE);
+    }
+    for (Change.Away report : watch.review(map, silences(led))) {
+      log.warn("{} stays silent: asking for its replacement", report.node());
+      catalog.change(report, CATALOG_PATIENCE);
+    }
+  }
+
+  private Map<String, Duration> silences(List<Led> led) {
+    var silences = new HashMap<String, Duration>();
+    BinaryOperator<Duration> longer = BinaryOperator.maxBy(Comparator.naturalOrder());
+    missedSinceNanos.keySet().retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
+    missedSinceNanos.forEach(
+        (node, since) -> silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since)));
+    led.stream()
+        .flatMap(it -> it.status().followers().stream())
+        .forEach(follower -> silences.merge(follower.peer().id(), follower.silence(), longer));
+    return silences;
+  }
+
+  private void inBackground(Led led, Runnable step) {
+    int group = led.group().group();
+    if (busy.size() < MOST_GROUPS_AT_ONCE && busy.add(group)) {
+      Thread.ofVirtual()
+          .name("tend-" + LocalReplicas.name(group))
+          .start(
+              () -> {
+                try {
+                  step.run();
+                } finally {
+                  busy.remove(group);
+                }
+              });
+    }
+  }
+
+  /// The record is confirmed through the catalog's log first: a leader with an old map would
+  /// otherwise undo a newer move.
+  private void move(Atlas map, Led led) {
+    Assignment group = led.group();
+    var confirm = new Change.Confirm(group.group(), group.epoch());
+    if (!(catalog.change(confirm, CATALOG_PATIENCE) instanceof CatalogClient.Outcome.Accepted)
+        || !group.joining().stream().allMatch(node -> summon(map.enrolled(node).member()))) {
+      return;
+    }
+    if (!group.target().contains(self)
+        && group.target().stream().anyMatch(node -> mayHandOver(led, node) && handOver(map, led, node))) {
+      return;
+    }
+    List<Peer> target = LocalReplicas.peers(map, group.target());
+    if (led.replica().changeMembers(target, CHANGE_PATIENCE).join() instanceof Reply.Done) {
+      log.info("{} now lives on {}", LocalReplicas.name(group.group()), group.target());
+      catalog.change(new Change.Moved(group.group(), group.epoch()), CATALOG_PATIENCE);
+      Fanout.map(group.hosts(), node -> cache.exchange(map.enrolled(node).member().endpoint()));
+    }
+  }
+
+  /// Gives a newcomer the map that tells it to host the group. Returns whether it answered.
+  private boolean summon(Member newcomer) {
+    boolean answered = cache.exchange(newcomer.endpoint());
+    if (answered) {
+      missedSinceNanos.remove(newcomer.id());
+    } else {
+      missedSinceNanos.putIfAbsent(newcomer.id(), nanoClock.getAsLong());
+    }
+    return answered;
+  }
+
+  private boolean mayHandOver(Led led, String node) {
+    Long last = handedOverNanos.get(led.group().group());
+    return led.keepsUp(node)
+        && (last == null || nanoClock.getAsLong() - last > REST_AFTER_HANDOVER.toNanos());
+  }
+
+  /// The two compare maps first, so that they do not pass the group back and forth.
+  private boolean handOver(Atlas map, Led led, String node) {
+    int group = led.group().group();
+    Member successor = map.enrolled(node).member();
+    boolean fit =
+        cache.exchange(successor.endpoint())
+            && cache.map().assignment(group).filter(led.group()::equals).isPresent()
+            && reports.of(successor, group).filter(it -> it.phase().running()).isPresent();
+    if (!fit) {
+      return false;
+    }
+    handedOverNanos.put(group, nanoClock.getAsLong());
+    return led.replica().transferLeadership(node, HANDOVER_PATIENCE).join() instanceof Reply.Done;
+  }
+}

@@ -1,0 +1,78 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.Assignment;
+import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.Member;
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.Replication;
+import depot.cluster.replication.StateMachine;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/// The replicas that run on this node, by partition, with the catalog's at [Assignment#CATALOG].
+public final class LocalReplicas {
+  private static final String CATALOG_NAME = "catalog";
+  private static final String PARTITION_PREFIX = "partition-";
+
+  private final Replication replication;
+  private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+
+  public LocalReplicas(Replication replication) {
+    this.replication = replication;
+  }
+
+  public Optional<Replica> get(int group) {
+    return Optional.ofNullable(replicas.get(group));
+  }
+
+  SortedMap<Integer, Replica> all() {
+    return Collections.unmodifiableSortedMap(replicas);
+  }
+
+  void host(int group, List<Peer> members, StateMachine machine) {
+    replicas.put(group, replication.host(name(group), members, machine));
+  }
+
+  void discard(int group, List<Peer> successors) throws IOException {
+    replication.discard(name(group), successors);
+    replicas.remove(group);
+  }
+
+  /// The groups on this disk, running or not.
+  List<Integer> stored() throws IOException {
+    return replication.stored().stream()
+        .filter(name -> name.matches(CATALOG_NAME + "|" + PARTITION_PREFIX + "\\d{1,9}"))
+        .map(
+            name ->
+                name.equals(CATALOG_NAME)
+                    ? Assignment.CATALOG
+                    : Integer.parseInt(name.substring(PARTITION_PREFIX.length())))
+        .toList();
+  }
+
+  void locate(Member member) {
+    replication.locate(peer(member));
+  }
+
+  void stopWaitingFor(String node) {
+    replication.declareLost(node);
+  }
+
+  static String name(int group) {
+    return group == Assignment.CATALOG ? CATALOG_NAME : PARTITION_PREFIX + group;
+  }
+
+  public static Peer peer(Member member) {
+    String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
+    return new Peer(member.id(), host + ":" + member.replicationPort());
+  }
+
+  static List<Peer> peers(Atlas map, List<String> nodes) {
+    return nodes.stream().map(node -> peer(map.enrolled(node).member())).toList();
+  }
+}

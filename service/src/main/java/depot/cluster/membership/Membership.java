@@ -1,0 +1,65 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.wire.Wire;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/// A node's part in keeping the cluster's shape, from when it has found the cluster.
+public final class Membership implements AutoCloseable {
+  private static final Duration ROUND = Duration.ofSeconds(1);
+
+  /// What a node has before it has found its cluster.
+  public record Parts(
+      Wire wire, MapCache cache, LocalReplicas replicas, CatalogState state, CatalogClient catalog) {}
+
+  private final Reports reports;
+  private final Administration administration;
+  private final List<Chore> chores;
+
+  /// Starts the replicas, and the work in the background.
+  ///
+  /// @param repairDelay how long a node may be silent before it is replaced
+  public Membership(Parts parts, Tenant tenant, Path directory, Duration repairDelay) {
+    MapCache cache = parts.cache();
+    CatalogClient catalog = parts.catalog();
+    LocalReplicas replicas = parts.replicas();
+    reports = new Reports(parts.wire(), cache, replicas, tenant, directory);
+    administration = new Administration(parts.wire(), cache, catalog, replicas, reports);
+    var hosting = new Hosting(cache, replicas, parts.state(), tenant, reports);
+    var attendance = new Attendance(cache, catalog, replicas, repairDelay, System::nanoTime);
+    var leadership = new Leadership(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
+    var random = new Random();
+    List<Chore> prompt =
+        List.of(
+            new Chore("hosting", ROUND, hosting::hostAll),
+            new Chore("standing-down", ROUND, hosting::standDown),
+            new Chore("leading", ROUND.dividedBy(2), leadership::tend),
+            new Chore("placing", ROUND, new Steward(cache, catalog, replicas)::place));
+    List<Chore> steady =
+        List.of(
+            new Chore("joining", ROUND, attendance::check),
+            new Chore("gossip", ROUND, () -> cache.gossip(random)),
+            new Chore("saving-the-map", ROUND, cache::save));
+    cache.onChange(() -> prompt.forEach(Chore::wake));
+    chores = Stream.concat(prompt.stream(), steady.stream()).toList();
+  }
+
+  public Reports reports() {
+    return reports;
+  }
+
+  public Administration administration() {
+    return administration;
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Chore::close);
+  }
+}

@@ -1,0 +1,18 @@
+package depot.cluster.membership;
+
+import depot.cluster.replication.ReplicaStatus;
+import java.util.List;
+import java.util.Optional;
+
+/// What a node says of itself when asked.
+///
+/// @param problem why it is not ready
+public record NodeReport(
+    Optional<String> problem, long diskFreeBytes, long diskTotalBytes, List<Held> replicas) {
+  /// One of its replicas. The catalog's has no contents.
+  public record Held(int group, ReplicaStatus status, Optional<Tenant.Contents> contents) {}
+
+  Optional<Held> replica(int group) {
+    return replicas.stream().filter(held -> held.group() == group).findFirst();
+  }
+}

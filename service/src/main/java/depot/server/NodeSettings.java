@@ -1,0 +1,36 @@
+package depot.server;
+
+import depot.cluster.catalog.Charter;
+import depot.cluster.catalog.Member;
+import depot.cluster.wire.Endpoint;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/// Everything that a node is told when it starts.
+///
+/// @param cluster a name; nodes ignore callers that give another
+/// @param bindHost the address to listen on
+/// @param charter what to found if there is no cluster yet, and to expect if there is
+/// @param repairDelay how long a node may be silent before it is replaced
+public record NodeSettings(
+    String cluster,
+    Member self,
+    Path directory,
+    String bindHost,
+    List<Endpoint> seeds,
+    Optional<Charter> charter,
+    Credentials credentials,
+    Duration repairDelay) {
+  public NodeSettings {
+    seeds = List.copyOf(seeds);
+    if (!cluster.matches("[A-Za-z0-9._-]{1,100}")) {
+      throw new IllegalArgumentException(
+          "a cluster's name has letters, digits, '.', '_' and '-', unlike '%s'".formatted(cluster));
+    }
+    if (seeds.isEmpty() || seeds.size() > 7) {
+      throw new IllegalArgumentException("give 1 to 7 seeds, not " + seeds.size());
+    }
+  }
+}
