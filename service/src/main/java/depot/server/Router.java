@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /// Maps a method and a path to the code that answers. In a pattern such as `/v1/plans/{id}`, each
 /// `{name}` matches one segment. The first route added that matches wins.
@@ -40,6 +42,16 @@ public final class Router {
   }
 
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
+  private final Supplier<Optional<String>> incomplete;
+
+  public Router() {
+    this(Optional::empty);
+  }
+
+  /// @param incomplete why routes are still to come; until then an unknown path gets 503, not 404
+  Router(Supplier<Optional<String>> incomplete) {
+    this.incomplete = incomplete;
+  }
 
   public Router get(String pattern, Route route) {
     return add("GET", pattern, route);
@@ -68,11 +80,12 @@ public final class Router {
   }
 
   static List<String> segments(String path) {
-    return new ArrayList<>(List.of(path.split("/", -1)));
+    return List.of(path.split("/", -1));
   }
 
   /// The route for a request; failing that, one that answers 404 or 405.
   Match find(String method, List<String> path) {
+    Optional<String> starting = incomplete.get();
     var allowed = new TreeSet<String>();
     for (Entry entry : entries) {
       Optional<Match> match = entry.match(path);
@@ -81,13 +94,18 @@ public final class Router {
       }
       match.ifPresent(_ -> allowed.add(entry.method()));
     }
-    String shown = String.join("/", path);
     Reply refusal =
-        allowed.isEmpty()
-            ? new ProblemException(404, "there is nothing at " + shown).reply()
-            : new ProblemException(405, "%s takes %s, not %s".formatted(shown, allowed, method))
-                .reply()
-                .withHeader("Allow", String.join(", ", allowed));
+        starting
+            .map(reason -> new ProblemException(503, reason).reply())
+            .orElseGet(() -> refusal(method, String.join("/", path), allowed));
     return new Match("unknown", _ -> refusal, Map.of());
+  }
+
+  private static Reply refusal(String method, String path, Set<String> allowed) {
+    return allowed.isEmpty()
+        ? new ProblemException(404, "there is nothing at " + path).reply()
+        : new ProblemException(405, "%s takes %s, not %s".formatted(path, allowed, method))
+            .reply()
+            .withHeader("Allow", String.join(", ", allowed));
   }
 }

@@ -19,6 +19,7 @@ import java.util.Optional;
 /// probes. Nothing in it went through a log, so no promise rests on it.
 ///
 /// @param state `forming`, `healthy`, `degraded` or, if any group has no leader, `unavailable`
+/// @param removed the nodes that were removed or declared lost
 public record ClusterStatus(
     String state,
     long epoch,
@@ -26,6 +27,7 @@ public record ClusterStatus(
     int partitionCount,
     long drops,
     List<Node> nodes,
+    List<String> removed,
     Group catalog,
     List<Group> partitions) {
   private static final String HEALTHY = "healthy";
@@ -88,6 +90,7 @@ public record ClusterStatus(
         map.partitions(),
         groups.stream().mapToLong(group -> group.drops().orElse(0L)).sum(),
         nodes,
+        map.enrolments().stream().filter(record -> !record.standing().member()).map(record -> record.member().id()).toList(),
         groups.getFirst(),
         groups.subList(1, groups.size()));
   }

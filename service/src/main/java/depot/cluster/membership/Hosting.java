@@ -7,6 +7,7 @@ import depot.cluster.catalog.Enrolment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Standing;
 import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.replication.Peer;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -44,19 +45,13 @@ final class Hosting {
       return;
     }
     List<Integer> stored = replicas.stored();
-    IOException failure = null;
     for (Assignment group : map.assignments()) {
       if (group.hosts().contains(self) || stored.contains(group.group())) {
         group.hosts().forEach(node -> learnOf(map.enrolled(node)));
-        try {
-          host(map, group);
-        } catch (IOException e) {
-          failure = e;
+        if (replicas.get(group.group()).isEmpty()) {
+          host(group.group(), LocalReplicas.peers(map, whomToAsk(group)));
         }
       }
-    }
-    if (failure != null) {
-      throw failure;
     }
     // A node that has left the map's record of a group may still be in the group's own.
     List.copyOf(knownPeers.keySet()).forEach(node -> learnOf(map.enrolled(node)));
@@ -72,13 +67,11 @@ final class Hosting {
     }
   }
 
-  private void host(Atlas map, Assignment group) throws IOException {
-    int number = group.group();
-    if (replicas.get(number).isEmpty()) {
-      replicas.host(
-          number,
-          LocalReplicas.peers(map, whomToAsk(group)),
-          number == Assignment.CATALOG ? catalog : tenant.open(number));
+  private void host(int group, List<Peer> members) {
+    if (group == Assignment.CATALOG) {
+      replicas.host(group, members, catalog);
+    } else {
+      tenant.host(group, machine -> replicas.host(group, members, machine));
     }
   }
 
@@ -122,7 +115,7 @@ final class Hosting {
     hostedEpoch = 0;
     replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));
     if (group.group() != Assignment.CATALOG) {
-      tenant.discard(group.group());
+      tenant.release(group.group());
     }
   }
 }

@@ -34,8 +34,10 @@ public final class LocalReplicas {
     return Collections.unmodifiableSortedMap(replicas);
   }
 
-  void host(int group, List<Peer> members, StateMachine machine) {
-    replicas.put(group, replication.host(name(group), members, machine));
+  Replica host(int group, List<Peer> members, StateMachine machine) {
+    Replica replica = replication.host(name(group), members, machine);
+    replicas.put(group, replica);
+    return replica;
   }
 
   void discard(int group, List<Peer> successors) throws IOException {

@@ -3,17 +3,21 @@ package depot.cluster.membership;
 import depot.cluster.replication.StateMachine;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
+import depot.cluster.replication.Replica;
 
 /// What lives in the partitions' groups on this node. [Hosting] says which those are.
 public interface Tenant {
   /// What one replica holds, for an operator.
   record Contents(long version, long drops, long bytes) {}
 
-  /// The state machine for a replica that is about to start here.
-  StateMachine open(int partition) throws IOException;
+  /// Takes on a replica.
+  ///
+  /// @param replicate starts the partition's group over a state machine
+  void host(int partition, Function<StateMachine, Replica> replicate);
 
   /// The replica has been replaced and has stopped: deletes whatever is left of it.
-  void discard(int partition) throws IOException;
+  void release(int partition) throws IOException;
 
   /// Never blocks.
   Optional<Contents> contents(int partition);

@@ -1,0 +1,116 @@
+package depot.cli.local;
+
+import depot.cluster.catalog.Charter;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/// What a local cluster should be, and from that each node's command.
+///
+/// @param firstPort preferred; 0 for any
+/// @param nodeOptions more arguments for every `depot node`
+public record Shape(
+    int nodes, int partitions, Space space, boolean singleCopy, int firstPort, List<String> nodeOptions) {
+  private static final String HOST = "127.0.0.1";
+  private static final int MOST_NODES = 1000;
+
+  public Shape {
+    if (nodes < 1 || nodes > MOST_NODES) {
+      throw new IllegalArgumentException("--nodes must be 1 to %s, not %s".formatted(MOST_NODES, nodes));
+    }
+    if (nodes < 3 && !singleCopy) {
+      throw new IllegalArgumentException(
+          ("--nodes %s cannot keep three replicas on three machines. Use 3 or more; or add --single-copy,"
+                  + " which gives up the promise that a saved batch is on two machines")
+              .formatted(nodes));
+    }
+    var _ = new Charter(space, partitions, singleCopy ? 1 : 3, nodes);
+    nodeOptions = List.copyOf(nodeOptions);
+  }
+
+  Shape onAnyPorts() {
+    return new Shape(nodes, partitions, space, singleCopy, 0, nodeOptions);
+  }
+
+  /// The last nodes plan and the first hold the catalog. From five nodes on, both outlast any two.
+  Roster roster(Path directory, RandomGenerator random) throws IOException {
+    int port = Ports.freeRun(firstPort, 2 * nodes, new HashSet<>(), random);
+    int seeds = nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
+    int planners = nodes >= 5 ? 3 : 2;
+    var shared = new ArrayList<String>();
+    shared.addAll(List.of("--cluster", "local-%08x".formatted(random.nextInt())));
+    shared.add("--seeds");
+    shared.add(IntStream.range(0, seeds).mapToObj(i -> HOST + ":" + (port + 2 * i)).collect(Collectors.joining(",")));
+    shared.addAll(List.of("--space", space.toString(), "--partitions", "" + partitions, "--nodes", "" + nodes));
+    if (singleCopy) {
+      shared.add("--single-copy");
+    }
+    shared.addAll(nodeOptions);
+    var entries = new ArrayList<Roster.Entry>();
+    for (int i = 0; i < nodes; i++) {
+      entries.add(entry(directory, i, port + 2 * i, i >= nodes - planners, shared));
+    }
+    return new Roster(space.toString(), partitions, shared, entries);
+  }
+
+  /// An existing cluster, with data nodes added if this shape has more.
+  Roster grow(Roster roster, Path directory, RandomGenerator random) throws IOException {
+    var entries = new ArrayList<>(roster.nodes());
+    if (!roster.space().equals(space.toString()) || roster.partitions() != partitions || nodes < entries.size()) {
+      throw new IllegalArgumentException(
+          "%s holds a cluster of %s nodes and %s partitions in %s, not of %s and %s in %s"
+              .formatted(directory, entries.size(), roster.partitions(), roster.space(), nodes, partitions, space));
+    }
+    var reserved = new HashSet<Integer>();
+    entries.forEach(node -> reserved.addAll(List.of(URI.create(node.url()).getPort(), node.raftPort())));
+    int port = Ports.freeRun(entries.getLast().raftPort() + 1, 2 * (nodes - entries.size()), reserved, random);
+    for (int i = entries.size(); i < nodes; i++, port += 2) {
+      entries.add(entry(directory, i, port, false, roster.shared()));
+    }
+    return roster.withNodes(entries);
+  }
+
+  private static Roster.Entry entry(Path directory, int index, int port, boolean planner, List<String> shared)
+      throws IOException {
+    String id = "node-%02d".formatted(index);
+    String dir = directory.resolve(id).toString();
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions("node"));
+    command.addAll(jvmOptions(planner ? "planner" : "data"));
+    command.addAll(List.of("-jar", jar().toString(), "node", "--dir", dir, "--id", id, "--machine", id));
+    command.addAll(List.of("--port", "" + port, "--raft-port", "" + (port + 1)));
+    command.addAll(List.of("--roles", planner ? "data,planner" : "data,catalog"));
+    command.addAll(shared);
+    String log = directory.resolve(id + ".log").toString();
+    return new Roster.Entry(id, "http://%s:%s".formatted(HOST, port), port + 1, 0, dir, log, command);
+  }
+
+  /// From the files that the `depot` launcher also gives to a node.
+  private static List<String> jvmOptions(String kind) throws IOException {
+    try (InputStream file = Objects.requireNonNull(Shape.class.getResourceAsStream("/jvm/" + kind + ".options"))) {
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+    }
+  }
+
+  /// The jar that holds this class, or that was built beside its directory of classes.
+  private static Path jar() throws IOException {
+    try {
+      Path code = Path.of(Shape.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+      return code.toString().endsWith(".jar") ? code : code.resolveSibling("depot.jar");
+    } catch (URISyntaxException e) {
+      throw new IOException("cannot tell where depot.jar is", e);
+    }
+  }
+}

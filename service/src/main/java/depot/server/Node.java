@@ -1,0 +1,104 @@
+package depot.server;
+
+import depot.cluster.catalog.Assignment;
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Member;
+import depot.cluster.membership.Bootstrap;
+import depot.cluster.membership.LocalReplicas;
+import depot.cluster.membership.Membership;
+import depot.cluster.replication.Replication;
+import depot.cluster.wire.HttpWire;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One node, put together: its ports, its place in the cluster, and then its [Services].
+public final class Node implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Node.class);
+
+  private final NodeSettings settings;
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
+  private volatile Supplier<Optional<String>> problem = () -> Optional.of("starting");
+  private volatile boolean assembled;
+
+  public Node(NodeSettings settings) {
+    this.settings = settings;
+  }
+
+  /// Listens, and returns once the node has found its cluster, however long that takes.
+  ///
+  /// @throws IllegalArgumentException if the settings do not fit the disk or the cluster
+  public void start() throws IOException, InterruptedException {
+    Member self = settings.self();
+    var router = new Router(() -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
+    var probes = new Probes(metrics, () -> problem.get());
+    probes.addTo(router);
+    HttpWire wire = open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret()));
+    WireRoute.addTo(router, wire);
+    open(new HttpServer(address(self.port()), settings.credentials(), router, metrics));
+    open(new NodeDirectory(settings.directory(), new NodeDirectory.Owner(settings.cluster(), self.id())));
+    log.info("{} listens at {}", self.id(), self.endpoint().url());
+
+    Membership.Parts parts = findCluster(wire);
+    Services services = open(new Services(parts.cache(), wire, parts.catalog(), settings.directory(), metrics));
+    Membership membership = open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
+    new ClusterRoutes(parts.cache(), membership).addTo(router);
+    services.addTo(router);
+    probes.measure(parts.cache(), membership.reports());
+    problem = membership.reports()::problem;
+    assembled = true;
+    log.info("{} serves, from epoch {} of {}", self.id(), parts.cache().map().epoch(), parts.cache().map().charter());
+  }
+
+  private Membership.Parts findCluster(HttpWire wire) throws IOException, InterruptedException {
+    var replicas = new LocalReplicas(open(replication()));
+    var cache = new MapCache(settings.self(), wire, settings.directory().resolve("map"));
+    var state = new CatalogState(Services.LEDGERS, cache::adopt);
+    var catalog = new CatalogClient(wire, cache, () -> replicas.get(Assignment.CATALOG));
+    var bootstrap = new Bootstrap(wire, cache, replicas, state, settings.seeds(), settings.charter());
+    problem = () -> Optional.of(bootstrap.waitingFor());
+    bootstrap.findCluster();
+    return new Membership.Parts(wire, cache, replicas, state, catalog);
+  }
+
+  /// The cluster's name is part of the password even without a secret, so that two clusters on one
+  /// machine cannot vote in each other's groups when one takes over a port of the other.
+  private Replication replication() throws IOException {
+    return Replication.start(
+        new Replication.Settings(
+            LocalReplicas.peer(settings.self()),
+            address(settings.self().replicationPort()),
+            settings.directory().resolve("groups"),
+            Optional.of(settings.cluster() + ":" + settings.credentials().secret().orElse(""))));
+  }
+
+  private InetSocketAddress address(int port) {
+    return new InetSocketAddress(settings.bindHost(), port);
+  }
+
+  private <T extends AutoCloseable> T open(T part) {
+    opened.push(part);
+    return part;
+  }
+
+  /// Nothing rests on this: a node may as well be killed.
+  @Override
+  public void close() {
+    for (AutoCloseable part = opened.poll(); part != null; part = opened.poll()) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        log.warn("{} did not close", part.getClass().getSimpleName(), e);
+      }
+    }
+  }
+}
