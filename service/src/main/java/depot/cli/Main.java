@@ -9,6 +9,11 @@ import picocli.CommandLine.Command;
     description = "Chooses depot sites so that the farthest drop is as near as it can be.",
     mixinStandardHelpOptions = true,
     subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      NodeCommand.class,
+      StatusCommand.class,
+      AdminCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

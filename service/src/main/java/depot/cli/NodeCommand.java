@@ -126,7 +126,7 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(bind, host),
         seeds.stream().map(NodeCommand::seed).distinct().toList(),
         charter(),
-        new Credentials(secret(secretFile, "DEPOT_SECRET"), secret(tokenFile, "DEPOT_CLIENT_TOKEN")),
+        new Credentials(ClusterOptions.secret(secretFile, "DEPOT_SECRET"), ClusterOptions.secret(tokenFile, "DEPOT_CLIENT_TOKEN")),
         Duration.ofSeconds(repairSeconds));
   }
 
@@ -170,12 +170,5 @@ final class NodeCommand implements Callable<Integer> {
     }
     String name = uri.getHost().replaceAll("[\\[\\]]", "");
     return new Endpoint(Endpoint.ANY_NODE, name, uri.getPort() < 0 ? USUAL_PORT : uri.getPort());
-  }
-
-  /// Never from the command line, which every user of the machine can read.
-  private static Optional<String> secret(@Nullable Path file, String variable) throws IOException {
-    return file != null
-        ? Optional.of(Files.readString(file).strip())
-        : Optional.ofNullable(System.getenv(variable)).filter(value -> !value.isEmpty());
   }
 }

@@ -120,7 +120,7 @@ public final class LocalCluster {
   private static Optional<String> lack(Connection connection, Roster roster) {
     ClusterStatus status;
     try {
-      status = JsonMapper.shared().readValue(connection.send(Request.get("/v1/status")).body(), ClusterStatus.class);
+      status = ClusterStatus.fetch(connection);
     } catch (IOException silent) {
       return Optional.of(String.valueOf(silent.getMessage()));
     }

@@ -9,6 +9,9 @@ import depot.cluster.membership.NodeReport.Held;
 import depot.cluster.membership.Tenant.Contents;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.client.Connection;
+import java.io.IOException;
+import tools.jackson.databind.json.JsonMapper;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -75,6 +78,10 @@ public record ClusterStatus(
       Optional<Long> lag,
       Optional<Long> version,
       Optional<String> move) {}
+
+  public static ClusterStatus fetch(Connection cluster) throws IOException {
+    return JsonMapper.shared().treeToValue(cluster.getJson("/v1/status"), ClusterStatus.class);
+  }
 
   static ClusterStatus of(Atlas map, Map<String, NodeReport> reports) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, reports)).toList();

@@ -1,0 +1,201 @@
+package depot.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cli.local.LocalCluster;
+import depot.cli.local.Processes;
+import depot.cli.local.Roster;
+import depot.client.Connection;
+import depot.cluster.membership.ClusterStatus;
+import depot.store.Directories;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/// Real processes, started by the packaged `depot up`. Nodes are named by their ids, `node-00` on.
+public final class TestCluster implements AutoCloseable {
+  /// Only a broken cluster takes this long, even on two busy cores.
+  public static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /// What a command did.
+  public record Run(int exitCode, String out, String err) {}
+
+  private final Path directory;
+  private Roster roster;
+
+  private TestCluster(Path directory) throws IOException {
+    this.directory = directory;
+    this.roster = Roster.read(directory);
+  }
+
+  /// @param options more for `depot up`, such as `--space euclidean:2` or `-- --repair-after 5`
+  public static TestCluster up(Path directory, int nodes, int partitions, String... options) throws IOException {
+    String usual = "up --port 0 --nodes %s --partitions %s --dir".formatted(nodes, partitions);
+    var arguments = new ArrayList<>(List.of(usual.split(" ", -1)));
+    arguments.add(directory.toString());
+    arguments.addAll(List.of(options));
+    succeed(arguments.toArray(String[]::new));
+    return new TestCluster(directory);
+  }
+
+  /// The command line that runs the packaged jar.
+  public static List<String> command(String... arguments) {
+    Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+    Path jar = Path.of(System.getProperty("depot.root"), "service", "target", "depot.jar");
+    return Stream.concat(
+            Stream.of(java.toString(), "-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges", "-jar", jar.toString()),
+            Stream.of(arguments))
+        .toList();
+  }
+
+  /// Runs any `depot` command to its end.
+  public static Run depot(String... arguments) throws IOException {
+    Path out = Files.createTempFile("depot", ".out");
+    Path err = Files.createTempFile("depot", ".err");
+    Process process = new ProcessBuilder(command(arguments)).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+    try {
+      boolean ended = process.waitFor(PATIENCE.multipliedBy(2));
+      assertThat(ended).as("depot %s ends: %s", List.of(arguments), Files.readString(err)).isTrue();
+      return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    } finally {
+      process.destroyForcibly();
+      Files.delete(out);
+      Files.delete(err);
+    }
+  }
+
+  /// Runs a `depot` command that must succeed, and returns its output.
+  public static String succeed(String... arguments) throws IOException {
+    Run run = depot(arguments);
+    assertThat(run.exitCode()).as("depot %s: %s", List.of(arguments), run.err()).isZero();
+    return run.out();
+  }
+
+  public List<String> nodes() {
+    return roster.nodes().stream().map(Roster.Entry::id).toList();
+  }
+
+  public Roster.Entry node(String id) {
+    return roster.nodes().stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow();
+  }
+
+  public URI url(String id) {
+    return URI.create(node(id).url());
+  }
+
+  /// Of the first node that is running.
+  public URI url() {
+    return url(nodes().stream().filter(Processes.running(roster)::containsKey).findFirst().orElseThrow());
+  }
+
+  /// A client of all the nodes, which retries.
+  public Connection connect() {
+    return new Connection(nodes().stream().map(this::url).toList(), Optional.empty(), PATIENCE);
+  }
+
+  /// One request to one node, without retries.
+  ///
+  /// @param headers names and values in turn
+  public HttpResponse<String> send(String id, String method, String path, String body, String... headers) throws IOException {
+    var request = HttpRequest.newBuilder(url(id).resolve(path)).method(method, BodyPublishers.ofString(body)).timeout(PATIENCE);
+    try {
+      return HTTP.send((headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofString());
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  public ClusterStatus status() throws IOException {
+    try (Connection connection = connect()) {
+      return ClusterStatus.fetch(connection);
+    }
+  }
+
+  /// Waits until the assertions hold.
+  public void awaitStatus(Consumer<ClusterStatus> assertions) {
+    await().atMost(PATIENCE).pollInterval(Duration.ofMillis(250)).untilAsserted(() -> assertions.accept(status()));
+  }
+
+  public void awaitHealthy() {
+    awaitStatus(status -> assertThat(status.state()).as("%s", status).isEqualTo("healthy"));
+  }
+
+  public List<String> replicas(int partition) throws IOException {
+    return status().partitions().get(partition).replicas().stream().map(ClusterStatus.Copy::node).toList();
+  }
+
+  /// With SIGKILL.
+  public void kill(String... ids) throws IOException {
+    var running = Processes.running(roster);
+    try {
+      Processes.kill(Stream.of(ids).filter(running::containsKey).map(running::get).toList());
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  public void killAll() throws IOException {
+    kill(nodes().toArray(String[]::new));
+  }
+
+  /// Sends `STOP`, `CONT` or any other signal.
+  public void signal(String id, String signal) throws IOException {
+    long pid = Optional.ofNullable(Processes.running(roster).get(id)).orElseThrow().pid();
+    new ProcessBuilder("sh", "-c", "kill -%s %s".formatted(signal, pid)).start().onExit().join();
+  }
+
+  /// Empties the directory of a node that is not running.
+  public void wipe(String id) throws IOException {
+    Directories.delete(Path.of(node(id).dir()));
+  }
+
+  /// Runs the nodes' commands from `cluster.json`, and does not wait for them to be ready.
+  public void start(String... ids) throws IOException {
+    for (String id : ids) {
+      Processes.start(node(id));
+      await().atMost(PATIENCE).until(() -> Processes.running(roster).containsKey(id));
+    }
+  }
+
+  /// Runs `depot up` again, which starts whichever nodes are down.
+  ///
+  /// @param options such as `--nodes 5`, to add nodes
+  public void upAgain(String... options) throws IOException {
+    try {
+      succeed(Stream.concat(Stream.of("up", "--dir", directory.toString()), Stream.of(options)).toArray(String[]::new));
+    } finally {
+      roster = Roster.read(directory);
+    }
+  }
+
+  public void down() throws IOException {
+    try {
+      LocalCluster.down(directory);
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    killAll();
+  }
+}
