@@ -22,7 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 /// `depot admin`.
 @Command(
     name = "admin",
-    description = "Drains, removes or reactivates a node, or declares it lost. Adding one needs no command.",
+    description =
+        "Drains, removes or reactivates a node, or declares it lost. Adding one needs no command.",
     mixinStandardHelpOptions = true,
     sortOptions = false)
 final class AdminCommand implements Callable<Integer> {
@@ -46,7 +47,9 @@ final class AdminCommand implements Callable<Integer> {
 
   @Mixin private ClusterOptions cluster;
 
-  @Option(names = "--accept-risk", description = "For 'lost'. Without this, it only says what is at risk.")
+  @Option(
+      names = "--accept-risk",
+      description = "For 'lost'. Without this, it only says what is at risk.")
   private boolean acceptRisk;
 
   @Override
@@ -66,7 +69,9 @@ final class AdminCommand implements Callable<Integer> {
         }
         case "activate" -> post(connection, "activate");
         case "lost" -> post(connection, "lost?acceptRisk=true");
-        default -> throw new IllegalArgumentException("unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
+        default ->
+            throw new IllegalArgumentException(
+                "unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
       }
     }
     return 0;
@@ -77,7 +82,9 @@ final class AdminCommand implements Callable<Integer> {
     long noted = 0;
     for (long held = held(connection); held > 0; held = held(connection)) {
       if (held != noted) {
-        note("%s still holds %s replicas; the drain goes on even if this command is stopped".formatted(node, held));
+        note(
+            "%s still holds %s replicas; the drain goes on even if this command is stopped"
+                .formatted(node, held));
         noted = held;
       }
       Thread.sleep(POLL);
@@ -93,8 +100,10 @@ final class AdminCommand implements Callable<Integer> {
   }
 
   private void post(Connection connection, String ruling) throws IOException {
-    String path = "/v1/admin/nodes/%s/%s".formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), ruling);
-    byte[] reply = connection.send(Request.of("POST", path, "application/json", new byte[0])).body();
+    String path =
+        "/v1/admin/nodes/%s/%s".formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), ruling);
+    byte[] reply =
+        connection.send(Request.of("POST", path, "application/json", new byte[0])).body();
     String standing = JsonMapper.shared().readTree(reply).path("standing").asString();
     spec.commandLine().getOut().printf("%s is %s%n", node, standing).flush();
   }

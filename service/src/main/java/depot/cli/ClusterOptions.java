@@ -13,10 +13,18 @@ import picocli.CommandLine.Option;
 
 /// How a command reaches a cluster.
 final class ClusterOptions {
-  @Option(names = "--url", required = true, split = ",", paramLabel = "URL", description = "Any node; or several, to fall back on.")
+  @Option(
+      names = "--url",
+      required = true,
+      split = ",",
+      paramLabel = "URL",
+      description = "Any node; or several, to fall back on.")
   private List<URI> urls;
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "A client token or the cluster secret (default: $$DEPOT_TOKEN).")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "A client token or the cluster secret (default: $$DEPOT_TOKEN).")
   private @Nullable Path tokenFile;
 
   Connection connect() throws IOException {

@@ -10,7 +10,6 @@ import depot.server.Node;
 import depot.server.NodeSettings;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,10 +46,16 @@ final class NodeCommand implements Callable<Integer> {
       description = "Three or five nodes, the same for all. They found the catalog.")
   private List<String> seeds;
 
-  @Option(names = "--advertise", paramLabel = "HOST", description = "The name by which others reach this node (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "The name by which others reach this node (default: ${DEFAULT-VALUE}).")
   private String host = "127.0.0.1";
 
-  @Option(names = "--bind", paramLabel = "ADDRESS", description = "Where to listen (default: the advertised name).")
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "Where to listen (default: the advertised name).")
   private @Nullable String bind;
 
   @Option(names = "--port", description = "For HTTP (default: ${DEFAULT-VALUE}).")
@@ -62,37 +67,70 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--id", description = "This node's lasting name (default: HOST-PORT).")
   private @Nullable String id;
 
-  @Option(names = "--machine", description = "Nodes with one label never share a group (default: the advertised name).")
+  @Option(
+      names = "--machine",
+      description = "Nodes with one label never share a group (default: the advertised name).")
   private @Nullable String machine;
 
-  @Option(names = "--roles", split = ",", paramLabel = "ROLE", description = "Of data, planner and catalog (default: all).")
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Of data, planner and catalog (default: all).")
   private List<String> roles = List.of("data", "planner", "catalog");
 
-  @Option(names = "--home", split = ",", paramLabel = "P[-Q]", description = "Partitions to hold, and to lead when possible.")
+  @Option(
+      names = "--home",
+      split = ",",
+      paramLabel = "P[-Q]",
+      description = "Partitions to hold, and to lead when possible.")
   private List<String> homes = List.of();
 
-  @Option(names = "--cluster", paramLabel = "NAME", description = "Tells clusters apart (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--cluster",
+      paramLabel = "NAME",
+      description = "Tells clusters apart (default: ${DEFAULT-VALUE}).")
   private String cluster = "depot";
 
-  @Option(names = "--space", description = "To found a cluster: geo or euclidean:2 to euclidean:4 (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--space",
+      description =
+          "To found a cluster: geo or euclidean:2 to euclidean:4 (default: ${DEFAULT-VALUE}).")
   private String space = "geo";
 
-  @Option(names = "--partitions", description = "To found a cluster: how many partitions it has, for good.")
+  @Option(
+      names = "--partitions",
+      description = "To found a cluster: how many partitions it has, for good.")
   private @Nullable Integer partitions;
 
-  @Option(names = "--nodes", description = "To found a cluster: the data nodes to wait for before placing partitions (default: 3).")
+  @Option(
+      names = "--nodes",
+      description =
+          "To found a cluster: the data nodes to wait for before placing partitions (default: 3).")
   private @Nullable Integer nodesToForm;
 
-  @Option(names = "--single-copy", description = "To found a cluster: keep one copy, giving up the two-machine promise.")
+  @Option(
+      names = "--single-copy",
+      description = "To found a cluster: keep one copy, giving up the two-machine promise.")
   private boolean singleCopy;
 
-  @Option(names = "--repair-after", paramLabel = "SECONDS", description = "How long a node may be silent before it is replaced (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--repair-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a node may be silent before it is replaced (default: ${DEFAULT-VALUE}).")
   private int repairSeconds = 30;
 
-  @Option(names = "--secret-file", paramLabel = "FILE", description = "The cluster secret (default: $$DEPOT_SECRET). Needed beyond loopback.")
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description = "The cluster secret (default: $$DEPOT_SECRET). Needed beyond loopback.")
   private @Nullable Path secretFile;
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "A token for clients, which cannot administer (default: $$DEPOT_CLIENT_TOKEN).")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "A token for clients, which cannot administer (default: $$DEPOT_CLIENT_TOKEN).")
   private @Nullable Path tokenFile;
 
   @Override
@@ -126,7 +164,9 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(bind, host),
         seeds.stream().map(NodeCommand::seed).distinct().toList(),
         charter(),
-        new Credentials(ClusterOptions.secret(secretFile, "DEPOT_SECRET"), ClusterOptions.secret(tokenFile, "DEPOT_CLIENT_TOKEN")),
+        new Credentials(
+            ClusterOptions.secret(secretFile, "DEPOT_SECRET"),
+            ClusterOptions.secret(tokenFile, "DEPOT_CLIENT_TOKEN")),
         Duration.ofSeconds(repairSeconds));
   }
 
@@ -145,12 +185,14 @@ final class NodeCommand implements Callable<Integer> {
   private Optional<Charter> charter() {
     int replicas = singleCopy ? 1 : 3;
     int nodes = Objects.requireNonNullElse(nodesToForm, replicas);
-    return Optional.ofNullable(partitions).map(count -> new Charter(Space.named(space), count, replicas, nodes));
+    return Optional.ofNullable(partitions)
+        .map(count -> new Charter(Space.named(space), count, replicas, nodes));
   }
 
   private static Role role(String name) {
     if (!name.matches("data|planner|catalog")) {
-      throw new IllegalArgumentException("unknown role '%s'; expected data, planner or catalog".formatted(name));
+      throw new IllegalArgumentException(
+          "unknown role '%s'; expected data, planner or catalog".formatted(name));
     }
     return Role.valueOf(name.toUpperCase(Locale.ROOT));
   }
@@ -158,15 +200,18 @@ final class NodeCommand implements Callable<Integer> {
   private static IntStream partitionsIn(String range) {
     String[] ends = range.split("-", -1);
     if (!range.matches("\\d{1,5}(-\\d{1,5})?")) {
-      throw new IllegalArgumentException("--home takes the likes of 17 or 20-29, not '%s'".formatted(range));
+      throw new IllegalArgumentException(
+          "--home takes the likes of 17 or 20-29, not '%s'".formatted(range));
     }
-    return IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]));
+    return IntStream.rangeClosed(
+        Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]));
   }
 
   private static Endpoint seed(String address) {
     URI uri = URI.create(address.contains("://") ? address : "http://" + address);
     if (uri.getHost() == null) {
-      throw new IllegalArgumentException("a seed is HOST or HOST:PORT, not '%s'".formatted(address));
+      throw new IllegalArgumentException(
+          "a seed is HOST or HOST:PORT, not '%s'".formatted(address));
     }
     String name = uri.getHost().replaceAll("[\\[\\]]", "");
     return new Endpoint(Endpoint.ANY_NODE, name, uri.getPort() < 0 ? USUAL_PORT : uri.getPort());

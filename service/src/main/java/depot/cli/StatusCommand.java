@@ -1,13 +1,11 @@
 package depot.cli;
 
 import depot.client.Connection;
-import depot.client.Request;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.ClusterStatus.Copy;
 import depot.cluster.membership.ClusterStatus.Group;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +19,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.json.JsonMapper;
 
 /// `depot status`.
 @Command(
@@ -69,13 +66,16 @@ final class StatusCommand implements Callable<Integer> {
         "NODE URL MACHINE ROLES REPLICAS LEADS STORED FREE STATE",
         status.nodes().stream().map(StatusCommand::row));
     boolean few = all || status.partitions().size() <= MOST_HEALTHY_SHOWN;
-    List<Group> shown = status.partitions().stream().filter(it -> few || !it.state().equals("healthy")).toList();
+    List<Group> shown =
+        status.partitions().stream().filter(it -> few || !it.state().equals("healthy")).toList();
     table(
         out,
         "PARTITION STATE LEADER VERSION DROPS LAG REPLICAS",
         Stream.concat(Stream.of(status.catalog()), shown.stream()).map(StatusCommand::row));
     if (!few) {
-      out.printf("and %s healthy partitions, which --all lists%n", status.partitions().size() - shown.size());
+      out.printf(
+          "and %s healthy partitions, which --all lists%n",
+          status.partitions().size() - shown.size());
     }
   }
 
@@ -101,13 +101,18 @@ final class StatusCommand implements Callable<Integer> {
         group.leader().orElse("-"),
         group.version().map(String::valueOf).orElse("-"),
         group.drops().map(String::valueOf).orElse("-"),
-        group.replicas().stream().flatMap(copy -> copy.lag().stream()).max(Long::compare).map(String::valueOf).orElse("-"),
+        group.replicas().stream()
+            .flatMap(copy -> copy.lag().stream())
+            .max(Long::compare)
+            .map(String::valueOf)
+            .orElse("-"),
         group.replicas().stream().map(StatusCommand::describe).collect(Collectors.joining(" ")));
   }
 
   private static String describe(Copy copy) {
     List<String> notes =
-        Stream.concat(copy.move().stream(), Stream.of(copy.phase()).filter(_ -> !copy.caughtUp())).toList();
+        Stream.concat(copy.move().stream(), Stream.of(copy.phase()).filter(_ -> !copy.caughtUp()))
+            .toList();
     return copy.node() + (notes.isEmpty() ? "" : "(" + String.join(",", notes) + ")");
   }
 

@@ -29,7 +29,10 @@ import picocli.CommandLine.Spec;
 final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--dir", required = true, description = "For the nodes' data and logs, and cluster.json.")
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "For the nodes' data and logs, and cluster.json.")
   private Path directory;
 
   @Option(names = "--nodes", description = "How many processes (default: 3).")
@@ -41,18 +44,26 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--space", description = "geo, or euclidean:2 to euclidean:4 (default: geo).")
   private @Nullable String space;
 
-  @Option(names = "--single-copy", description = "Allows --nodes 1. Keeps one copy, giving up the two-machine promise.")
+  @Option(
+      names = "--single-copy",
+      description = "Allows --nodes 1. Keeps one copy, giving up the two-machine promise.")
   private boolean singleCopy;
 
-  @Option(names = "--port", description = "The first port, if it and the next are free; 0 for any (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--port",
+      description =
+          "The first port, if it and the next are free; 0 for any (default: ${DEFAULT-VALUE}).")
   private int port = NodeCommand.USUAL_PORT;
 
-  @Parameters(paramLabel = "NODE_OPTION", description = "After '--': options for every 'depot node' of a new cluster.")
+  @Parameters(
+      paramLabel = "NODE_OPTION",
+      description = "After '--': options for every 'depot node' of a new cluster.")
   private List<String> nodeOptions = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Shape shape = Files.exists(Roster.file(directory)) ? shapeOf(Roster.read(directory)) : newShape();
+    Shape shape =
+        Files.exists(Roster.file(directory)) ? shapeOf(Roster.read(directory)) : newShape();
     Roster roster = LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
     spec.commandLine().getOut().println(roster.nodes().getFirst().url());
     return 0;

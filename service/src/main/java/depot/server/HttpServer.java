@@ -74,7 +74,8 @@ public final class HttpServer implements AutoCloseable {
   /// For requests that Jetty itself refuses, such as bytes that are not HTTP.
   private static boolean refuseMalformed(Request request, Response response, Callback callback) {
     String detail = "bad request: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
-    Dispatcher.write(new ProblemException(response.getStatus(), detail).reply(), response, callback);
+    Dispatcher.write(
+        new ProblemException(response.getStatus(), detail).reply(), response, callback);
     return true;
   }
 

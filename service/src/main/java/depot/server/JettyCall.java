@@ -14,8 +14,8 @@ import org.eclipse.jetty.server.Request;
 
 /// A request from Jetty, whose body is read in bounded time and memory.
 final class JettyCall implements Call, AutoCloseable {
-  /// A body claims its share of the budget only once this much has come, so clients that announce
-  /// a lot and send little cannot starve the rest.
+  /// A body claims its share of the budget only once this much has come, so clients that announce a
+  /// lot and send little cannot starve the rest.
   private static final int FREE_BYTES = 16 << 10;
 
   /// A body gets this long, and a second more for each [#SLOWEST_BYTES_A_SECOND] that has come.
@@ -77,7 +77,8 @@ final class JettyCall implements Call, AutoCloseable {
       throw tooLong(limitBytes);
     }
     if (needed > body.length) {
-      long whole = request.getLength() >= 0 ? request.getLength() : Math.min(2 * needed, limitBytes);
+      long whole =
+          request.getLength() >= 0 ? request.getLength() : Math.min(2 * needed, limitBytes);
       resize((int) (needed <= FREE_BYTES ? Math.min(whole, FREE_BYTES) : whole));
     }
     bytes.get(body, length, count);

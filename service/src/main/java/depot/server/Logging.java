@@ -9,8 +9,8 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
 
-/// Logs go to stderr. `DEPOT_LOG` sets the level of depot's own, and `DEPOT_LIBRARY_LOG` that of its
-/// libraries. This is code, since a configuration file would cost every node an XML parser.
+/// Logs go to stderr. `DEPOT_LOG` sets the level of depot's own, and `DEPOT_LIBRARY_LOG` that of
+/// its libraries. This is code, since a configuration file would cost every node an XML parser.
 public final class Logging extends ContextAwareBase implements Configurator {
   @Override
   public ExecutionStatus configure(LoggerContext loggers) {

@@ -39,24 +39,35 @@ public final class Node implements AutoCloseable {
   /// @throws IllegalArgumentException if the settings do not fit the disk or the cluster
   public void start() throws IOException, InterruptedException {
     Member self = settings.self();
-    var router = new Router(() -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
+    var router =
+        new Router(
+            () -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
     var probes = new Probes(metrics, () -> problem.get());
     probes.addTo(router);
-    HttpWire wire = open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret()));
+    HttpWire wire =
+        open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret()));
     WireRoute.addTo(router, wire);
     open(new HttpServer(address(self.port()), settings.credentials(), router, metrics));
-    open(new NodeDirectory(settings.directory(), new NodeDirectory.Owner(settings.cluster(), self.id())));
+    open(
+        new NodeDirectory(
+            settings.directory(), new NodeDirectory.Owner(settings.cluster(), self.id())));
     log.info("{} listens at {}", self.id(), self.endpoint().url());
 
     Membership.Parts parts = findCluster(wire);
-    Services services = open(new Services(parts.cache(), wire, parts.catalog(), settings.directory(), metrics));
-    Membership membership = open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
+    Services services =
+        open(new Services(parts.cache(), wire, parts.catalog(), settings.directory(), metrics));
+    Membership membership =
+        open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership).addTo(router);
     services.addTo(router);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
     assembled = true;
-    log.info("{} serves, from epoch {} of {}", self.id(), parts.cache().map().epoch(), parts.cache().map().charter());
+    log.info(
+        "{} serves, from epoch {} of {}",
+        self.id(),
+        parts.cache().map().epoch(),
+        parts.cache().map().charter());
   }
 
   private Membership.Parts findCluster(HttpWire wire) throws IOException, InterruptedException {
@@ -64,7 +75,8 @@ public final class Node implements AutoCloseable {
     var cache = new MapCache(settings.self(), wire, settings.directory().resolve("map"));
     var state = new CatalogState(Services.LEDGERS, cache::adopt);
     var catalog = new CatalogClient(wire, cache, () -> replicas.get(Assignment.CATALOG));
-    var bootstrap = new Bootstrap(wire, cache, replicas, state, settings.seeds(), settings.charter());
+    var bootstrap =
+        new Bootstrap(wire, cache, replicas, state, settings.seeds(), settings.charter());
     problem = () -> Optional.of(bootstrap.waitingFor());
     bootstrap.findCluster();
     return new Membership.Parts(wire, cache, replicas, state, catalog);

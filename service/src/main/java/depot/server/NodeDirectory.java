@@ -18,7 +18,9 @@ final class NodeDirectory implements AutoCloseable {
   /// @throws IllegalArgumentException if the directory is in use, or is another node's
   NodeDirectory(Path directory, Owner owner) throws IOException {
     Files.createDirectories(directory);
-    lock = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (lock.tryLock() == null) {
         throw new IllegalArgumentException("another process is using " + directory);

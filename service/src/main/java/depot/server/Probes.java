@@ -26,7 +26,10 @@ final class Probes {
     this.problem = problem;
     Runtime runtime = Runtime.getRuntime();
     gauge("depot_ready", "1 if /readyz succeeds", () -> problem.get().isEmpty() ? 1 : 0);
-    gauge("depot_heap_used_bytes", "Heap in use", () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
+    gauge(
+        "depot_heap_used_bytes",
+        "Heap in use",
+        () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
     gauge("depot_heap_limit_bytes", "The most heap allowed", () -> (double) runtime.maxMemory());
   }
 
@@ -40,7 +43,10 @@ final class Probes {
   /// Adds the metrics of a node that has found its cluster.
   void measure(Topology topology, Reports reports) {
     gauge("depot_map_epoch", "The epoch of this node's map", () -> (double) topology.map().epoch());
-    gauge("depot_disk_free_bytes", "Room on this node's disk", () -> (double) reports.own().diskFreeBytes());
+    gauge(
+        "depot_disk_free_bytes",
+        "Room on this node's disk",
+        () -> (double) reports.own().diskFreeBytes());
     gauge(
         "depot_follower_lag_entries",
         "The greatest lag of a follower in the groups led here",
@@ -49,11 +55,12 @@ final class Probes {
         .name("depot_replicas")
         .help("Replicas on this node")
         .labelNames("phase")
-        .callback(
-            sample ->
-                reports.own().replicas().stream()
-                    .collect(Collectors.groupingBy(it -> it.status().phase().name(), Collectors.counting()))
-                    .forEach((phase, count) -> sample.call(count.doubleValue(), phase.toLowerCase(Locale.ROOT))))
+        .callback(sample ->
+            reports.own().replicas().stream()
+                .collect(
+                    Collectors.groupingBy(it -> it.status().phase().name(), Collectors.counting()))
+                .forEach((phase, count) ->
+                    sample.call(count.doubleValue(), phase.toLowerCase(Locale.ROOT))))
         .register(metrics);
   }
 

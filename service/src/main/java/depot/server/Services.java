@@ -22,7 +22,8 @@ final class Services implements Tenant, AutoCloseable {
   static final Map<String, Supplier<Ledger>> LEDGERS = Map.of();
 
   @SuppressWarnings("unused")
-  Services(Topology topology, Wire wire, Catalog catalog, Path directory, PrometheusRegistry metrics)
+  Services(
+      Topology topology, Wire wire, Catalog catalog, Path directory, PrometheusRegistry metrics)
       throws IOException {}
 
   @SuppressWarnings("unused")

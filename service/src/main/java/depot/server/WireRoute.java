@@ -20,12 +20,11 @@ final class WireRoute {
     String method = call.path("method");
     Wire.Handler handler =
         wire.handler(node, call.header(HttpWire.CLUSTER_HEADER), method)
-            .orElseThrow(
-                () ->
-                    new ProblemException(
-                        HttpWire.MISDIRECTED,
-                        "%s of node %s in the caller's cluster is not served here"
-                            .formatted(method, node)));
+            .orElseThrow(() ->
+                new ProblemException(
+                    HttpWire.MISDIRECTED,
+                    "%s of node %s in the caller's cluster is not served here"
+                        .formatted(method, node)));
     byte[] request = call.body(Wire.LARGEST_MESSAGE_BYTES);
     try {
       return Reply.of(200, "application/octet-stream", handler.answer(request));

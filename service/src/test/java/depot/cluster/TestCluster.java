@@ -31,7 +31,8 @@ public final class TestCluster implements AutoCloseable {
   /// Only a broken cluster takes this long, even on two busy cores.
   public static final Duration PATIENCE = Duration.ofMinutes(3);
 
-  private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /// What a command did.
   public record Run(int exitCode, String out, String err) {}
@@ -45,7 +46,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /// @param options more for `depot up`, such as `--space euclidean:2` or `-- --repair-after 5`
-  public static TestCluster up(Path directory, int nodes, int partitions, String... options) throws IOException {
+  public static TestCluster up(Path directory, int nodes, int partitions, String... options)
+      throws IOException {
     String usual = "up --port 0 --nodes %s --partitions %s --dir".formatted(nodes, partitions);
     var arguments = new ArrayList<>(List.of(usual.split(" ", -1)));
     arguments.add(directory.toString());
@@ -59,7 +61,12 @@ public final class TestCluster implements AutoCloseable {
     Path java = Path.of(System.getProperty("java.home"), "bin", "java");
     Path jar = Path.of(System.getProperty("depot.root"), "service", "target", "depot.jar");
     return Stream.concat(
-            Stream.of(java.toString(), "-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges", "-jar", jar.toString()),
+            Stream.of(
+                java.toString(),
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-ReduceAllocationMerges",
+                "-jar",
+                jar.toString()),
             Stream.of(arguments))
         .toList();
   }
@@ -68,7 +75,11 @@ public final class TestCluster implements AutoCloseable {
   public static Run depot(String... arguments) throws IOException {
     Path out = Files.createTempFile("depot", ".out");
     Path err = Files.createTempFile("depot", ".err");
-    Process process = new ProcessBuilder(command(arguments)).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+    Process process =
+        new ProcessBuilder(command(arguments))
+            .redirectOutput(out.toFile())
+            .redirectError(err.toFile())
+            .start();
     try {
       boolean ended = process.waitFor(PATIENCE.multipliedBy(2));
       assertThat(ended).as("depot %s ends: %s", List.of(arguments), Files.readString(err)).isTrue();
@@ -103,7 +114,8 @@ public final class TestCluster implements AutoCloseable {
 
   /// Of the first node that is running.
   public URI url() {
-    return url(nodes().stream().filter(Processes.running(roster)::containsKey).findFirst().orElseThrow());
+    return url(
+        nodes().stream().filter(Processes.running(roster)::containsKey).findFirst().orElseThrow());
   }
 
   /// A client of all the nodes, which retries.
@@ -114,10 +126,16 @@ public final class TestCluster implements AutoCloseable {
   /// One request to one node, without retries.
   ///
   /// @param headers names and values in turn
-  public HttpResponse<String> send(String id, String method, String path, String body, String... headers) throws IOException {
-    var request = HttpRequest.newBuilder(url(id).resolve(path)).method(method, BodyPublishers.ofString(body)).timeout(PATIENCE);
+  public HttpResponse<String> send(
+      String id, String method, String path, String body, String... headers) throws IOException {
+    var request =
+        HttpRequest.newBuilder(url(id).resolve(path))
+            .method(method, BodyPublishers.ofString(body))
+            .timeout(PATIENCE);
     try {
-      return HTTP.send((headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofString());
+      return HTTP.send(
+          (headers.length == 0 ? request : request.headers(headers)).build(),
+          BodyHandlers.ofString());
     } catch (InterruptedException e) {
       throw new InterruptedIOException();
     }
@@ -131,7 +149,10 @@ public final class TestCluster implements AutoCloseable {
 
   /// Waits until the assertions hold.
   public void awaitStatus(Consumer<ClusterStatus> assertions) {
-    await().atMost(PATIENCE).pollInterval(Duration.ofMillis(250)).untilAsserted(() -> assertions.accept(status()));
+    await()
+        .atMost(PATIENCE)
+        .pollInterval(Duration.ofMillis(250))
+        .untilAsserted(() -> assertions.accept(status()));
   }
 
   public void awaitHealthy() {
@@ -139,7 +160,9 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public List<String> replicas(int partition) throws IOException {
-    return status().partitions().get(partition).replicas().stream().map(ClusterStatus.Copy::node).toList();
+    return status().partitions().get(partition).replicas().stream()
+        .map(ClusterStatus.Copy::node)
+        .toList();
   }
 
   /// With SIGKILL.
@@ -180,7 +203,9 @@ public final class TestCluster implements AutoCloseable {
   /// @param options such as `--nodes 5`, to add nodes
   public void upAgain(String... options) throws IOException {
     try {
-      succeed(Stream.concat(Stream.of("up", "--dir", directory.toString()), Stream.of(options)).toArray(String[]::new));
+      succeed(
+          Stream.concat(Stream.of("up", "--dir", directory.toString()), Stream.of(options))
+              .toArray(String[]::new));
     } finally {
       roster = Roster.read(directory);
     }

@@ -1,7 +1,6 @@
 package depot.cli.local;
 
 import depot.client.Connection;
-import depot.client.Request;
 import depot.cluster.membership.ClusterStatus;
 import depot.store.Directories;
 import java.io.IOException;
@@ -17,8 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Starts and stops a cluster of processes on this machine.
 public final class LocalCluster {
@@ -51,7 +48,8 @@ public final class LocalCluster {
         return start(home, roster, progress);
       } catch (EarlyExit exit) {
         // Another program may take a port between the search and the node's start.
-        if (attempt == ATTEMPTS_AT_PORTS || !String.valueOf(exit.getMessage()).matches("(?s).*(already in use|bind).*")) {
+        if (attempt == ATTEMPTS_AT_PORTS
+            || !String.valueOf(exit.getMessage()).matches("(?s).*(already in use|bind).*")) {
           throw exit;
         }
         erase(home, roster);
@@ -91,21 +89,27 @@ public final class LocalCluster {
     }
   }
 
-  private static void awaitService(Roster roster, Map<Roster.Entry, ProcessHandle> started, Consumer<String> progress)
+  private static void awaitService(
+      Roster roster, Map<Roster.Entry, ProcessHandle> started, Consumer<String> progress)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     long notes = 0;
     List<URI> urls = roster.nodes().stream().map(node -> URI.create(node.url())).toList();
     try (var connection = new Connection(urls, Optional.empty(), Duration.ZERO)) {
-      for (Optional<String> lack = lack(connection, roster); lack.isPresent(); lack = lack(connection, roster)) {
+      for (Optional<String> lack = lack(connection, roster);
+          lack.isPresent();
+          lack = lack(connection, roster)) {
         for (var node : started.entrySet()) {
           if (!node.getValue().isAlive()) {
-            throw new EarlyExit("%s stopped: %s".formatted(node.getKey().id(), lastWords(node.getKey())));
+            throw new EarlyExit(
+                "%s stopped: %s".formatted(node.getKey().id(), lastWords(node.getKey())));
           }
         }
         Duration waited = Duration.ofNanos(System.nanoTime() - start);
         if (waited.compareTo(PATIENCE) > 0) {
-          throw new IOException("the cluster did not come up in %s s: %s".formatted(PATIENCE.toSeconds(), lack.get()));
+          throw new IOException(
+              "the cluster did not come up in %s s: %s"
+                  .formatted(PATIENCE.toSeconds(), lack.get()));
         }
         if (waited.dividedBy(BETWEEN_NOTES) > notes) {
           notes++;
@@ -136,14 +140,18 @@ public final class LocalCluster {
 
   private static String lastWords(Roster.Entry node) throws IOException {
     List<String> lines = Files.readAllLines(Path.of(node.log()), StandardCharsets.ISO_8859_1);
-    return "%s ends with%n%s".formatted(node.log(), String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size())));
+    return "%s ends with%n%s"
+        .formatted(
+            node.log(),
+            String.join("\n", lines.subList(Math.max(0, lines.size() - 5), lines.size())));
   }
 
   /// So that [#erase] can only ever delete what this very call created.
   private static void requireUnused(Roster roster) {
     for (Roster.Entry node : roster.nodes()) {
       if (Files.exists(Path.of(node.dir()))) {
-        throw new IllegalArgumentException("%s exists, but there is no cluster.json beside it".formatted(node.dir()));
+        throw new IllegalArgumentException(
+            "%s exists, but there is no cluster.json beside it".formatted(node.dir()));
       }
     }
   }

@@ -19,10 +19,12 @@ final class Ports {
   private Ports() {}
 
   /// The first of `count` free ports in a row: `preferred` if that will do and is not 0.
-  static int freeRun(int preferred, int count, Set<Integer> reserved, RandomGenerator random) throws IOException {
+  static int freeRun(int preferred, int count, Set<Integer> reserved, RandomGenerator random)
+      throws IOException {
     for (int attempt = preferred == 0 ? 1 : 0; attempt < ATTEMPTS; attempt++) {
       int first = attempt == 0 ? preferred : random.nextInt(LOWEST, HIGHEST - count);
-      if (IntStream.range(first, first + count).allMatch(port -> !reserved.contains(port) && isFree(port))) {
+      if (IntStream.range(first, first + count)
+          .allMatch(port -> !reserved.contains(port) && isFree(port))) {
         return first;
       }
     }

@@ -46,7 +46,8 @@ public final class Processes {
     roster.nodes().forEach(node -> idByDirectory.put(node.dir(), node.id()));
     var found = new HashMap<String, ProcessHandle>();
     ProcessHandle.allProcesses()
-        .forEach(process -> directoryOf(process).map(idByDirectory::get).ifPresent(id -> found.put(id, process)));
+        .forEach(process ->
+            directoryOf(process).map(idByDirectory::get).ifPresent(id -> found.put(id, process)));
     return found;
   }
 
@@ -72,14 +73,16 @@ public final class Processes {
   }
 
   /// Returns once they have ended.
-  public static void kill(Collection<ProcessHandle> processes) throws IOException, InterruptedException {
+  public static void kill(Collection<ProcessHandle> processes)
+      throws IOException, InterruptedException {
     processes.forEach(ProcessHandle::destroyForcibly);
     if (!awaitEnd(processes, TIME_TO_DIE)) {
       throw new IOException("of the processes %s, some outlived being killed".formatted(processes));
     }
   }
 
-  private static boolean awaitEnd(Collection<ProcessHandle> processes, Duration patience) throws InterruptedException {
+  private static boolean awaitEnd(Collection<ProcessHandle> processes, Duration patience)
+      throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     while (processes.stream().anyMatch(Processes::lingers)) {
       if (System.nanoTime() - deadline > 0) {
@@ -90,9 +93,11 @@ public final class Processes {
     return true;
   }
 
-  /// An orphan that nobody reaps stays "alive", but has let go of its ports once its threads are gone.
+  /// An orphan that nobody reaps stays "alive", but has let go of its ports once its threads are
+  /// gone.
   private static boolean lingers(ProcessHandle process) {
     String[] threads = new File("/proc/%s/task".formatted(process.pid())).list();
-    return process.isAlive() && (threads == null || threads.length > 1 || process.info().command().isPresent());
+    return process.isAlive()
+        && (threads == null || threads.length > 1 || process.info().command().isPresent());
   }
 }

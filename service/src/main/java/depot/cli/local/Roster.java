@@ -28,18 +28,22 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
   /// @throws IllegalArgumentException if the directory holds no cluster
   public static Roster read(Path directory) throws IOException {
     if (!Files.exists(file(directory))) {
-      throw new IllegalArgumentException("there is no cluster in %s: no cluster.json".formatted(directory));
+      throw new IllegalArgumentException(
+          "there is no cluster in %s: no cluster.json".formatted(directory));
     }
     try {
       return JsonMapper.shared().readValue(Files.readAllBytes(file(directory)), Roster.class);
     } catch (JacksonException e) {
-      throw new IllegalArgumentException("%s is malformed: %s".formatted(file(directory), e.getOriginalMessage()), e);
+      throw new IllegalArgumentException(
+          "%s is malformed: %s".formatted(file(directory), e.getOriginalMessage()), e);
     }
   }
 
   void write(Path directory) throws IOException {
     Path draft = directory.resolve("cluster.json.new");
-    Files.writeString(draft, JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    Files.writeString(
+        draft,
+        JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
     Files.move(draft, file(directory), StandardCopyOption.ATOMIC_MOVE);
   }
 

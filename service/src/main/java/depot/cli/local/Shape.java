@@ -21,13 +21,19 @@ import java.util.stream.IntStream;
 /// @param firstPort preferred; 0 for any
 /// @param nodeOptions more arguments for every `depot node`
 public record Shape(
-    int nodes, int partitions, Space space, boolean singleCopy, int firstPort, List<String> nodeOptions) {
+    int nodes,
+    int partitions,
+    Space space,
+    boolean singleCopy,
+    int firstPort,
+    List<String> nodeOptions) {
   private static final String HOST = "127.0.0.1";
   private static final int MOST_NODES = 1000;
 
   public Shape {
     if (nodes < 1 || nodes > MOST_NODES) {
-      throw new IllegalArgumentException("--nodes must be 1 to %s, not %s".formatted(MOST_NODES, nodes));
+      throw new IllegalArgumentException(
+          "--nodes must be 1 to %s, not %s".formatted(MOST_NODES, nodes));
     }
     if (nodes < 3 && !singleCopy) {
       throw new IllegalArgumentException(
@@ -51,8 +57,13 @@ public record Shape(
     var shared = new ArrayList<String>();
     shared.addAll(List.of("--cluster", "local-%08x".formatted(random.nextInt())));
     shared.add("--seeds");
-    shared.add(IntStream.range(0, seeds).mapToObj(i -> HOST + ":" + (port + 2 * i)).collect(Collectors.joining(",")));
-    shared.addAll(List.of("--space", space.toString(), "--partitions", "" + partitions, "--nodes", "" + nodes));
+    shared.add(
+        IntStream.range(0, seeds)
+            .mapToObj(i -> HOST + ":" + (port + 2 * i))
+            .collect(Collectors.joining(",")));
+    shared.addAll(
+        List.of(
+            "--space", space.toString(), "--partitions", "" + partitions, "--nodes", "" + nodes));
     if (singleCopy) {
       shared.add("--single-copy");
     }
@@ -67,21 +78,34 @@ public record Shape(
   /// An existing cluster, with data nodes added if this shape has more.
   Roster grow(Roster roster, Path directory, RandomGenerator random) throws IOException {
     var entries = new ArrayList<>(roster.nodes());
-    if (!roster.space().equals(space.toString()) || roster.partitions() != partitions || nodes < entries.size()) {
+    if (!roster.space().equals(space.toString())
+        || roster.partitions() != partitions
+        || nodes < entries.size()) {
       throw new IllegalArgumentException(
           "%s holds a cluster of %s nodes and %s partitions in %s, not of %s and %s in %s"
-              .formatted(directory, entries.size(), roster.partitions(), roster.space(), nodes, partitions, space));
+              .formatted(
+                  directory,
+                  entries.size(),
+                  roster.partitions(),
+                  roster.space(),
+                  nodes,
+                  partitions,
+                  space));
     }
     var reserved = new HashSet<Integer>();
-    entries.forEach(node -> reserved.addAll(List.of(URI.create(node.url()).getPort(), node.raftPort())));
-    int port = Ports.freeRun(entries.getLast().raftPort() + 1, 2 * (nodes - entries.size()), reserved, random);
+    entries.forEach(
+        node -> reserved.addAll(List.of(URI.create(node.url()).getPort(), node.raftPort())));
+    int port =
+        Ports.freeRun(
+            entries.getLast().raftPort() + 1, 2 * (nodes - entries.size()), reserved, random);
     for (int i = entries.size(); i < nodes; i++, port += 2) {
       entries.add(entry(directory, i, port, false, roster.shared()));
     }
     return roster.withNodes(entries);
   }
 
-  private static Roster.Entry entry(Path directory, int index, int port, boolean planner, List<String> shared)
+  private static Roster.Entry entry(
+      Path directory, int index, int port, boolean planner, List<String> shared)
       throws IOException {
     String id = "node-%02d".formatted(index);
     String dir = directory.resolve(id).toString();
@@ -89,18 +113,24 @@ public record Shape(
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions("node"));
     command.addAll(jvmOptions(planner ? "planner" : "data"));
-    command.addAll(List.of("-jar", jar().toString(), "node", "--dir", dir, "--id", id, "--machine", id));
+    command.addAll(
+        List.of("-jar", jar().toString(), "node", "--dir", dir, "--id", id, "--machine", id));
     command.addAll(List.of("--port", "" + port, "--raft-port", "" + (port + 1)));
     command.addAll(List.of("--roles", planner ? "data,planner" : "data,catalog"));
     command.addAll(shared);
     String log = directory.resolve(id + ".log").toString();
-    return new Roster.Entry(id, "http://%s:%s".formatted(HOST, port), port + 1, 0, dir, log, command);
+    return new Roster.Entry(
+        id, "http://%s:%s".formatted(HOST, port), port + 1, 0, dir, log, command);
   }
 
   /// From the files that the `depot` launcher also gives to a node.
   private static List<String> jvmOptions(String kind) throws IOException {
-    try (InputStream file = Objects.requireNonNull(Shape.class.getResourceAsStream("/jvm/" + kind + ".options"))) {
-      return new String(file.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+    try (InputStream file =
+        Objects.requireNonNull(Shape.class.getResourceAsStream("/jvm/" + kind + ".options"))) {
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
     }
   }
 

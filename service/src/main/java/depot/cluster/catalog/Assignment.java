@@ -43,6 +43,7 @@ public record Assignment(
 
   /// A change of order alone takes effect at once.
   Assignment aimedAt(List<String> nodes, long now) {
-    return new Assignment(group, replicas.containsAll(nodes) ? nodes : replicas, nodes, founded, now);
+    return new Assignment(
+        group, replicas.containsAll(nodes) ? nodes : replicas, nodes, founded, now);
   }
 }

@@ -55,7 +55,8 @@ public final class CatalogClient implements Catalog {
     return switch (reply) {
       case Reply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
       case Reply.NotLeader other -> new Answer(Optional.empty(), other.leader().map(Peer::id));
-      case Reply.Overloaded _, Reply.Unavailable _ -> new Answer(Optional.empty(), Optional.empty());
+      case Reply.Overloaded _, Reply.Unavailable _ ->
+          new Answer(Optional.empty(), Optional.empty());
     };
   }
 
@@ -78,7 +79,11 @@ public final class CatalogClient implements Catalog {
     if (verdict.get().epoch() > cache.map().epoch()) {
       cache.map().member(likelyLeader).ifPresent(leader -> cache.exchange(leader.endpoint()));
     }
-    return verdict.get().refusal().<Outcome>map(Outcome.Refused::new).orElse(new Outcome.Accepted());
+    return verdict
+        .get()
+        .refusal()
+        .<Outcome>map(Outcome.Refused::new)
+        .orElse(new Outcome.Accepted());
   }
 
   private Optional<Verdict> commit(String ledger, byte[] body, Duration timeout) {

@@ -99,7 +99,8 @@ public final class CatalogState implements StateMachine {
       for (var ledger : ledgers.entrySet()) {
         ledger.getValue().restore(Files.readAllBytes(checkpoint.resolve(ledger.getKey())));
       }
-      adopt(Atlas.of(Codec.decode(Files.readAllBytes(checkpoint.resolve(MAP)), Atlas.Update.class)));
+      adopt(
+          Atlas.of(Codec.decode(Files.readAllBytes(checkpoint.resolve(MAP)), Atlas.Update.class)));
     } catch (IllegalArgumentException e) {
       throw new IOException("the catalog's checkpoint is unusable", e);
     }

@@ -31,7 +31,8 @@ public sealed interface Change {
   record Join(Member member) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
-      Standing standing = map.enrolment(member.id()).map(Enrolment::standing).orElse(Standing.ACTIVE);
+      Standing standing =
+          map.enrolment(member.id()).map(Enrolment::standing).orElse(Standing.ACTIVE);
       return enrol(map, member, standing, false);
     }
   }
@@ -124,7 +125,8 @@ public sealed interface Change {
           List.of(),
           map.assignment(group).stream()
               .filter(held -> held.epoch() == seenEpoch && held.moving())
-              .map(held -> new Assignment(group, held.target(), held.target(), true, map.epoch() + 1))
+              .map(held ->
+                  new Assignment(group, held.target(), held.target(), true, map.epoch() + 1))
               .toList());
     }
   }

@@ -75,7 +75,9 @@ final class Loads {
           .filter(Enrolment::usable)
           .map(Enrolment::member)
           .filter(fits)
-          .min(Comparator.<Member, Boolean>comparing(node -> !node.has(Role.CATALOG)).thenComparing(lightest))
+          .min(
+              Comparator.<Member, Boolean>comparing(node -> !node.has(Role.CATALOG))
+                  .thenComparing(lightest))
           .map(Member::id);
     }
     return homes(group).stream()

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/// One round of repair and rebalancing. A group changes one replica at a time, and a node takes part
-/// in few copies at once. Repairs go first, and have more room.
+/// One round of repair and rebalancing. A group changes one replica at a time, and a node takes
+/// part in few copies at once. Repairs go first, and have more room.
 final class Moves {
   static final int REPAIRS_INTO_A_NODE = 4;
   static final int REBALANCES_AT_A_NODE = 2;
@@ -88,20 +88,18 @@ final class Moves {
   /// The replica that most needs to go, if any does.
   private Optional<String> unfit(Assignment group) {
     return group.replicas().reversed().stream()
-        .filter(
-            node ->
-                !map.enrolled(node).usable()
-                    || (group.group() != Assignment.CATALOG && !member(node).has(Role.DATA))
-                    || loads.machinesOf(without(group, node)).contains(member(node).machine()))
+        .filter(node ->
+            !map.enrolled(node).usable()
+                || (group.group() != Assignment.CATALOG && !member(node).has(Role.DATA))
+                || loads.machinesOf(without(group, node)).contains(member(node).machine()))
         .min(Comparator.comparing(node -> !map.enrolled(node).away()));
   }
 
   private Optional<List<String>> repair(Assignment group) {
     return unfit(group)
-        .flatMap(
-            leaving ->
-                newcomer(group, leaving, REPAIRS_INTO_A_NODE)
-                    .map(joining -> replace(group, leaving, joining)));
+        .flatMap(leaving ->
+            newcomer(group, leaving, REPAIRS_INTO_A_NODE)
+                .map(joining -> replace(group, leaving, joining)));
   }
 
   private Optional<List<String>> bringHome(Assignment group) {
@@ -143,17 +141,15 @@ final class Moves {
     return group.replicas().stream()
         .filter(node -> loads.isHome(group.group(), node))
         .findFirst()
-        .or(
-            () ->
-                group.replicas().stream()
-                    .filter(node -> loads.led(leader) >= loads.led(node) + 2)
-                    .min(Comparator.comparingInt(loads::led)))
-        .map(
-            better -> {
-              var order = new ArrayList<>(group.replicas());
-              Collections.swap(order, 0, order.indexOf(better));
-              return order;
-            });
+        .or(() ->
+            group.replicas().stream()
+                .filter(node -> loads.led(leader) >= loads.led(node) + 2)
+                .min(Comparator.comparingInt(loads::led)))
+        .map(better -> {
+          var order = new ArrayList<>(group.replicas());
+          Collections.swap(order, 0, order.indexOf(better));
+          return order;
+        });
   }
 
   /// The replicas that are not at home, the most loaded first.
@@ -166,7 +162,9 @@ final class Moves {
 
   private Optional<String> newcomer(Assignment group, String leaving, int limit) {
     return loads.choose(
-        group.group(), without(group, leaving), node -> !node.equals(leaving) && hasRoom(node, limit));
+        group.group(),
+        without(group, leaving),
+        node -> !node.equals(leaving) && hasRoom(node, limit));
   }
 
   private Member member(String node) {

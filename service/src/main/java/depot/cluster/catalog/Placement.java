@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /// Where replicas should be: each of a group on a different machine, at its homes, in even numbers,
-/// with the leaders spread. A pure function of the map, which the catalog's leader evaluates outside
-/// the log, so that the policy can change without changing how old entries replay.
+/// with the leaders spread. A pure function of the map, which the catalog's leader evaluates
+/// outside the log, so that the policy can change without changing how old entries replay.
 public final class Placement {
   private Placement() {}
 
@@ -55,7 +55,8 @@ public final class Placement {
       if (held.target().contains(node)
           && loads.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
         throw new IllegalArgumentException(
-            "no machine can take the place of %s beside %s: add a node first".formatted(node, staying));
+            "no machine can take the place of %s beside %s: add a node first"
+                .formatted(node, staying));
       }
     }
   }

@@ -28,7 +28,8 @@ public final class Administration {
   private final CatalogClient catalog;
   private final Reports reports;
 
-  Administration(Wire wire, MapCache cache, CatalogClient catalog, LocalReplicas replicas, Reports reports) {
+  Administration(
+      Wire wire, MapCache cache, CatalogClient catalog, LocalReplicas replicas, Reports reports) {
     this.wire = wire;
     this.cache = cache;
     this.catalog = catalog;
@@ -56,7 +57,8 @@ public final class Administration {
   public Outcome rule(Member node, Standing standing) {
     if (standing == Standing.LOST) {
       if (reports.of(node).isPresent()) {
-        return new Outcome.Refused(node.id() + " is answering, so it is not lost: drain it instead");
+        return new Outcome.Refused(
+            node.id() + " is answering, so it is not lost: drain it instead");
       }
       tellPeers(node.id());
     }
@@ -68,7 +70,10 @@ public final class Administration {
   private void tellPeers(String lost) {
     Atlas map = cache.map();
     List<String> peers =
-        map.assignmentsOf(lost).stream().flatMap(group -> group.hosts().stream()).distinct().toList();
+        map.assignmentsOf(lost).stream()
+            .flatMap(group -> group.hosts().stream())
+            .distinct()
+            .toList();
     Fanout.map(peers, peer -> !peer.equals(lost) && tell(map.enrolled(peer).member(), lost));
   }
 

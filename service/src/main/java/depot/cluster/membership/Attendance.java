@@ -45,31 +45,35 @@ final class Attendance {
     }
     boolean failing = failing();
     if (record.isPresent() && failing && !record.get().away()) {
-      log.error("this node's disk has been failing for {} s: asking to be replaced", repairDelay.toSeconds());
+      log.error(
+          "this node's disk has been failing for {} s: asking to be replaced",
+          repairDelay.toSeconds());
       catalog.change(new Change.Away(cache.self().id(), record.get().epoch()), PATIENCE);
-    } else if (!failing && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
-      if (catalog.change(new Change.Join(cache.self()), PATIENCE) instanceof CatalogClient.Outcome.Accepted) {
+    } else if (!failing
+        && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
+      if (catalog.change(new Change.Join(cache.self()), PATIENCE)
+          instanceof CatalogClient.Outcome.Accepted) {
         log.info("joined the cluster at epoch {}", cache.map().epoch());
       }
     }
   }
 
-  /// Whether a replica failed a repair delay ago and has not run since. Such a replica still answers
-  /// its leader, so nobody else would notice.
+  /// Whether a replica failed a repair delay ago and has not run since. Such a replica still
+  /// answers its leader, so nobody else would notice.
   private boolean failing() {
     long now = nanoClock.getAsLong();
     failedSinceNanos.keySet().retainAll(replicas.all().keySet());
     replicas
         .all()
-        .forEach(
-            (group, replica) -> {
-              Phase phase = replica.status().phase();
-              if (phase == Phase.FAILED) {
-                failedSinceNanos.putIfAbsent(group, now);
-              } else if (phase.running() || phase == Phase.OUTSIDE) {
-                failedSinceNanos.remove(group);
-              }
-            });
-    return failedSinceNanos.values().stream().anyMatch(since -> now - since > repairDelay.toNanos());
+        .forEach((group, replica) -> {
+          Phase phase = replica.status().phase();
+          if (phase == Phase.FAILED) {
+            failedSinceNanos.putIfAbsent(group, now);
+          } else if (phase.running() || phase == Phase.OUTSIDE) {
+            failedSinceNanos.remove(group);
+          }
+        });
+    return failedSinceNanos.values().stream()
+        .anyMatch(since -> now - since > repairDelay.toNanos());
   }
 }

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 ///
 /// It asks the seeds. If any has a map, the cluster exists, and the node takes that. Only if every
 /// seed answers and none has one do the seeds found the catalog. So a seed with an emptied disk
-/// joins the live cluster, or waits, and the same command serves for the first start and all others.
+/// joins the live cluster, or waits, and the same command serves for the first start and all
+/// others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
   private static final String METHOD = "node.hello";
@@ -59,7 +60,8 @@ public final class Bootstrap {
         METHOD,
         _ ->
             Codec.encode(
-                new Hello(cache.self(), charter, cache.known().map(map -> map.epoch()).orElse(0L))));
+                new Hello(
+                    cache.self(), charter, cache.known().map(map -> map.epoch()).orElse(0L))));
   }
 
   /// Why [#findCluster] has not returned.
@@ -102,7 +104,8 @@ public final class Bootstrap {
             .filter(other -> other.id().equals(self.id()) && !other.equals(self));
     if (twin.isPresent()) {
       throw new IllegalArgumentException(
-          "a node named %s is already running at %s".formatted(self.id(), twin.get().endpoint().url()));
+          "a node named %s is already running at %s"
+              .formatted(self.id(), twin.get().endpoint().url()));
     }
   }
 
@@ -123,7 +126,8 @@ public final class Bootstrap {
     }
     return silent.isEmpty()
         ? found(hellos)
-        : "waiting for the seeds %s to answer, with the same cluster name and secret".formatted(silent);
+        : "waiting for the seeds %s to answer, with the same cluster name and secret"
+            .formatted(silent);
   }
 
   private String found(List<Hello> hellos) {
@@ -142,7 +146,8 @@ public final class Bootstrap {
           .formatted(charter.get().replicas());
     }
     if (replicas.get(Assignment.CATALOG).isEmpty()) {
-      replicas.host(Assignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
+      replicas.host(
+          Assignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
     Replica replica = replicas.get(Assignment.CATALOG).orElseThrow();
     var found = new Change.Found(UUID.randomUUID().toString(), charter.get(), founders);

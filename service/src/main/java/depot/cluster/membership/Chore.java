@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Work that is repeated on a thread of its own. A failure is logged, and the next round tries again.
+/// Work that is repeated on a thread of its own. A failure is logged, and the next round tries
+/// again.
 final class Chore implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Chore.class);
 

@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.client.Connection;
 import depot.cluster.catalog.Assignment;
 import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.Enrolment;
@@ -9,14 +10,13 @@ import depot.cluster.membership.NodeReport.Held;
 import depot.cluster.membership.Tenant.Contents;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
-import depot.client.Connection;
 import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import tools.jackson.databind.json.JsonMapper;
 
 /// The body of `GET /v1/status`: the map, beside what each node says of itself. For people and
 /// probes. Nothing in it went through a log, so no promise rests on it.
@@ -97,7 +97,10 @@ public record ClusterStatus(
         map.partitions(),
         groups.stream().mapToLong(group -> group.drops().orElse(0L)).sum(),
         nodes,
-        map.enrolments().stream().filter(record -> !record.standing().member()).map(record -> record.member().id()).toList(),
+        map.enrolments().stream()
+            .filter(record -> !record.standing().member())
+            .map(record -> record.member().id())
+            .toList(),
         groups.getFirst(),
         groups.subList(1, groups.size()));
   }
@@ -121,7 +124,8 @@ public record ClusterStatus(
         report.map(NodeReport::replicas).orElse(List.of()).stream()
             .filter(replica -> replica.group() != Assignment.CATALOG)
             .toList();
-    String state = report.map(it -> it.problem().isEmpty() ? "ready" : "unready").orElse("unreachable");
+    String state =
+        report.map(it -> it.problem().isEmpty() ? "ready" : "unready").orElse("unreachable");
     return new Node(
         member.id(),
         member.endpoint().url(),
@@ -133,7 +137,10 @@ public record ClusterStatus(
         report.flatMap(NodeReport::problem),
         held.size(),
         held.stream().filter(replica -> replica.status().phase() == Phase.LEADING).count(),
-        held.stream().flatMap(replica -> replica.contents().stream()).mapToLong(Contents::bytes).sum(),
+        held.stream()
+            .flatMap(replica -> replica.contents().stream())
+            .mapToLong(Contents::bytes)
+            .sum(),
         report.map(NodeReport::diskFreeBytes),
         report.map(NodeReport::diskTotalBytes));
   }
@@ -142,7 +149,8 @@ public record ClusterStatus(
     // A deposed leader may not know it yet.
     Optional<String> leader =
         assignment.hosts().stream()
-            .flatMap(node -> held(assignment, node, reports).map(it -> Map.entry(node, it.status())).stream())
+            .flatMap(node ->
+                held(assignment, node, reports).map(it -> Map.entry(node, it.status())).stream())
             .filter(it -> it.getValue().phase() == Phase.LEADING)
             .max(Comparator.comparingLong(it -> it.getValue().term()))
             .map(Map.Entry::getKey);
@@ -181,7 +189,9 @@ public record ClusterStatus(
             : Optional.of("leaving").filter(_ -> assignment.leaving().contains(node));
     return new Copy(
         node,
-        status.map(it -> word(it.phase())).orElse(reports.containsKey(node) ? "absent" : "unreachable"),
+        status
+            .map(it -> word(it.phase()))
+            .orElse(reports.containsKey(node) ? "absent" : "unreachable"),
         status.map(ReplicaStatus::detail).filter(detail -> !detail.isEmpty()),
         status.filter(it -> it.phase().running()).isPresent(),
         lag,
@@ -189,7 +199,8 @@ public record ClusterStatus(
         move);
   }
 
-  private static Optional<Held> held(Assignment assignment, String node, Map<String, NodeReport> reports) {
+  private static Optional<Held> held(
+      Assignment assignment, String node, Map<String, NodeReport> reports) {
     return Optional.ofNullable(reports.get(node)).flatMap(it -> it.replica(assignment.group()));
   }
 

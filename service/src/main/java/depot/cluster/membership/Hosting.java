@@ -6,8 +6,8 @@ import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.Enrolment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Standing;
-import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Peer;
+import depot.cluster.replication.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +29,12 @@ final class Hosting {
   private final Map<String, Enrolment> knownPeers = new HashMap<>();
   private long hostedEpoch;
 
-  Hosting(MapCache cache, LocalReplicas replicas, CatalogState catalog, Tenant tenant, Reports reports) {
+  Hosting(
+      MapCache cache,
+      LocalReplicas replicas,
+      CatalogState catalog,
+      Tenant tenant,
+      Reports reports) {
     this.cache = cache;
     this.replicas = replicas;
     this.catalog = catalog;
@@ -59,7 +64,8 @@ final class Hosting {
   }
 
   private void learnOf(Enrolment peer) {
-    if (!peer.equals(knownPeers.put(peer.member().id(), peer)) && !peer.member().id().equals(self)) {
+    if (!peer.equals(knownPeers.put(peer.member().id(), peer))
+        && !peer.member().id().equals(self)) {
       replicas.locate(peer.member());
       if (peer.standing() == Standing.LOST) {
         replicas.stopWaitingFor(peer.member().id());
@@ -103,14 +109,14 @@ final class Hosting {
     return group.hosts().stream()
         .map(node -> reports.of(map.enrolled(node).member(), group.group()))
         .flatMap(Optional::stream)
-        .anyMatch(
-            status ->
-                status.phase() == Phase.LEADING
-                    && status.members().stream().noneMatch(peer -> peer.id().equals(self)));
+        .anyMatch(status ->
+            status.phase() == Phase.LEADING
+                && status.members().stream().noneMatch(peer -> peer.id().equals(self)));
   }
 
   private synchronized void discard(Atlas map, Assignment group) throws IOException {
-    log.info("{} now lives on {}: standing down", LocalReplicas.name(group.group()), group.replicas());
+    log.info(
+        "{} now lives on {}: standing down", LocalReplicas.name(group.group()), group.replicas());
     // A newer map may have given the group back meanwhile.
     hostedEpoch = 0;
     replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));

@@ -78,11 +78,10 @@ final class Leadership {
 
     boolean keepsUp(String node) {
       return status.followers().stream()
-          .anyMatch(
-              follower ->
-                  follower.peer().id().equals(node)
-                      && follower.lagEntries() <= MOST_LAG_TO_LEAD
-                      && follower.silence().compareTo(HANDOVER_PATIENCE) < 0);
+          .anyMatch(follower ->
+              follower.peer().id().equals(node)
+                  && follower.lagEntries() <= MOST_LAG_TO_LEAD
+                  && follower.silence().compareTo(HANDOVER_PATIENCE) < 0);
     }
   }
 
@@ -92,7 +91,8 @@ final class Leadership {
     for (var entry : replicas.all().entrySet()) {
       ReplicaStatus status = entry.getValue().status();
       if (status.phase() == Phase.LEADING) {
-        map.assignment(entry.getKey()).ifPresent(it -> led.add(new Led(it, entry.getValue(), status)));
+        map.assignment(entry.getKey())
+            .ifPresent(it -> led.add(new Led(it, entry.getValue(), status)));
       }
     }
     for (Led one : led) {
@@ -117,7 +117,9 @@ final class Leadership {
   private Map<String, Duration> silences(List<Led> led) {
     var silences = new HashMap<String, Duration>();
     BinaryOperator<Duration> longer = BinaryOperator.maxBy(Comparator.naturalOrder());
-    missedSinceNanos.keySet().retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
+    missedSinceNanos
+        .keySet()
+        .retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
     missedSinceNanos.forEach(
         (node, since) -> silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since)));
     led.stream()
@@ -131,14 +133,13 @@ final class Leadership {
     if (busy.size() < MOST_GROUPS_AT_ONCE && busy.add(group)) {
       Thread.ofVirtual()
           .name("tend-" + LocalReplicas.name(group))
-          .start(
-              () -> {
-                try {
-                  step.run();
-                } finally {
-                  busy.remove(group);
-                }
-              });
+          .start(() -> {
+            try {
+              step.run();
+            } finally {
+              busy.remove(group);
+            }
+          });
     }
   }
 
@@ -152,7 +153,8 @@ final class Leadership {
       return;
     }
     if (!group.target().contains(self)
-        && group.target().stream().anyMatch(node -> mayHandOver(led, node) && handOver(map, led, node))) {
+        && group.target().stream()
+            .anyMatch(node -> mayHandOver(led, node) && handOver(map, led, node))) {
       return;
     }
     List<Peer> target = LocalReplicas.peers(map, group.target());

@@ -49,11 +49,10 @@ public final class LocalReplicas {
   List<Integer> stored() throws IOException {
     return replication.stored().stream()
         .filter(name -> name.matches(CATALOG_NAME + "|" + PARTITION_PREFIX + "\\d{1,9}"))
-        .map(
-            name ->
-                name.equals(CATALOG_NAME)
-                    ? Assignment.CATALOG
-                    : Integer.parseInt(name.substring(PARTITION_PREFIX.length())))
+        .map(name ->
+            name.equals(CATALOG_NAME)
+                ? Assignment.CATALOG
+                : Integer.parseInt(name.substring(PARTITION_PREFIX.length())))
         .toList();
   }
 

@@ -16,7 +16,11 @@ public final class Membership implements AutoCloseable {
 
   /// What a node has before it has found its cluster.
   public record Parts(
-      Wire wire, MapCache cache, LocalReplicas replicas, CatalogState state, CatalogClient catalog) {}
+      Wire wire,
+      MapCache cache,
+      LocalReplicas replicas,
+      CatalogState state,
+      CatalogClient catalog) {}
 
   private final Reports reports;
   private final Administration administration;
@@ -33,7 +37,8 @@ public final class Membership implements AutoCloseable {
     administration = new Administration(parts.wire(), cache, catalog, replicas, reports);
     var hosting = new Hosting(cache, replicas, parts.state(), tenant, reports);
     var attendance = new Attendance(cache, catalog, replicas, repairDelay, System::nanoTime);
-    var leadership = new Leadership(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
+    var leadership =
+        new Leadership(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
     var random = new Random();
     List<Chore> prompt =
         List.of(

@@ -38,7 +38,8 @@ public final class Reports {
     this.directory = directory;
     wire.handle(WHOLE, _ -> Codec.encode(own()));
     wire.handle(
-        ONE_REPLICA, group -> Codec.encode(new OneReplica(status(Codec.decode(group, Integer.class)))));
+        ONE_REPLICA,
+        group -> Codec.encode(new OneReplica(status(Codec.decode(group, Integer.class)))));
   }
 
   private Optional<ReplicaStatus> status(int group) {
@@ -48,7 +49,8 @@ public final class Reports {
   public NodeReport own() {
     List<NodeReport.Held> held =
         replicas.all().entrySet().stream()
-            .map(it -> new NodeReport.Held(it.getKey(), it.getValue().status(), contents(it.getKey())))
+            .map(it ->
+                new NodeReport.Held(it.getKey(), it.getValue().status(), contents(it.getKey())))
             .toList();
     return new NodeReport(
         problem(), directory.toFile().getUsableSpace(), directory.toFile().getTotalSpace(), held);
@@ -112,7 +114,8 @@ public final class Reports {
 
   /// Empty if the node is silent or does not host the group.
   Optional<ReplicaStatus> of(Member node, int group) {
-    return ask(node, ONE_REPLICA, Codec.encode(group), OneReplica.class).flatMap(OneReplica::status);
+    return ask(node, ONE_REPLICA, Codec.encode(group), OneReplica.class)
+        .flatMap(OneReplica::status);
   }
 
   private <T> Optional<T> ask(Member node, String method, byte[] request, Class<T> type) {

@@ -37,7 +37,10 @@ final class Steward {
   void place() {
     Atlas map = cache.map();
     boolean leading =
-        replicas.get(Assignment.CATALOG).filter(it -> it.status().phase() == Phase.LEADING).isPresent();
+        replicas
+            .get(Assignment.CATALOG)
+            .filter(it -> it.status().phase() == Phase.LEADING)
+            .isPresent();
     if (!leading || map.epoch() == settledEpoch) {
       return;
     }

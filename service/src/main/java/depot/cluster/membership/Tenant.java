@@ -1,10 +1,10 @@
 package depot.cluster.membership;
 
+import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
-import depot.cluster.replication.Replica;
 
 /// What lives in the partitions' groups on this node. [Hosting] says which those are.
 public interface Tenant {

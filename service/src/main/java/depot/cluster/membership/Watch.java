@@ -34,20 +34,19 @@ final class Watch {
     long now = nanoClock.getAsLong();
     var next = new HashMap<String, Suspicion>();
     var due = new ArrayList<Change.Away>();
-    silences.forEach(
-        (node, silence) -> {
-          Optional<Enrolment> record = map.enrolment(node).filter(known -> !known.away());
-          if (record.isEmpty() || silence.compareTo(threshold()) < 0) {
-            return;
-          }
-          long epoch = record.get().epoch();
-          Suspicion old = suspicions.get(node);
-          Suspicion held = old != null && old.recordEpoch() == epoch ? old : new Suspicion(epoch, now);
-          next.put(node, held);
-          if (now - held.sinceNanos() >= WITNESSED.toNanos()) {
-            due.add(new Change.Away(node, epoch));
-          }
-        });
+    silences.forEach((node, silence) -> {
+      Optional<Enrolment> record = map.enrolment(node).filter(known -> !known.away());
+      if (record.isEmpty() || silence.compareTo(threshold()) < 0) {
+        return;
+      }
+      long epoch = record.get().epoch();
+      Suspicion old = suspicions.get(node);
+      Suspicion held = old != null && old.recordEpoch() == epoch ? old : new Suspicion(epoch, now);
+      next.put(node, held);
+      if (now - held.sinceNanos() >= WITNESSED.toNanos()) {
+        due.add(new Change.Away(node, epoch));
+      }
+    });
     suspicions = next;
     return due;
   }

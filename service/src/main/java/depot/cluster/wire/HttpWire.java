@@ -117,8 +117,8 @@ public final class HttpWire implements Wire, AutoCloseable {
     throw new WireException(kind, "%s: %s %s".formatted(call, response.statusCode(), reason));
   }
 
-  /// A local handler is left to finish, as a remote one would be: an interrupt would close any
-  /// file channel that it is using. A request in flight is abandoned.
+  /// A local handler is left to finish, as a remote one would be: an interrupt would close any file
+  /// channel that it is using. A request in flight is abandoned.
   private static <T> T await(String call, Future<T> reply, Duration timeout, Kind ifThrown)
       throws WireException {
     boolean remote = ifThrown == Kind.NO_REPLY;
