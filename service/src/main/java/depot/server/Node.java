@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
 
     Membership.Parts parts = findCluster(wire);
     Services services =
-        open(new Services(parts.cache(), wire, parts.catalog(), settings.directory(), metrics));
+        open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
     Membership membership =
         open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership).addTo(router);

@@ -1,15 +1,18 @@
 package depot.server;
 
+import depot.cluster.archive.PlanChain;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Ledger;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.Tenant;
+import depot.cluster.partition.Exports;
+import depot.cluster.partition.PartitionHost;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import depot.cluster.wire.Wire;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -19,29 +22,49 @@ import java.util.function.Supplier;
 /// the partitions have been placed.
 final class Services implements Tenant, AutoCloseable {
   /// What the catalog keeps beside the map.
-  static final Map<String, Supplier<Ledger>> LEDGERS = Map.of();
+  static final Map<String, Supplier<Ledger>> LEDGERS = Map.of(PlanChain.NAME, PlanChain::new);
 
-  @SuppressWarnings("unused")
-  Services(
-      Topology topology, Wire wire, Catalog catalog, Path directory, PrometheusRegistry metrics)
-      throws IOException {}
+  private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 
-  @SuppressWarnings("unused")
-  void addTo(Router router) {}
+  private final PartitionHost partitions;
+  private final PartitionRoutes partitionRoutes;
+  private final Planning planning;
+
+  Services(Topology topology, Wire wire, Catalog catalog, Path directory) throws IOException {
+    partitions =
+        new PartitionHost(topology, wire, directory.resolve("partitions"), InstantSource.system());
+    partitionRoutes =
+        new PartitionRoutes(topology, partitions, new Exports(topology, wire, partitions));
+    planning =
+        new Planning(
+            topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+  }
+
+  void addTo(Router router) {
+    partitionRoutes.addTo(router);
+    planning.addTo(router);
+  }
 
   @Override
   public void host(int partition, Function<StateMachine, Replica> replicate) {
-    var _ = replicate.apply(new depot.cluster.catalog.CatalogState(Map.of(), _ -> {}));
+    partitions.host(partition, replicate);
   }
 
   @Override
-  public void release(int partition) throws IOException {}
+  public void release(int partition) throws IOException {
+    partitions.release(partition);
+  }
 
   @Override
   public Optional<Contents> contents(int partition) {
-    return Optional.empty();
+    return partitions
+        .statistics(partition)
+        .map(it -> new Contents(it.version(), it.drops(), it.bytes()));
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    planning.close();
+    partitions.close();
+  }
 }
