@@ -59,7 +59,7 @@ final class Services implements Tenant, AutoCloseable {
   public Optional<Contents> contents(int partition) {
     return partitions
         .statistics(partition)
-        .map(it -> new Contents(it.version(), it.drops(), it.bytes()));
+        .map(it -> new Contents(it.version(), it.drops(), it.liveBytes() + it.retainedBytes()));
   }
 
   @Override
