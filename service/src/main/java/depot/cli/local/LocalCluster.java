@@ -128,7 +128,7 @@ public final class LocalCluster {
     } catch (IOException silent) {
       return Optional.of(String.valueOf(silent.getMessage()));
     }
-    long joined = status.nodes().size() + status.removed().size();
+    int joined = status.nodes().size() + status.removed().size();
     long ready = status.nodes().stream().filter(node -> node.state().equals("ready")).count();
     long led = status.partitions().stream().filter(group -> group.leader().isPresent()).count();
     return status.state().equals("healthy") && joined >= roster.nodes().size()
