@@ -1,0 +1,71 @@
+package depot.solver;
+
+import java.util.SplittableRandom;
+
+/// Places a site at a known drop, by trying those that cover the hole: all of them if they are few,
+/// and otherwise those nearest to where the site stands.
+final class DropScan implements Placer {
+  private static final int TRIES = (int) Tune.of("tries", 64);
+
+  private final WorkingSet known;
+  private final SplittableRandom random;
+  private final Ints near = new Ints();
+  private long[] order = {};
+  private double[] hole = {};
+  private double radius;
+
+  DropScan(WorkingSet known, SplittableRandom random) {
+    this.known = known;
+    this.random = random;
+  }
+
+  @Override
+  public void aim(double[] hole, double radius) {
+    this.hole = hole;
+    this.radius = radius;
+    known.bucketsNear(hole, radius, near);
+    for (int i = near.size() - 1; i >= 0; i--) {
+      if (known.bucket(near.get(i)).nearestTo(hole) > radius) {
+        near.removeAt(i);
+      }
+    }
+  }
+
+  @Override
+  public Placement place(double[] site, Stakes stakes, long toBeat) {
+    sortBuckets(site);
+    var best = new Placement(site, toBeat);
+    var offset = new double[hole.length];
+    int tries = 0;
+    for (int i = 0; i < near.size() && tries < TRIES; i++) {
+      Bucket bucket = known.bucket((int) order[i]);
+      double[] values = bucket.vectors().values();
+      int first = random.nextInt(bucket.size());
+      for (int n = 0; n < bucket.size(); n++) {
+        int drop = first + n - (first + n < bucket.size() ? 0 : bucket.size());
+        if (bucket.squaredChord(drop, hole) <= radius * radius) {
+          tries++;
+          for (int component = 0; component < offset.length; component++) {
+            offset[component] = values[drop * offset.length + component] - hole[component];
+          }
+          long weight = stakes.weightWithin(offset, radius, best.weight());
+          if (weight > best.weight()) {
+            best = new Placement(Arrows.at(bucket.vectors(), drop), weight);
+          }
+        }
+      }
+    }
+    return best;
+  }
+
+  private void sortBuckets(double[] site) {
+    if (order.length < near.size()) {
+      order = new long[2 * near.size()];
+    }
+    for (int i = 0; i < near.size(); i++) {
+      double square = Arrows.squaredChord(known.bucket(near.get(i)).centre(), site);
+      order[i] = Double.doubleToRawLongBits(square) >>> 32 << 32 | near.get(i);
+    }
+    java.util.Arrays.sort(order, 0, near.size());
+  }
+}

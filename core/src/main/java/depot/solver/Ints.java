@@ -1,0 +1,37 @@
+package depot.solver;
+
+import java.util.Arrays;
+
+/// A growing list of `int`s.
+final class Ints {
+  private int[] values = new int[16];
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  int get(int index) {
+    return values[index];
+  }
+
+  void add(int value) {
+    if (size == values.length) {
+      values = Arrays.copyOf(values, 2 * size);
+    }
+    values[size++] = value;
+  }
+
+  /// Moves the last value into the gap.
+  void removeAt(int index) {
+    values[index] = values[--size];
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  int[] toArray() {
+    return Arrays.copyOf(values, size);
+  }
+}
