@@ -22,6 +22,7 @@ final class AngularSweep implements Placer {
   private double[] hole = {};
   private double[] up = {};
   private double radius;
+  private double boldness;
 
   AngularSweep(Space space, SplittableRandom random) {
     this.space = space;
@@ -29,8 +30,9 @@ final class AngularSweep implements Placer {
   }
 
   @Override
-  public void aim(double[] hole, double radius) {
+  public void aim(double[] hole, double radius, double boldness) {
     this.hole = hole;
+    this.boldness = boldness;
     this.radius = radius * INSIDE;
     up = Arrows.normal(space, hole);
   }
@@ -52,7 +54,7 @@ final class AngularSweep implements Placer {
     if (weight <= toBeat) {
       return new Placement(site, weight);
     }
-    double[] at = Arrows.plus(hole, 1 - STEP * room(stakes, offset), offset);
+    double[] at = Arrows.plus(hole, 1 - boldness * STEP * room(stakes, offset), offset);
     return new Placement(Arrows.grounded(space, at), weight);
   }
 
@@ -87,7 +89,8 @@ final class AngularSweep implements Placer {
     long weight = 0;
     for (int i = 0; i < count; i++) {
       double to = (events[i] >> 32) / TICKS;
-      double middle = (from + to) / 2;
+      double nearest = Math.max(from, Math.min(to, 0));
+      double middle = nearest + boldness * ((from + to) / 2 - nearest);
       if (to > from && weight - Math.abs(middle) > heaviest) {
         heaviest = weight - Math.abs(middle);
         best = middle;

@@ -16,6 +16,7 @@ final class Breakout {
   private static final int NEARBY_SITES = (int) Tune.of("nearby", 3);
   private static final double JUMP = Tune.of("jump", 0);
   private static final double GATHER = Tune.of("gather", 2);
+  private static final int WINDOW = (int) Tune.of("window", 1e6);
   private static final int TABU = (int) Tune.of("tabu", 1);
 
   private final Cover cover;
@@ -27,6 +28,7 @@ final class Breakout {
   private final Stakes uncovered = new Stakes();
   private final List<Stakes> owned = new ArrayList<>();
   private final int[] culprits;
+  double boldness = 1;
   long steps, moves, leaps, wakes;
 
   /// @param culprits for each bucket, the site whose move opened it last
@@ -44,7 +46,7 @@ final class Breakout {
 
   /// @param idle sites that had little to lose a moment ago
   void step(int[] idle) {
-    int slot = random.nextInt(open.size());
+    int slot = open.size() - 1 - random.nextInt(Math.min(open.size(), WINDOW));
     int bucket = open.get(slot);
     int drop = weightedHole(bucket);
     if (drop >= 0) {
@@ -97,12 +99,13 @@ final class Breakout {
   private void mend(int bucket, int drop, int idle, int otherIdle) {
     double[] hole = Arrows.at(cover.known().bucket(bucket).vectors(), drop);
     gather(hole, GATHER * cover.radius());
-    placer.aim(hole, cover.radius());
+    placer.aim(hole, cover.radius(), boldness);
     int mover = cover.loss(idle) <= cover.loss(otherIdle) ? idle : otherIdle;
     int leaper = mover;
     double[] from = cover.site(mover);
     double[] to = hole;
-    long gain = uncovered.weightWithin(new double[hole.length], cover.radius(), 0) - cover.loss(mover);
+    long gain =
+        uncovered.weightWithin(new double[hole.length], cover.radius(), 0) - cover.loss(mover);
     int tried = 0;
     for (int rank = 0; rank < owners.size() && tried < NEARBY_SITES; rank++) {
       int slot = nearestUntried(hole);

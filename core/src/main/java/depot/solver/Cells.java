@@ -58,7 +58,15 @@ final class Cells {
         }
       }
       if (bucket.spacing()[drop] >= grading.spacingAt(Math.sqrt(firstSquare))) {
-        cells[first].add(bucket, drop, sites[first], unit, firstSquare, second, secondSquare, bucket.spacing()[drop] >= grading.base());
+        cells[first].add(
+            bucket,
+            drop,
+            sites[first],
+            unit,
+            firstSquare,
+            second,
+            secondSquare,
+            bucket.spacing()[drop] >= grading.base());
       }
     }
   }
@@ -93,9 +101,13 @@ final class Cells {
   int[] around(int site, int most, int axes, java.util.function.IntPredicate allowed) {
     var near = new Ints();
     double chord = unit * (1 + Math.pow(most, 1.0 / axes));
-    tree.within(sites[site], 0, chord, other -> {
-      if (other != site && allowed.test(other)) near.add(other);
-    });
+    tree.within(
+        sites[site],
+        0,
+        chord,
+        other -> {
+          if (other != site && allowed.test(other)) near.add(other);
+        });
     var keys = new long[near.size() + 1];
     keys[near.size()] = Long.MIN_VALUE | site;
     for (int i = 0; i < near.size(); i++) {
@@ -108,8 +120,8 @@ final class Cells {
     return nearest;
   }
 
-  /// The drops nearest to one site. Each is a row: four components of its offset from the site,
-  /// its squared distance, then that of the second nearest site, and that site's index.
+  /// The drops nearest to one site. Each is a row: four components of its offset from the site, its
+  /// squared distance, then that of the second nearest site, and that site's index.
   static final class Cell {
     static final int STRIDE = 8;
 
@@ -119,7 +131,14 @@ final class Cells {
     double square;
 
     synchronized void add(
-        Bucket bucket, int drop, double[] site, double unit, double own, int second, double its, boolean base) {
+        Bucket bucket,
+        int drop,
+        double[] site,
+        double unit,
+        double own,
+        int second,
+        double its,
+        boolean base) {
       if (size * STRIDE == rows.length) {
         rows = Arrays.copyOf(rows, 2 * rows.length);
       }

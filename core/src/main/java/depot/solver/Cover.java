@@ -84,6 +84,13 @@ final class Cover {
     return tallies[bucket].weighted;
   }
 
+  /// Puts the sites back where they were. A [#recount] must follow.
+  void restore(double[][] at) {
+    for (int site = 0; site < at.length; site++) {
+      sites[site].at = at[site];
+    }
+  }
+
   /// Counts afresh, for a new radius or new drops, and keeps the weights. Not while sites move.
   ///
   /// @return the buckets with an uncovered drop
@@ -92,7 +99,9 @@ final class Cover {
     var tree = new KdTree(Arrows.pack(sites()));
     Arrays.stream(sites).forEach(site -> site.loss.set(0));
     crew.forEach(tallies.length, bucket -> recount(bucket, tree));
-    return java.util.stream.IntStream.range(0, tallies.length).filter(b -> tallies[b].open).toArray();
+    return java.util.stream.IntStream.range(0, tallies.length)
+        .filter(b -> tallies[b].open)
+        .toArray();
   }
 
   private void recount(int index, KdTree tree) {
@@ -162,7 +171,8 @@ final class Cover {
         boolean was = bucket.squaredChord(drop, from) <= square;
         boolean is = bucket.squaredChord(drop, to) <= square;
         if (was != is && (is ? enter : leave)) {
-          if (count(add(index, drop, is ? ball(site) : -ball(site))) == 0 && tallies[index].claim()) {
+          if (count(add(index, drop, is ? ball(site) : -ball(site))) == 0
+              && tallies[index].claim()) {
             opened.add(index);
           }
         }

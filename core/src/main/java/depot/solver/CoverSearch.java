@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 /// Looks for sites that cover every known drop at a given radius, with a [Breakout] on each thread.
 final class CoverSearch {
   private static final int STEPS_IN_A_ROUND = (int) Tune.of("round", 400);
-  private static final int BASE = (int) Tune.of("cbase", 32);
+  private static final int BASE = (int) Tune.of("cbase", 12);
   private static final double FORGET = Tune.of("forget", 200);
   private static final double KEEP = Tune.of("keep", 0.7);
   private static final double IDLE = Tune.of("idle", 16);
@@ -21,9 +21,10 @@ final class CoverSearch {
   private final double baseSpacing;
   private int[] open = {};
   private long forgotAt;
-  private double logged;
+  private static final double GENTLE = Tune.of("gentle", 0.2), BOLD = Tune.of("bold", 1);
 
-  CoverSearch(WorkingSet known, double[][] sites, Siting siting, Crew crew, SplittableRandom random) {
+  CoverSearch(
+      WorkingSet known, double[][] sites, Siting siting, Crew crew, SplittableRandom random) {
     cover = new Cover(known, sites);
     this.crew = crew;
     baseSpacing = known.spacingOf((long) BASE * sites.length);
@@ -53,7 +54,8 @@ final class CoverSearch {
   }
 
   /// Searches until all is covered, and says whether that was in time.
-  boolean run(Deadline deadline) {
+  boolean run(Deadline deadline, boolean gently) {
+    threads.forEach(thread -> thread.boldness = gently ? GENTLE : BOLD);
     while (open.length > 0 && !deadline.passed()) {
       round();
       long steps = threads.stream().mapToLong(t -> t.steps).sum();
@@ -61,14 +63,27 @@ final class CoverSearch {
         forgotAt = steps;
         forget();
       }
-      if (Tune.LOG && deadline.secondsElapsed() > logged + 0.5) {
-        logged = deadline.secondsElapsed();
-        Tune.log("  %.2f r %.5g open %d steps %d moves %d leaps %d wakes %d weighted %d idle %d", logged, cover.radius(), open.length, steps,
-            threads.stream().mapToLong(t -> t.moves).sum(), threads.stream().mapToLong(t -> t.leaps).sum(), threads.stream().mapToLong(t -> t.wakes).sum(),
-            java.util.stream.IntStream.range(0, cover.known().bucketCount()).map(b -> cover.weighted(b).length).sum(), cover.loss(idleSites()[0]));
-      }
     }
     return open.length == 0;
+  }
+
+  void restore(double[][] sites) {
+    cover.restore(sites);
+  }
+
+  String stats() {
+    return String.format(
+        "steps %d moves %d leaps %d wakes %d weighted %d idle %d",
+        threads.stream().mapToLong(t -> t.steps).sum(),
+        threads.stream().mapToLong(t -> t.moves).sum(),
+        threads.stream().mapToLong(t -> t.leaps).sum(),
+        threads.stream().mapToLong(t -> t.wakes).sum(),
+        Tune.LOG
+            ? java.util.stream.IntStream.range(0, cover.known().bucketCount())
+                .map(b -> cover.weighted(b).length)
+                .sum()
+            : 0,
+        cover.loss(idleSites()[0]));
   }
 
   private void forget() {

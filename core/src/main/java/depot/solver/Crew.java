@@ -1,14 +1,14 @@
 package depot.solver;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Collections;
 
 /// A fixed number of threads, the caller's among them, that share out the turns of a loop.
 final class Crew implements AutoCloseable {

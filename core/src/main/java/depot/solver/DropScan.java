@@ -20,7 +20,7 @@ final class DropScan implements Placer {
   }
 
   @Override
-  public void aim(double[] hole, double radius) {
+  public void aim(double[] hole, double radius, double boldness) {
     this.hole = hole;
     this.radius = radius;
     known.bucketsNear(hole, radius, near);

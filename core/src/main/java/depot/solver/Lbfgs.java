@@ -30,7 +30,8 @@ final class Lbfgs {
   /// The best position found with so many evaluations of the cost.
   ///
   /// @param stride no component moves farther than this in one step
-  static State descend(Patch patch, Penalty penalty, double[] start, int evaluations, double stride) {
+  static State descend(
+      Patch patch, Penalty penalty, double[] start, int evaluations, double stride) {
     return new Lbfgs(patch, penalty).descend(start, evaluations, stride);
   }
 

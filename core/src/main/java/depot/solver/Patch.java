@@ -93,7 +93,12 @@ final class Patch {
   double cost(double[] position, Penalty penalty, double[] gradient, double[] stiffness) {
     System.arraycopy(outside, 0, nearest, 0, size);
     for (int at = 0; at < position.length; at += 4) {
-      approach(at / 4, (float) position[at], (float) position[at + 1], (float) position[at + 2], (float) position[at + 3]);
+      approach(
+          at / 4,
+          (float) position[at],
+          (float) position[at + 1],
+          (float) position[at + 2],
+          (float) position[at + 3]);
     }
     double free = penalty.free();
     double scale = penalty.scale();

@@ -9,11 +9,22 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 final class PenaltySearch {
-  private static final double BASE = Tune.of("base", 48), RIM = Tune.of("rim", 1.2), SLOPE = Tune.of("slope", 1.5),
-      TRIALS = Tune.of("trials", 0.4), HEAT = Tune.of("heat", 2), PAIR = Tune.of("pair", 1.5), PCT = Tune.of("pct", 0.9),
-      SHIFT = Tune.of("shift", 0.6), MOST = Tune.of("most", 4), SCREEN = Tune.of("screen", 0), SOFT = Tune.of("soft", 0.25);
-  private static final int RELAX = (int) Tune.of("relax", 8), PATCH = (int) Tune.of("patch", 24), TP = (int) Tune.of("tp", 13),
-      E1 = (int) Tune.of("e1", 7), E2 = (int) Tune.of("e2", 12);
+  private static final double BASE = Tune.of("base", 48),
+      RIM = Tune.of("rim", 1.2),
+      SLOPE = Tune.of("slope", 1.5),
+      TRIALS = Tune.of("trials", 0.4),
+      HEAT = Tune.of("heat", 2),
+      PAIR = Tune.of("pair", 1.5),
+      PCT = Tune.of("pct", 0.9),
+      SHIFT = Tune.of("shift", 0.6),
+      MOST = Tune.of("most", 4),
+      SCREEN = Tune.of("screen", 0),
+      SOFT = Tune.of("soft", 0.25);
+  private static final int RELAX = (int) Tune.of("relax", 8),
+      PATCH = (int) Tune.of("patch", 24),
+      TP = (int) Tune.of("tp", 13),
+      E1 = (int) Tune.of("e1", 7),
+      E2 = (int) Tune.of("e2", 12);
   private final Crew crew;
   private final SplittableRandom random;
   private final ThreadLocal<Patch> patches = ThreadLocal.withInitial(Patch::new);
@@ -24,7 +35,13 @@ final class PenaltySearch {
   int drops, applied, paired;
   long tCells, tRelax, tTrial, sweeps;
 
-  PenaltySearch(WorkingSet known, double[][] sites, int k, double radius, Crew crew, SplittableRandom random) {
+  PenaltySearch(
+      WorkingSet known,
+      double[][] sites,
+      int k,
+      double radius,
+      Crew crew,
+      SplittableRandom random) {
     this.known = known;
     this.sites = sites;
     this.k = k;
@@ -44,7 +61,9 @@ final class PenaltySearch {
   Cells cells(double band) {
     long t = System.nanoTime();
     long base = (long) (BASE * k) << known.space().axes() - 2;
-    var grading = new Cells.Grading(radius, known.spacingOf(base), coarsen * RIM * band * radius, coarsen * SLOPE);
+    var grading =
+        new Cells.Grading(
+            radius, known.spacingOf(base), coarsen * RIM * band * radius, coarsen * SLOPE);
     var cells = new Cells(known, sites, grading, crew);
     drops = cells.drops();
     coarsen = Math.max(1, coarsen * Math.pow(drops / (MOST * base), 0.25));
@@ -83,15 +102,17 @@ final class PenaltySearch {
       }
     }
     var moved = sites.clone();
-    crew.forEach(groups.size(), index -> {
-      int[] group = groups.get(index);
-      Patch patch = patches.get();
-      double[] start = patch.load(cells, group, false, Math.max(0, 1 - 2.5 * penalty.band()));
-      double[] end = Lbfgs.descend(patch, penalty, start, RELAX, penalty.band() / 3).position();
-      for (int i = 0; i < group.length; i++) {
-        moved[group[i]] = Arrows.grounded(known.space(), patch.vector(end, i));
-      }
-    });
+    crew.forEach(
+        groups.size(),
+        index -> {
+          int[] group = groups.get(index);
+          Patch patch = patches.get();
+          double[] start = patch.load(cells, group, false, Math.max(0, 1 - 2.5 * penalty.band()));
+          double[] end = Lbfgs.descend(patch, penalty, start, RELAX, penalty.band() / 3).position();
+          for (int i = 0; i < group.length; i++) {
+            moved[group[i]] = Arrows.grounded(known.space(), patch.vector(end, i));
+          }
+        });
     sites = moved;
   }
 
@@ -103,13 +124,27 @@ final class PenaltySearch {
 
   private void relocate(Cells cells, Penalty penalty, double heat) {
     var costs = new double[sites.length];
-    crew.forEach(sites.length, site -> {
-      Cells.Cell cell = cells.cell(site);
-      for (int row = 0; row < cell.size; row++) costs[site] += penalty.cost(cell.rows[row * Cells.Cell.STRIDE + 4]);
-    });
-    double temperature = heat * HEAT * Arrays.stream(costs).sorted().limit(costs.length - costs.length / 50).average().orElse(0);
+    crew.forEach(
+        sites.length,
+        site -> {
+          Cells.Cell cell = cells.cell(site);
+          for (int row = 0; row < cell.size; row++)
+            costs[site] += penalty.cost(cell.rows[row * Cells.Cell.STRIDE + 4]);
+        });
+    double temperature =
+        heat
+            * HEAT
+            * Arrays.stream(costs)
+                .sorted()
+                .limit(costs.length - costs.length / 50)
+                .average()
+                .orElse(0);
     long seed = random.nextLong();
-    List<Trial> trials = new ArrayList<>(crew.map(Math.max(2 * crew.size(), (int) (TRIALS * k)), i -> trial(cells, penalty, costs, temperature, new SplittableRandom(seed + i))));
+    List<Trial> trials =
+        new ArrayList<>(
+            crew.map(
+                Math.max(2 * crew.size(), (int) (TRIALS * k)),
+                i -> trial(cells, penalty, costs, temperature, new SplittableRandom(seed + i))));
     trials.sort(Comparator.comparingDouble(Trial::change));
     var taken = new boolean[sites.length];
     var next = new ArrayList<double[]>();
@@ -129,14 +164,18 @@ final class PenaltySearch {
           if (free(t, taken)) removal = t;
         }
         mark(insertion, taken, false);
-        if (removal == null || removal.change() > -insertion.change() * (1 + (PAIR - 1) * Math.min(1, heat * 2))) break;
+        if (removal == null
+            || removal.change() > -insertion.change() * (1 + (PAIR - 1) * Math.min(1, heat * 2)))
+          break;
         apply(insertion, taken, next);
         apply(removal, taken, next);
         paired++;
       }
     }
     for (Trial trial : trials) {
-      if (trial.added() == 0 && trial.change() < temperature * random.nextExponential() && free(trial, taken)) {
+      if (trial.added() == 0
+          && trial.change() < temperature * random.nextExponential()
+          && free(trial, taken)) {
         apply(trial, taken, next);
         applied++;
       }
@@ -162,7 +201,8 @@ final class PenaltySearch {
 
   private static final int TOUR = (int) Tune.of("tour", 2);
 
-  private Trial trial(Cells cells, Penalty penalty, double[] costs, double temperature, SplittableRandom random) {
+  private Trial trial(
+      Cells cells, Penalty penalty, double[] costs, double temperature, SplittableRandom random) {
     double kind = random.nextDouble();
     boolean remove = kind > (1 + SHIFT) / 2;
     int centre = random.nextInt(sites.length);
@@ -193,7 +233,9 @@ final class PenaltySearch {
     if (start.length == 0) {
       return new Trial(group, new double[0][], Double.POSITIVE_INFINITY);
     }
-    start = Lbfgs.descend(patch, new Penalty(Math.max(SOFT, penalty.band()), 0), start, E1, 0.4).position();
+    start =
+        Lbfgs.descend(patch, new Penalty(Math.max(SOFT, penalty.band()), 0), start, E1, 0.4)
+            .position();
     patch.load(cells, group, false, 0);
     Lbfgs.State end = Lbfgs.descend(patch, penalty, start, E2, 0.15);
     double old = 0;

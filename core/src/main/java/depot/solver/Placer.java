@@ -3,7 +3,7 @@ package depot.solver;
 /// Finds the best place for one site among those that cover a hole. For one thread.
 interface Placer {
   /// Turns to a new hole.
-  void aim(double[] hole, double radius);
+  void aim(double[] hole, double radius, double boldness);
 
   /// A place that covers the hole and as much weight as can be found.
   ///

@@ -1,69 +1,56 @@
 package depot.solver;
 
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.search.Auditor;
 import depot.search.Deadline;
 import depot.search.Layout;
-import depot.search.Problem;
-import depot.search.Siting;
 import java.util.function.Consumer;
 
-/// Has sites audited, reports the best, and remembers what audits find and what they cost.
+/// Has sites audited, reports each layout that beats all before it, and keeps track of what audits
+/// cost. Safe to share between threads.
 final class Referee {
-  private final Problem problem;
   private final Auditor auditor;
-  private final Deadline deadline;
+  private final Deadline clock;
   private final Consumer<Layout> better;
-  private Layout best;
-  double auditSeconds, total;
-  int audits;
-  final Points.Builder found;
+  private final Space space;
+  private volatile Layout best;
+  private volatile double auditSeconds;
 
-  Referee(Problem problem, Layout start, Auditor auditor, Deadline deadline, Consumer<Layout> better) {
-    this.problem = problem;
+  Referee(Layout start, Auditor auditor, Deadline clock, Consumer<Layout> better) {
     this.auditor = auditor;
-    this.deadline = deadline;
+    this.clock = clock;
     this.better = better;
+    space = start.sites().space();
     best = start;
-    found = new Points.Builder(problem.space());
   }
 
   double bestChord() {
-    return problem.space().toChord(best.radius());
+    return space.toChord(best.radius());
   }
 
-  double[][] bestSites() {
-    return Arrows.unpack(best.sites().embed());
+  /// How long an audit has lately taken.
+  double auditSeconds() {
+    return auditSeconds;
   }
 
-  /// The true radius as a chord, or `beyond` if that is greater.
-  double audit(double[][] vectors, double beyond, WorkingSet known, Crew crew) {
-    double from = deadline.secondsElapsed();
-    Points sites = locate(vectors, known, crew);
-    Auditor.Findings findings = auditor.audit(sites, problem.space().toDistance(beyond));
-    if (findings.radius() < best.radius()) {
-      best = new Layout(sites, findings.radius());
-      better.accept(best);
+  /// The findings, with the radius as a chord, as `beyond` is.
+  Auditor.Findings audit(Points sites, double beyond) {
+    double from = clock.secondsElapsed();
+    Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
+    double seconds = clock.secondsElapsed() - from;
+    auditSeconds = auditSeconds == 0 ? seconds : (auditSeconds + seconds) / 2;
+    offer(new Layout(sites, findings.radius()));
+    Tune.log(
+        "%.2f audit %.5g beyond %.5g found %d in %.3f",
+        from, findings.radius(), beyond, findings.worst().size(), seconds);
+    return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
+  }
+
+  private synchronized void offer(Layout layout) {
+    if (layout.radius() < best.radius()) {
+      best = layout;
+      better.accept(layout);
     }
-    double mid = deadline.secondsElapsed();
-    known.add(findings.worst(), beyond * Tune.of("found", 0.1), crew);
-    found.addAll(findings.worst());
-    auditSeconds = deadline.secondsElapsed() - from;
-    total += auditSeconds;
-    audits++;
-    Tune.log("%.2f audit %.5g beyond %.5g found %d in %.3f+%.3f", from, findings.radius(), beyond, findings.worst().size(), mid - from, auditSeconds - mid + from);
-    return problem.space().toChord(findings.radius());
-  }
-
-  private Points locate(double[][] vectors, WorkingSet known, Crew crew) {
-    return switch (problem.siting()) {
-      case Siting.Anywhere _ -> Arrows.pack(vectors).locate(problem.space());
-      case Siting.AtDrops _ -> {
-        var sites = new Points.Builder(problem.space(), vectors.length);
-        crew.map(vectors.length, site -> known.nearest(vectors[site]))
-            .forEach(place -> sites.add(place.bucket().drops(), place.index()));
-        yield sites.build();
-      }
-    };
   }
 }

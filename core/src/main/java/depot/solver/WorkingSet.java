@@ -22,10 +22,13 @@ final class WorkingSet {
   private final Bucket[] buckets;
   private final KdTree centres;
   private final int[] sizeAtLevel = new int[Grid.NEVER + 1];
+  private final double error;
   private double reach;
 
   /// @param radius the scale of the search: no bucket is much wider
-  WorkingSet(Points net, double radius, Crew crew) {
+  WorkingSet(depot.search.Sampler.Sample sample, double radius, Crew crew) {
+    Points net = sample.points();
+    error = sample.error();
     space = net.space();
     var levels = new short[net.size()];
     crew.forEach(net.size() - 1, drop -> levels[drop + 1] = splitLevel(net, drop));
@@ -45,9 +48,11 @@ final class WorkingSet {
     starts.add(net.size());
     buckets = new Bucket[starts.size() - 1];
     crew.forEach(
-        buckets.length, at -> buckets[at] = bucket(net, levels, starts.get(at), starts.get(at + 1)));
+        buckets.length,
+        at -> buckets[at] = bucket(net, levels, starts.get(at), starts.get(at + 1)));
     centres =
-        new KdTree(Arrows.pack(Arrays.stream(buckets).map(Bucket::centre).toArray(double[][]::new)));
+        new KdTree(
+            Arrows.pack(Arrays.stream(buckets).map(Bucket::centre).toArray(double[][]::new)));
     reach = Arrays.stream(buckets).mapToDouble(Bucket::reach).max().orElseThrow();
   }
 
@@ -92,6 +97,35 @@ final class WorkingSet {
   /// The number of drops in the net.
   int size() {
     return sizeAtLevel[Grid.NEVER];
+  }
+
+  /// The error of the net.
+  double error() {
+    return error;
+  }
+
+  /// The longest chord from a known drop to its nearest site.
+  double radiusOf(double[][] sites, Crew crew) {
+    var tree = new KdTree(Arrows.pack(sites));
+    var greatest = new java.util.concurrent.atomic.DoubleAccumulator(Math::max, 0);
+    crew.forEach(
+        buckets.length,
+        index -> {
+          Bucket bucket = buckets[index];
+          double[] site = sites[tree.nearest(bucket.centre(), 0)];
+          double square = greatest.get();
+          if (Math.pow(bucket.farthestFrom(site), 2) > square) {
+            for (int drop = 0; drop < bucket.size(); drop++) {
+              if (bucket.squaredChord(drop, site) > square) {
+                site =
+                    sites[tree.nearest(bucket.vectors().values(), bucket.vectors().offset(drop))];
+                square = Math.max(square, bucket.squaredChord(drop, site));
+              }
+            }
+            greatest.accumulate(square);
+          }
+        });
+    return Math.sqrt(greatest.get());
   }
 
   int bucketCount() {
@@ -146,17 +180,21 @@ final class WorkingSet {
   /// The known drop nearest to a vector.
   Place nearest(double[] vector) {
     var first = new Place(buckets[centres.nearest(vector, 0)], 0);
-    return java.util.Objects.requireNonNull(nearest(vector, first.bucket().farthestFrom(vector), first));
+    return java.util.Objects.requireNonNull(
+        nearest(vector, first.bucket().farthestFrom(vector), first));
   }
 
-  private @org.jspecify.annotations.Nullable Place nearest(double[] vector, double chord, @org.jspecify.annotations.Nullable Place otherwise) {
+  private @org.jspecify.annotations.Nullable Place nearest(
+      double[] vector, double chord, @org.jspecify.annotations.Nullable Place otherwise) {
     var near = new Ints();
     bucketsNear(vector, chord, near);
     Place nearest = otherwise;
     double least = chord * chord;
     for (int i = 0; i < near.size(); i++) {
       Bucket bucket = buckets[near.get(i)];
-      for (int drop = 0, size = bucket.nearestTo(vector) > chord ? 0 : bucket.size(); drop < size; drop++) {
+      for (int drop = 0, size = bucket.nearestTo(vector) > chord ? 0 : bucket.size();
+          drop < size;
+          drop++) {
         if (bucket.squaredChord(drop, vector) <= least) {
           least = bucket.squaredChord(drop, vector);
           nearest = new Place(bucket, drop);
