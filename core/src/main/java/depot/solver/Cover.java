@@ -20,7 +20,7 @@ final class Cover {
   private static final long ONE_BALL = 1L << COUNT_SHIFT;
 
   /// Leaves room in the weight's bits for the additions of racing threads.
-  static final int HEAVIEST = 1 << COUNT_SHIFT - 2;
+  static final int HEAVIEST = 1 << (COUNT_SHIFT - 2);
 
   private final WorkingSet known;
   private final Site[] sites;
@@ -35,11 +35,11 @@ final class Cover {
   }
 
   static int weight(long tally) {
-    return (int) (tally & ONE_BALL - 1);
+    return (int) (tally & (ONE_BALL - 1));
   }
 
   static int count(long tally) {
-    return (int) ((tally & (1L << SITE_SHIFT) - 1) >>> COUNT_SHIFT);
+    return (int) ((tally & ((1L << SITE_SHIFT) - 1)) >>> COUNT_SHIFT);
   }
 
   /// The site that covers a drop, if the count is one.
@@ -48,7 +48,7 @@ final class Cover {
   }
 
   private static long ball(int site) {
-    return (long) site << SITE_SHIFT | ONE_BALL;
+    return ((long) site << SITE_SHIFT) | ONE_BALL;
   }
 
   WorkingSet known() {

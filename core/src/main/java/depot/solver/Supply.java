@@ -17,15 +17,15 @@ final class Supply {
                     Tune.of("net", 2000) * k + 200_000, Tune.of("rate", 150_000) * threadSeconds),
                 64 * k,
                 4 << 20);
-    coarse = of(sampler.sample(0, Math.clamp(64L * k, 16_384, 1 << 20)), start, radius, crew);
+    coarse = of(sampler.sample(0, Math.clamp(64L * k, 16_384, 1 << 20)), radius, crew);
     fine =
         crew.inBackground(() -> {
           var sample = sampler.sample(0, budget);
-          return sample.points().size() > coarse.size() ? of(sample, start, radius, crew) : coarse;
+          return sample.points().size() > coarse.size() ? of(sample, radius, crew) : coarse;
         });
   }
 
-  private static WorkingSet of(Sampler.Sample sample, Layout start, double radius, Crew crew) {
+  private static WorkingSet of(Sampler.Sample sample, double radius, Crew crew) {
     var known = new WorkingSet(sample, radius, crew);
     return known;
   }
