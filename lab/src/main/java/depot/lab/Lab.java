@@ -1,6 +1,7 @@
 package depot.lab;
 
 import depot.lab.plans.FactorCurve;
+import depot.lab.store.StoreBench;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -12,6 +13,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       CommandLine.HelpCommand.class,
       FactorCurve.class,
+      StoreBench.class,
     })
 public final class Lab {
   private Lab() {}
