@@ -5,10 +5,10 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
 
 /// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
 /// binary tree of the [Grid]'s cells. The same bytes serve on the heap and in a mapped file.
@@ -77,9 +77,7 @@ public final class Segment {
 
   private static void merge(
       Space space, List<Segment> parts, Optional<double[]> after, long mostPlaces, Sink sink) {
-    var heads =
-        new PriorityQueue<Places>((a, b) ->
-            Grid.compare(a.coordinates(), a.offset(), b.coordinates(), b.offset(), space.axes()));
+    var started = new ArrayList<Places>();
     for (Segment part : parts) {
       if (part.space != space) {
         throw new IllegalArgumentException(
@@ -87,19 +85,17 @@ public final class Segment {
       }
       Places places = part.places();
       if (after.isPresent() ? places.firstAfter(after.get()) : places.next()) {
-        heads.add(places);
+        started.add(places);
       }
     }
     var writer = new SegmentWriter(space, sink);
-    while (!heads.isEmpty()) {
-      Places least = heads.remove();
-      if (writer.places() == mostPlaces && !writer.endsWith(least.coordinates(), least.offset())) {
+    long room = mostPlaces;
+    for (var merged = new Tournament(started, space.axes()); !merged.isOver(); merged.advance()) {
+      if (merged.splitBefore() != Grid.NEVER && room-- == 0) {
         break;
       }
-      writer.add(least.coordinates(), least.offset(), least.count());
-      if (least.next()) {
-        heads.add(least);
-      }
+      Places least = merged.least();
+      writer.add(least.coordinates(), least.offset(), least.count(), merged.splitBefore());
     }
     writer.finish();
   }

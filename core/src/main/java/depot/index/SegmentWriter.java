@@ -18,7 +18,6 @@ final class SegmentWriter {
   private final int[] splitBefore = new int[Leaf.CAPACITY + 1];
   private final ArrayDeque<Subtree> path = new ArrayDeque<>();
   private long written;
-  private long placesAdded;
 
   SegmentWriter(Space space, Segment.Sink sink) {
     this.space = space;
@@ -32,8 +31,13 @@ final class SegmentWriter {
     int last = waiting.size - 1;
     int split =
         last < 0 ? 0 : Grid.splitLevel(waiting.coordinates, last * axes, coordinates, offset, axes);
+    add(coordinates, offset, count, split);
+  }
+
+  /// For a caller that knows the level that parts this place from the last.
+  void add(double[] coordinates, int offset, long count, int split) {
     if (split == Grid.NEVER) {
-      waiting.counts[last] += count;
+      waiting.counts[waiting.size - 1] += count;
       return;
     }
     for (int axis = 0; axis < axes; axis++) {
@@ -43,22 +47,11 @@ final class SegmentWriter {
       }
       waiting.coordinates[waiting.size * axes + axis] = value + 0.0;
     }
-    placesAdded++;
     waiting.counts[waiting.size] = count;
     splitBefore[waiting.size++] = split;
     if (waiting.size > Leaf.CAPACITY) {
       writeLeaf();
     }
-  }
-
-  long places() {
-    return placesAdded;
-  }
-
-  /// Whether this is the place that was added last. There must be one.
-  boolean endsWith(double[] coordinates, int offset) {
-    int last = (waiting.size - 1) * axes;
-    return Grid.compare(waiting.coordinates, last, coordinates, offset, axes) == 0;
   }
 
   void finish() {

@@ -9,9 +9,12 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,33 @@ class SegmentTest {
     Points b = Shapes.awkward(space, random.nextInt(2_000), random);
     Segment merged = Segment.of(space, List.of(Segment.of(a), Segment.of(b), Segment.of(a)));
     assertThat(merged.bytes().mismatch(Segment.of(b.concat(a).concat(a)).bytes())).isEqualTo(-1);
+  }
+
+  @Property(seed = "3", tries = 60)
+  void pagesOfAnyNumberOfPartsAddUpToTheUnion(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = Shapes.anySpace(random);
+    var parts = new ArrayList<Segment>();
+    var union = new Points.Builder(space);
+    for (int part = random.nextInt(20); part > 0; part--) {
+      Points drops = Shapes.awkward(space, random.nextInt(400), random);
+      for (int copy = random.nextInt(3); copy > 0; copy--) {
+        parts.add(Segment.of(drops));
+        union.addAll(drops);
+      }
+    }
+    int pagePlaces = 1 + random.nextInt(300);
+    var paged = new Points.Builder(space);
+    Points page = expand(Segment.page(space, parts, Optional.empty(), pagePlaces));
+    while (!page.isEmpty()) {
+      paged.addAll(page);
+      Points full = page;
+      long places =
+          IntStream.range(0, page.size()).mapToObj(drop -> full.select(drop)).distinct().count();
+      page = expand(Segment.page(space, parts, Optional.of(page.at(page.size() - 1)), pagePlaces));
+      assertThat(places).isBetween(page.isEmpty() ? 1L : pagePlaces, (long) pagePlaces);
+    }
+    assertThat(paged.build()).isEqualTo(expand(Segment.of(union.build())));
   }
 
   @Test

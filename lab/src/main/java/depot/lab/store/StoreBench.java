@@ -95,7 +95,8 @@ public final class StoreBench implements Callable<Integer> {
     for (int from = 0; from < chunk.size(); from += batchDrops) {
       int end = chunk.offset(Math.min(from + batchDrops, chunk.size()));
       var batch =
-          new Points(chunk.space(), Arrays.copyOfRange(chunk.coordinates(), chunk.offset(from), end));
+          new Points(
+              chunk.space(), Arrays.copyOfRange(chunk.coordinates(), chunk.offset(from), end));
       Digest id = Digest.of(List.of(Long.toString(++batches).getBytes(UTF_8)));
       long start = System.nanoTime();
       store.save(new Part(new BatchKey(id, id), 0, 1), batch);

@@ -1,0 +1,130 @@
+package depot.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PartitionClientTest {
+  private static final Points DROPS = Points.of(Space.GEO, 1, 2);
+  private static final String SAVED = "{\"partition\": 0, \"version\": 7, \"drops\": 1}";
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> heard = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void sendsTheSameBatchAgainUntilItIsAcknowledged() throws IOException {
+    var attempts = new AtomicInteger();
+    URI node =
+        serve(exchange -> {
+          byte[] body = exchange.getRequestBody().readAllBytes();
+          heard.add(exchange.getRequestURI().getRawPath() + Arrays.toString(body));
+          switch (attempts.incrementAndGet()) {
+            case 1 -> reply(exchange, 429, "{}");
+            case 2 -> exchange.close();
+            case 3 -> reply(exchange, 503, "not even JSON");
+            default -> reply(exchange, 200, SAVED);
+          }
+        });
+    try (var connection = Connection.to(node)) {
+      assertThat(new PartitionClient(connection).save(0, "a b+c", DROPS))
+          .isEqualTo(new Saved(0, 7, 1));
+    }
+    assertThat(heard).hasSize(4).containsOnly(heard.getFirst());
+    assertThat(heard.getFirst()).startsWith("/v1/partitions/0/batches/a%20b%2Bc[");
+  }
+
+  @Test
+  void goesStraightToTheLeaderUntilItDies() throws IOException {
+    URI leader = serve(acknowledge("leader", Optional.empty()));
+    URI seed = serve(acknowledge("seed", Optional.of(leader)));
+    try (var connection = Connection.to(seed)) {
+      var client = new PartitionClient(connection);
+      client.save(0, "a", DROPS);
+      client.save(0, "b", DROPS);
+      client.save(1, "a", DROPS);
+      servers.getFirst().stop(0);
+      client.save(0, "c", DROPS);
+    }
+    assertThat(heard).containsExactly("seed", "leader", "seed", "seed");
+  }
+
+  @Test
+  void givesUpAtOnceOnAConflictAndInTheEndOnAnOutage() throws IOException {
+    URI conflicting = serve(exchange -> reply(exchange, 409, "{\"detail\": \"other drops\"}"));
+    URI unavailable = serve(exchange -> reply(exchange, 503, "{\"detail\": \"no leader\"}"));
+    try (var patient = Connection.to(conflicting);
+        var hasty =
+            new Connection(List.of(unavailable), Optional.empty(), Duration.ofMillis(100))) {
+      assertThatThrownBy(() -> new PartitionClient(patient).save(0, "a", DROPS))
+          .hasMessage("other drops (HTTP 409)");
+      assertThatThrownBy(() -> new PartitionClient(hasty).save(0, "a", DROPS))
+          .hasMessage("no leader (HTTP 503)");
+    }
+  }
+
+  @Test
+  void aBackfillWithOneRefusedBatchDoesNotFinish() throws IOException {
+    URI node =
+        serve(exchange ->
+            reply(exchange, exchange.getRequestURI().getPath().endsWith("/9") ? 400 : 200, SAVED));
+    var saved = new AtomicInteger();
+    try (var connection = Connection.to(node);
+        var backfill =
+            new Backfill(new PartitionClient(connection), 4, _ -> saved.incrementAndGet())) {
+      for (int batch = 0; batch < 10; batch++) {
+        backfill.add(0, "" + batch, () -> DROPS);
+      }
+      assertThatThrownBy(backfill::finish).isInstanceOf(ClusterException.class);
+    }
+    assertThat(saved).hasValue(9);
+  }
+
+  private HttpHandler acknowledge(String name, Optional<URI> leader) {
+    return exchange -> {
+      heard.add(name);
+      leader.ifPresent(
+          url -> exchange.getResponseHeaders().add(PartitionClient.LEADER_HEADER, url.toString()));
+      reply(exchange, 200, SAVED);
+    };
+  }
+
+  private URI serve(HttpHandler handler) throws IOException {
+    var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    var server = HttpServer.create(address, 0, "/", handler);
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(status, body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}
