@@ -2,6 +2,7 @@ package depot.lab;
 
 import depot.lab.plans.FactorCurve;
 import depot.lab.store.StoreBench;
+import depot.lab.tree.TreeShapes;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
       CommandLine.HelpCommand.class,
       FactorCurve.class,
       StoreBench.class,
+      TreeShapes.class,
     })
 public final class Lab {
   private Lab() {}

@@ -19,11 +19,13 @@ final class Tally<R> {
   private final List<Report<R>> held = new ArrayList<>();
   private final Set<Integer> covered = new HashSet<>();
   private final Map<Integer, String> servedBy = new HashMap<>();
-  private Covered<R> merged;
+
+  /// Merged results, each covering at least twice the partitions of the next. Like is merged with like, as in a
+  /// binary counter: folding regional nets one by one into their sum would take quadratic time.
+  private final List<Covered<R>> sums = new ArrayList<>();
 
   Tally(Errand<R> errand) {
     this.errand = errand;
-    this.merged = errand.none();
   }
 
   boolean covers(int partition) {
@@ -38,7 +40,8 @@ final class Tally<R> {
     Set<Integer> offered = report.partitions();
     List<Report<R>> rivals =
         held.stream().filter(other -> !Collections.disjoint(offered, other.partitions())).toList();
-    if (Collections.disjoint(servedBy.keySet(), offered)
+    if (!offered.isEmpty()
+        && Collections.disjoint(servedBy.keySet(), offered)
         && rivals.stream().allMatch(rival -> offered.containsAll(rival.partitions()))) {
       held.removeIf(other -> !Collections.disjoint(offered, other.partitions()));
       held.add(report);
@@ -52,7 +55,7 @@ final class Tally<R> {
       Report<R> report = reports.next();
       if (Collections.disjoint(underWay, report.partitions())) {
         reports.remove();
-        merged = servedBy.isEmpty() ? report.covered() : errand.merge(merged, report.covered());
+        add(report.covered());
         servedBy.putAll(report.servedBy());
       }
     }
@@ -60,6 +63,19 @@ final class Tally<R> {
 
   Report<R> total(long bytesMoved) {
     mergeAllBut(Set.of());
-    return new Report<>(merged, servedBy, bytesMoved);
+    Covered<R> total = sums.reversed().stream().reduce(errand::merge).orElseGet(errand::none);
+    return new Report<>(total, servedBy, bytesMoved);
+  }
+
+  private void add(Covered<R> result) {
+    Covered<R> sum = result;
+    while (!sums.isEmpty() && breadth(sums.getLast()) < 2 * breadth(sum)) {
+      sum = errand.merge(sums.removeLast(), sum);
+    }
+    sums.add(sum);
+  }
+
+  private static int breadth(Covered<?> result) {
+    return result.coverage().entries().size();
   }
 }

@@ -1,0 +1,116 @@
+package depot.lab.tree;
+
+import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Partitions;
+import depot.cluster.tree.Suspects;
+import depot.cluster.tree.Tree;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Drops;
+import depot.plan.Holding;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/// The real tree in one process: a node for each partition and one more for the planner, joined by
+/// [ModelLinks]. Leaves recall their answers, so what is timed is the tree's own work.
+final class ModelCluster implements ClusterMap, Partitions {
+  private final Space space;
+  private final List<Holding> holdings;
+  private final Map<Integer, Object> answers;
+  private final int replicas;
+  private final List<Member> members;
+
+  /// @param answers each partition's answer to the one survey that will be put; filled on first use
+  ModelCluster(Space space, List<Holding> holdings, Map<Integer, Object> answers, int replicas) {
+    this.space = space;
+    this.holdings = holdings;
+    this.answers = answers;
+    this.replicas = replicas;
+    this.members =
+        IntStream.rangeClosed(0, holdings.size())
+            .mapToObj(Integer::toString)
+            .map(id -> new Member(id, id, 1, 2, id, List.of(Role.DATA), List.of()))
+            .toList();
+  }
+
+  /// Starts every node, and returns the planner's view.
+  Drops start(ModelLinks links, int fanIn) {
+    record Seat(Member self, ClusterMap map) implements Topology {
+      @Override
+      public void doubt() {}
+    }
+    var threads = Executors.newVirtualThreadPerTaskExecutor();
+    return members.stream()
+        .map(
+            member -> {
+              var seat = new Seat(member, this);
+              var wire = links.wireOf(member.id());
+              var suspects = new Suspects(seat, wire, System::nanoTime);
+              return new Tree(seat, wire, suspects, this, threads, fanIn, System::nanoTime);
+            })
+        .toList()
+        .getLast()
+        .drops();
+  }
+
+  @Override
+  public Optional<Coverage.Entry> pin(int partition, Duration patience) {
+    return Optional.of(holdings.get(partition).entry());
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+    return Optional.of((R) answers.computeIfAbsent(partition, p -> reader.apply(holdings.get(p))));
+  }
+
+  @Override
+  public long epoch() {
+    return 1;
+  }
+
+  @Override
+  public Space space() {
+    return space;
+  }
+
+  @Override
+  public int partitions() {
+    return holdings.size();
+  }
+
+  @Override
+  public int copiesToSave() {
+    return 1;
+  }
+
+  @Override
+  public List<Member> members() {
+    return members;
+  }
+
+  @Override
+  public List<Member> membersWith(Role role) {
+    return members.stream().filter(member -> member.has(role)).toList();
+  }
+
+  @Override
+  public Optional<Member> member(String id) {
+    return Optional.of(members.get(Integer.parseInt(id)));
+  }
+
+  @Override
+  public List<Member> replicas(int partition) {
+    return IntStream.range(partition, partition + replicas)
+        .mapToObj(node -> members.get(node % partitions()))
+        .toList();
+  }
+}
