@@ -43,6 +43,7 @@ final class Services implements Tenant, AutoCloseable {
   void addTo(Router router) {
     partitionRoutes.addTo(router);
     planning.addTo(router);
+    ApiDescription.addTo(router);
   }
 
   @Override

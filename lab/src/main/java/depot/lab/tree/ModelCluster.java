@@ -49,13 +49,12 @@ final class ModelCluster implements ClusterMap, Partitions {
     }
     var threads = Executors.newVirtualThreadPerTaskExecutor();
     return members.stream()
-        .map(
-            member -> {
-              var seat = new Seat(member, this);
-              var wire = links.wireOf(member.id());
-              var suspects = new Suspects(seat, wire, System::nanoTime);
-              return new Tree(seat, wire, suspects, this, threads, fanIn, System::nanoTime);
-            })
+        .map(member -> {
+          var seat = new Seat(member, this);
+          var wire = links.wireOf(member.id());
+          var suspects = new Suspects(seat, wire, System::nanoTime);
+          return new Tree(seat, wire, suspects, this, threads, fanIn, System::nanoTime);
+        })
         .toList()
         .getLast()
         .drops();

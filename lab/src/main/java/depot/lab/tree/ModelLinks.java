@@ -9,7 +9,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
-/// A network in which each node sends and receives 33 MB a second, half a millisecond from any other.
+/// A network in which each node sends and receives 33 MB a second, half a millisecond from any
+/// other.
 final class ModelLinks {
   private static final double NANOS_FOR_A_BYTE = 1e9 / 33e6;
   private static final long ONE_WAY_NANOS = 500_000;

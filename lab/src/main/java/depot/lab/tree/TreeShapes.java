@@ -51,7 +51,8 @@ public final class TreeShapes implements Runnable {
     Net net = answer(holdings, new NetSurvey(space, Grid.FINEST, cells));
     int[] sites = IntStream.range(0, SITES).map(site -> site * (net.size() / SITES)).toArray();
     var tally = new AuditSurvey(Audit.tally(net.points().select(sites)));
-    compareFanIns("net of " + net.size(), space, holdings, new NetSurvey(space, net.level(), cells));
+    compareFanIns(
+        "net of " + net.size(), space, holdings, new NetSurvey(space, net.level(), cells));
     compareFanIns("tally", space, holdings, tally);
     compareHedging(space, holdings, tally);
   }
@@ -61,7 +62,8 @@ public final class TreeShapes implements Runnable {
     for (int fanIn : new int[] {4, 8, 16, 32, 64, partitions}) {
       var links = new ModelLinks();
       Drops drops = new ModelCluster(space, holdings, answers, 3).start(links, fanIn);
-      double[] millis = DoubleStream.generate(() -> time(drops, holdings, survey)).limit(REPEATS + 1).toArray();
+      double[] millis =
+          DoubleStream.generate(() -> time(drops, holdings, survey)).limit(REPEATS + 1).toArray();
       millis = DoubleStream.of(millis).skip(1).sorted().toArray();
       System.out.printf(
           "%s, fan-in %d: median %.0f ms, worst %.0f ms; %.1f MB moved, at most %.1f MB to a node%n",
@@ -81,7 +83,8 @@ public final class TreeShapes implements Runnable {
       // The least name heads its group at every level, and the greatest is a leaf.
       for (String node : List.of("0", "99")) {
         var links = new ModelLinks();
-        Drops drops = new ModelCluster(space, holdings, answers, replicas).start(links, Tree.FAN_IN);
+        Drops drops =
+            new ModelCluster(space, holdings, answers, replicas).start(links, Tree.FAN_IN);
         time(drops, holdings, survey);
         links.pause(node, PAUSE);
         System.out.printf("%s, node %s paused:", replicas == 1 ? "plain" : "hedged", node);

@@ -20,8 +20,9 @@ final class Tally<R> {
   private final Set<Integer> covered = new HashSet<>();
   private final Map<Integer, String> servedBy = new HashMap<>();
 
-  /// Merged results, each covering at least twice the partitions of the next. Like is merged with like, as in a
-  /// binary counter: folding regional nets one by one into their sum would take quadratic time.
+  /// Merged results, each covering at least twice the partitions of the next. Like is merged with
+  /// like, as in a binary counter: folding regional nets one by one into their sum would take
+  /// quadratic time.
   private final List<Covered<R>> sums = new ArrayList<>();
 
   Tally(Errand<R> errand) {
