@@ -11,8 +11,6 @@ import java.util.regex.Pattern;
 /// @param secret shared by the nodes and their operators; opens everything
 /// @param clientToken opens the API for batches and plans, but neither the wire nor administration
 public record Credentials(Optional<String> secret, Optional<String> clientToken) {
-  public static final Credentials NONE = new Credentials(Optional.empty(), Optional.empty());
-
   private static final String SCHEME = "Bearer ";
   private static final Pattern STRONG = Pattern.compile("[!-~]{16,512}");
 

@@ -55,7 +55,7 @@ public final class MapCache implements Topology {
       accept(Codec.decode(Files.readAllBytes(file), Atlas.Update.class));
       savedEpoch = epoch();
     } catch (NoSuchFileException e) {
-      log.info("no map of the cluster in {}; asking the seeds", file.getParent());
+      log.debug("no map of the cluster in {}; asking the seeds", file.getParent());
     } catch (IOException | IllegalArgumentException e) {
       log.warn("{} is unreadable; asking the seeds: {}", file, e.toString());
     }

@@ -4,6 +4,7 @@ import depot.cluster.catalog.Change.Aim.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /// Where replicas should be: each of a group on a different machine, at its homes, in even numbers,
@@ -44,7 +45,24 @@ public final class Placement {
         loads.count(entry.getKey(), nodes, 1);
       }
     }
+    dealt.forEach((partition, nodes) -> evenOut(loads, partition, nodes));
     return dealt.entrySet().stream().map(it -> new Step(it.getKey(), 0, it.getValue())).toList();
+  }
+
+  /// The last partitions dealt may find the emptiest nodes already among their own. Passing a
+  /// follower's place on is free now, and would be a copy later.
+  private static void evenOut(Loads loads, int partition, List<String> nodes) {
+    for (int place = 1; place < nodes.size(); place++) {
+      String holder = nodes.get(place);
+      List<String> others = nodes.stream().filter(node -> !node.equals(holder)).toList();
+      Optional<String> emptier =
+          loads.choose(partition, others, node -> loads.held(node) + 2 <= loads.held(holder));
+      if (emptier.isPresent() && !loads.isHome(partition, holder)) {
+        loads.count(partition, nodes, -1);
+        nodes.set(place, emptier.get());
+        loads.count(partition, nodes, 1);
+      }
+    }
   }
 
   /// @throws IllegalArgumentException if one of the node's replicas would have nowhere to go

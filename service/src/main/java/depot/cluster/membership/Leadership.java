@@ -47,7 +47,6 @@ final class Leadership {
   private final Reports reports;
   private final Watch watch;
   private final LongSupplier nanoClock;
-  private final String self;
   private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> handedOverNanos = new ConcurrentHashMap<>();
 
@@ -67,7 +66,6 @@ final class Leadership {
     this.reports = reports;
     this.watch = new Watch(repairDelay, nanoClock);
     this.nanoClock = nanoClock;
-    this.self = cache.self().id();
   }
 
   private record Led(Assignment group, Replica replica, ReplicaStatus status) {
@@ -152,11 +150,6 @@ final class Leadership {
         || !group.joining().stream().allMatch(node -> summon(map.enrolled(node).member()))) {
       return;
     }
-    if (!group.target().contains(self)
-        && group.target().stream()
-            .anyMatch(node -> mayHandOver(led, node) && handOver(map, led, node))) {
-      return;
-    }
     List<Peer> target = LocalReplicas.peers(map, group.target());
     if (led.replica().changeMembers(target, CHANGE_PATIENCE).join() instanceof Reply.Done) {
       log.info("{} now lives on {}", LocalReplicas.name(group.group()), group.target());
@@ -183,17 +176,16 @@ final class Leadership {
   }
 
   /// The two compare maps first, so that they do not pass the group back and forth.
-  private boolean handOver(Atlas map, Led led, String node) {
+  private void handOver(Atlas map, Led led, String node) {
     int group = led.group().group();
     Member successor = map.enrolled(node).member();
     boolean fit =
         cache.exchange(successor.endpoint())
             && cache.map().assignment(group).filter(led.group()::equals).isPresent()
             && reports.of(successor, group).filter(it -> it.phase().running()).isPresent();
-    if (!fit) {
-      return false;
+    if (fit) {
+      handedOverNanos.put(group, nanoClock.getAsLong());
+      led.replica().transferLeadership(node, HANDOVER_PATIENCE).join();
     }
-    handedOverNanos.put(group, nanoClock.getAsLong());
-    return led.replica().transferLeadership(node, HANDOVER_PATIENCE).join() instanceof Reply.Done;
   }
 }

@@ -1,0 +1,122 @@
+package depot.cluster.catalog;
+
+import static depot.cluster.catalog.Maps.node;
+import static depot.cluster.catalog.Maps.nodes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.cluster.catalog.CatalogState.Command;
+import depot.cluster.catalog.CatalogState.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogStateTest {
+  /// Counts its commands.
+  private static final class Counter implements Ledger {
+    private byte count;
+
+    @Override
+    public byte[] apply(byte[] command) {
+      return new byte[] {++count};
+    }
+
+    @Override
+    public byte[] save() {
+      return new byte[] {count};
+    }
+
+    @Override
+    public void restore(byte[] saved) {
+      count = saved[0];
+    }
+  }
+
+  @TempDir Path checkpoint;
+  private final List<Atlas> maps = new ArrayList<>();
+  private final CatalogState state = new CatalogState(Map.of("counter", Counter::new), maps::add);
+
+  @BeforeEach
+  void found() throws IOException {
+    state.restore(checkpoint);
+    state.apply(CatalogState.founding(Maps.founding(nodes(3), 4)));
+  }
+
+  @Test
+  void aRestoreReplacesTheMapAndTheLedgers() throws IOException {
+    change(new Change.Join(node(3, 3)));
+    apply("identity", "counter", new byte[0]);
+    state.checkpoint(checkpoint);
+    change(new Change.Join(node(4, 4)));
+    apply("identity", "counter", new byte[0]);
+
+    state.restore(checkpoint);
+
+    assertThat(maps.getLast().members()).isEqualTo(nodes(4));
+    assertThat(apply("identity", "counter", new byte[0]).reply()).containsExactly(2);
+  }
+
+  @Test
+  void aFlippedBitInACheckpointIsNoticed() throws IOException {
+    state.checkpoint(checkpoint);
+    byte[] bytes = Files.readAllBytes(checkpoint.resolve("map"));
+    bytes[bytes.length / 2] ^= 4;
+    Files.write(checkpoint.resolve("map"), bytes);
+
+    assertThatThrownBy(() -> state.restore(checkpoint)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aSecondFoundingAndAnotherClustersCommandsAreRefused() {
+    Change.Found first = Maps.founding(nodes(3), 4);
+    var second = new Change.Found("other", first.charter(), first.founders());
+
+    assertThat(apply("other", "map", Codec.encode(second)).refusal()).isPresent();
+    assertThat(apply("other", "counter", new byte[0]).refusal()).isPresent();
+    assertThat(maps.getLast().identity()).isEqualTo("identity");
+  }
+
+  @Test
+  void garbageIsRefusedInTheReply() {
+    assertThat(Codec.decode(state.apply(new byte[] {1, '{', '}'}), Verdict.class).refusal())
+        .isPresent();
+    assertThat(apply("identity", "map", new byte[] {9}).refusal()).isPresent();
+    assertThat(apply("identity", "nothing", new byte[0]).refusal()).isPresent();
+  }
+
+  @Test
+  void aRepeatedChangeAndAReportOvertakenByAJoinDoNothing() {
+    var report = new Change.Away("n1", 1);
+    long away = change(report).epoch();
+    assertThat(change(report).epoch()).isEqualTo(away);
+
+    change(new Change.Join(node(1, 1)));
+    change(report);
+
+    assertThat(maps.getLast().enrolled("n1").away()).isFalse();
+  }
+
+  @Test
+  void aRemovedNodeCannotJoinAgainByItself() {
+    change(new Change.Join(node(3, 3)));
+    change(new Change.Rule("n3", Standing.REMOVED));
+    change(new Change.Join(node(3, 3)));
+
+    assertThat(maps.getLast().members()).isEqualTo(nodes(3));
+  }
+
+  private Verdict change(Change change) {
+    return apply("identity", "map", Codec.encode(change));
+  }
+
+  private Verdict apply(String identity, String ledger, byte[] body) {
+    return Codec.decode(
+        state.apply(Codec.encode(new Command(identity, ledger, body))), Verdict.class);
+  }
+}

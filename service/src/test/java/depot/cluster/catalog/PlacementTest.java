@@ -1,0 +1,148 @@
+package depot.cluster.catalog;
+
+import static depot.cluster.catalog.Maps.away;
+import static depot.cluster.catalog.Maps.formed;
+import static depot.cluster.catalog.Maps.node;
+import static depot.cluster.catalog.Maps.nodes;
+import static depot.cluster.catalog.Maps.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementTest {
+  @ParameterizedTest
+  @CsvSource({"3,3,1", "5,5,7", "12,12,600", "16,16,96", "200,200,600", "3000,1000,1000"})
+  void theFirstPlacementIsEvenAndNeedsNoMove(int nodes, int machines, int partitions) {
+    Atlas map =
+        formed(IntStream.range(0, nodes).mapToObj(i -> node(i, i % machines)).toList(), partitions);
+
+    assertApart(map);
+    assertThat(spread(map, new Loads(map)::held)).isLessThanOrEqualTo(1);
+    assertThat(spread(map, new Loads(map)::led)).isLessThanOrEqualTo(1);
+    assertThat(Placement.next(map)).isEmpty();
+  }
+
+  @Test
+  void nothingIsPlacedUntilEnoughNodesHaveJoined() {
+    Atlas map = Maps.founding(nodes(4), 6).firstMap();
+
+    assertThat(Placement.next(map)).isEmpty();
+    assertThat(Placement.next(new Change.Join(node(3, 3)).applyTo(map))).hasSize(6);
+  }
+
+  @Test
+  void aHomeLeadsItsPartitionsWhetherItCameFirstOrLate() {
+    var first = new ArrayList<>(nodes(5));
+    first.add(node(5, 5, 2, 3));
+    Atlas map = settled(new Change.Join(node(6, 0, 4, 5)).applyTo(formed(first, 8)));
+
+    assertThat(IntStream.range(2, 6).mapToObj(p -> map.replicas(p).getFirst().id()))
+        .containsExactly("n5", "n5", "n6", "n6");
+    assertApart(map);
+  }
+
+  @Test
+  void aNodeThatIsAwayIsReplacedEverywhereButNotAllAtOnce() {
+    Atlas map =
+        settled(
+            away(formed(nodes(6), 120), "n1"),
+            round -> {
+              for (Member node : round.members()) {
+                assertThat(
+                        round.assignments().stream().filter(it -> it.joining().contains(node.id())))
+                    .hasSizeLessThanOrEqualTo(Moves.REPAIRS_INTO_A_NODE);
+              }
+            });
+
+    assertThat(map.assignmentsOf("n1")).isEmpty();
+    assertThat(spread(map, new Loads(map)::held)).isLessThanOrEqualTo(1);
+    assertApart(map);
+  }
+
+  @Test
+  void aNewNodeTakesItsShareAndLittleElseMoves() {
+    Atlas before = formed(nodes(5), 60);
+    var moves = new ArrayList<Assignment>();
+    Atlas after =
+        settled(
+            new Change.Join(node(5, 5)).applyTo(before),
+            round -> round.assignments().stream().filter(Assignment::moving).forEach(moves::add));
+
+    assertThat(after.assignmentsOf("n5")).hasSize(30);
+    assertThat(moves).hasSizeBetween(30, 33);
+    assertThat(spread(after, new Loads(after)::led)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aMoveIsCalledOffWhenItsNewcomerGoesAway() {
+    Atlas map = away(formed(nodes(5), 1), "n0");
+    map = new Change.Aim(Placement.next(map)).applyTo(map);
+    String newcomer = map.assignment(Assignment.CATALOG).orElseThrow().joining().getFirst();
+    map = away(map, newcomer);
+    map = new Change.Aim(Placement.next(map)).applyTo(map);
+
+    assertThat(map.assignment(Assignment.CATALOG).orElseThrow().hosts()).doesNotContain(newcomer);
+  }
+
+  @Test
+  void aGroupWithoutAMajorityIsLeftAsItIs() {
+    Atlas map = formed(nodes(8), 1);
+    List<String> replicas = map.assignment(0).orElseThrow().replicas();
+    map = settled(away(away(map, replicas.get(0)), replicas.get(1)));
+
+    assertThat(map.assignment(0).orElseThrow().hosts()).isEqualTo(replicas);
+  }
+
+  @Test
+  void aNodeIsNeitherDrainedWithoutRoomNorRemovedWithReplicas() {
+    Atlas three = formed(nodes(3), 2);
+
+    assertThatThrownBy(() -> new Change.Rule("n0", Standing.DRAINING).applyTo(three))
+        .hasMessageContaining("add a node first");
+    assertThatThrownBy(() -> new Change.Rule("n0", Standing.REMOVED).applyTo(three))
+        .hasMessageContaining("drain it first");
+  }
+
+  @Test
+  void anyHistoryOfComingAndGoingSettlesWithReplicasApart() {
+    for (int seed = 0; seed < 50; seed++) {
+      var random = new Random(seed);
+      Atlas map = formed(nodes(5), 1 + random.nextInt(20));
+      for (int event = 0; event < 15; event++) {
+        Member node = node(random.nextInt(12), random.nextInt(8), random.nextInt(20));
+        boolean leaves = random.nextBoolean() && map.enrolment(node.id()).isPresent();
+        map = settled(leaves ? away(map, node.id()) : new Change.Join(node).applyTo(map));
+      }
+      for (Member node : nodes(12)) {
+        map = new Change.Join(node).applyTo(map);
+      }
+      map = settled(map);
+      assertApart(map);
+      assertThat(spread(map, new Loads(map)::held)).as("seed %s", seed).isLessThanOrEqualTo(1);
+    }
+  }
+
+  private static void assertApart(Atlas map) {
+    for (Assignment group : map.assignments()) {
+      assertThat(map.replicas(group.group()))
+          .extracting(Member::machine)
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  private static int spread(Atlas map, ToIntFunction<String> load) {
+    IntSummaryStatistics loads =
+        map.membersWith(Role.DATA).stream().map(Member::id).mapToInt(load).summaryStatistics();
+    return loads.getMax() - loads.getMin();
+  }
+}
