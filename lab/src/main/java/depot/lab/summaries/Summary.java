@@ -1,0 +1,35 @@
+package depot.lab.summaries;
+
+import depot.geometry.Points;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Covered;
+import depot.search.Sampler.Sample;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// A composable summary under a hard budget: a subset of real drops that carries its own error.
+interface Summary<S> {
+  S of(Points drops);
+
+  S merge(S left, S right);
+
+  Sample sample(S summary);
+
+  /// Merges the partitions' summaries in a balanced binary tree, the deepest worth building.
+  default Covered<S> inBinaryTree(List<Points> partitions, int from, int to) {
+    if (to - from == 1) {
+      Points drops = partitions.get(from);
+      return new Covered<>(Coverage.of(new Coverage.Entry(from, 1, drops.size())), of(drops));
+    }
+    int[] bounds = {from, (from + to) / 2, to};
+    List<Covered<S>> halves = IntStream.range(0, 2).parallel().mapToObj(half -> inBinaryTree(partitions, bounds[half], bounds[half + 1])).toList();
+    Covered<S> left = halves.getFirst();
+    Covered<S> right = halves.getLast();
+    return new Covered<>(left.coverage().disjointUnion(right.coverage()), merge(left.result(), right.result()));
+  }
+
+  static List<Summary<?>> all(int budget) {
+    return List.of(new GridNet(budget), new GreedySubset(budget), new PrunedNet(budget));
+  }
+}

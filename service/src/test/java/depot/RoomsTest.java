@@ -1,0 +1,78 @@
+package depot;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Dependencies point down the list of rooms, never up.
+class RoomsTest {
+  private static final List<String> ROOMS =
+      List.of("cli", "server", "cluster", "store", "client", "verify", "plan", "solver", "bound", "search", "audit", "summary", "index", "workload", "geometry");
+
+  private static final JavaClasses SHIPPED =
+      new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("depot");
+
+  @Test
+  void noRoomKnowsOneAboveIt() {
+    classes().should().resideInAnyPackage(rooms(ROOMS)).check(SHIPPED);
+    for (int room = 1; room < ROOMS.size(); room++) {
+      forbid(ROOMS.subList(room, room + 1), rooms(ROOMS.subList(0, room)));
+    }
+  }
+
+  @Test
+  void theMathematicsDoesNoInputOrOutput() {
+    forbid(List.of("plan", "solver", "bound", "search", "audit", "summary", "index", "geometry"), "java.io..", "java.nio.file..", "java.nio.channels..", "java.net..");
+  }
+
+  @Test
+  void theSearchesKnowNeitherEachOtherNorTheIndex() {
+    forbid(List.of("solver"), rooms(List.of("bound")));
+    forbid(List.of("solver", "bound"), rooms(List.of("audit", "summary", "index")));
+  }
+
+  @Test
+  void theStoreKnowsNoNetworkAndTheClusterNoSolver() {
+    forbid(List.of("store"), "java.net..", "depot.client..");
+    forbid(List.of("cluster"), "depot.solver..");
+  }
+
+  @Test
+  void ratisStaysBehindReplication() {
+    noClasses().that().resideOutsideOfPackage("depot.cluster.replication..").should().dependOnClassesThat().resideInAPackage("org.apache.ratis..").check(SHIPPED);
+  }
+
+  @Test
+  void theVerifierSharesOnlyTheRecordsThatItChecks() {
+    var records = belongToAnyOf(Plan.class, Coverage.class, Question.class, Siting.class, Certificate.class, Points.class, Space.class);
+    noClasses().that().resideInAPackage("depot.verify..").should()
+        .dependOnClassesThat(resideInAPackage("depot..").and(not(resideInAPackage("depot.verify.."))).and(not(records)))
+        .orShould().callMethod(Points.class, "distance", int.class, Points.class, int.class)
+        .orShould().callMethod(Space.class, "distance", double[].class, int.class, double[].class, int.class)
+        .check(SHIPPED);
+  }
+
+  private static void forbid(List<String> rooms, String... packages) {
+    noClasses().that().resideInAnyPackage(rooms(rooms)).should().dependOnClassesThat(resideInAnyPackage(packages)).check(SHIPPED);
+  }
+
+  private static String[] rooms(List<String> names) {
+    return names.stream().map(name -> "depot." + name + "..").toArray(String[]::new);
+  }
+}
