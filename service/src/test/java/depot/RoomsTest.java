@@ -23,10 +23,27 @@ import org.junit.jupiter.api.Test;
 /// Dependencies point down the list of rooms, never up.
 class RoomsTest {
   private static final List<String> ROOMS =
-      List.of("cli", "server", "cluster", "store", "client", "verify", "plan", "solver", "bound", "search", "audit", "summary", "index", "workload", "geometry");
+      List.of(
+          "cli",
+          "server",
+          "cluster",
+          "store",
+          "client",
+          "verify",
+          "plan",
+          "solver",
+          "bound",
+          "search",
+          "audit",
+          "summary",
+          "index",
+          "workload",
+          "geometry");
 
   private static final JavaClasses SHIPPED =
-      new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("depot");
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("depot");
 
   @Test
   void noRoomKnowsOneAboveIt() {
@@ -38,7 +55,12 @@ class RoomsTest {
 
   @Test
   void theMathematicsDoesNoInputOrOutput() {
-    forbid(List.of("plan", "solver", "bound", "search", "audit", "summary", "index", "geometry"), "java.io..", "java.nio.file..", "java.nio.channels..", "java.net..");
+    forbid(
+        List.of("plan", "solver", "bound", "search", "audit", "summary", "index", "geometry"),
+        "java.io..",
+        "java.nio.file..",
+        "java.nio.channels..",
+        "java.net..");
   }
 
   @Test
@@ -55,21 +77,48 @@ class RoomsTest {
 
   @Test
   void ratisStaysBehindReplication() {
-    noClasses().that().resideOutsideOfPackage("depot.cluster.replication..").should().dependOnClassesThat().resideInAPackage("org.apache.ratis..").check(SHIPPED);
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("depot.cluster.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(SHIPPED);
   }
 
   @Test
   void theVerifierSharesOnlyTheRecordsThatItChecks() {
-    var records = belongToAnyOf(Plan.class, Coverage.class, Question.class, Siting.class, Certificate.class, Points.class, Space.class);
-    noClasses().that().resideInAPackage("depot.verify..").should()
-        .dependOnClassesThat(resideInAPackage("depot..").and(not(resideInAPackage("depot.verify.."))).and(not(records)))
-        .orShould().callMethod(Points.class, "distance", int.class, Points.class, int.class)
-        .orShould().callMethod(Space.class, "distance", double[].class, int.class, double[].class, int.class)
+    var records =
+        belongToAnyOf(
+            Plan.class,
+            Coverage.class,
+            Question.class,
+            Siting.class,
+            Certificate.class,
+            Points.class,
+            Space.class);
+    noClasses()
+        .that()
+        .resideInAPackage("depot.verify..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("depot..")
+                .and(not(resideInAPackage("depot.verify..")))
+                .and(not(records)))
+        .orShould()
+        .callMethod(Points.class, "distance", int.class, Points.class, int.class)
+        .orShould()
+        .callMethod(Space.class, "distance", double[].class, int.class, double[].class, int.class)
         .check(SHIPPED);
   }
 
   private static void forbid(List<String> rooms, String... packages) {
-    noClasses().that().resideInAnyPackage(rooms(rooms)).should().dependOnClassesThat(resideInAnyPackage(packages)).check(SHIPPED);
+    noClasses()
+        .that()
+        .resideInAnyPackage(rooms(rooms))
+        .should()
+        .dependOnClassesThat(resideInAnyPackage(packages))
+        .check(SHIPPED);
   }
 
   private static String[] rooms(List<String> names) {

@@ -28,8 +28,6 @@ record Draft(
   /// Enough for one audit to confirm 2+ε on a map, at the usual ε.
   private static final int CELLS_PER_SITE = 64;
 
-  private static final int RECENTRING_PASSES = 2;
-
   static Points coarseNet(Problem problem, Sampler nets) {
     return nets.sample(0, Math.clamp((long) CELLS_PER_SITE * problem.k(), 16_384, 1 << 20))
         .points();
@@ -42,11 +40,7 @@ record Draft(
   /// Farthest-first on some of the cut's drops. No audit has seen the result yet.
   static Draft solve(Problem problem, Points working, Cut cut) {
     Points picks = FarthestFirst.traverse(working, problem.k() + 1);
-    Points sites = firstOf(picks, problem.k());
-    var recentring = new Recentring(working, problem.siting());
-    for (int pass = 0; pass < RECENTRING_PASSES; pass++) {
-      sites = recentring.pass(sites);
-    }
+    Points sites = new Recentring(working, problem.siting()).improve(firstOf(picks, problem.k()));
     return new Draft(problem, sites, Witnesses.of(picks, problem.k()), cut.coverage(), false);
   }
 
@@ -57,12 +51,13 @@ record Draft(
   /// Audit rounds: solves a working set, adds the drops that are worst served, and repeats until
   /// the factor holds on the cut.
   ///
-  /// The sites cover the working set within g, and the witnesses prove g/2. While the factor 2+ε
-  /// fails, the farthest drop is over εg/2 from all of the working set, and joins it. Only finitely
-  /// many drops can be that far apart, so the rounds end.
+  /// The certificate proves g/2, and the sites cover the working set within g·√(1+ε/2). While the
+  /// factor 2+ε fails, the farthest drop is therefore about εg/4 from all of the working set, and
+  /// joins it. Only finitely many drops can be that far apart, so the rounds end.
   Draft repaired(double factor, Findings findings, Sampler nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
     Draft best = this;
+    Points latest = sites;
     double radius = findings.radius();
     for (int round = 0; !best.keeps(factor, radius); round++) {
       int before = working.size();
@@ -72,12 +67,19 @@ record Draft(
             "no drop explains a radius of %s over a bound of %s"
                 .formatted(radius, best.certificate.lowerBound()));
       }
-      Draft next = solve(problem, working.points(), cut);
-      best = best.with(next.certificate);
-      findings = cut.audit(next.sites, 1.5 * next.certificate.lowerBound());
+      Points picks = FarthestFirst.traverse(working.points(), problem.k() + 1);
+      best = best.with(Witnesses.of(picks, problem.k()));
+      double gap = 2 * best.certificate.lowerBound();
+      // New picks would move every site, and with it every hole that the audits have found.
+      var recentring = new Recentring(working.points(), problem.siting());
+      latest = recentring.improve(latest);
+      if (recentring.radius(latest) > Math.sqrt(factor / 2) * gap) {
+        latest = recentring.improve(firstOf(picks, problem.k()));
+      }
+      findings = cut.audit(latest, Math.min(0.8 * gap, recentring.radius(latest)));
       if (findings.radius() < radius) {
         radius = findings.radius();
-        best = new Draft(problem, next.sites, best.certificate, source, false);
+        best = new Draft(problem, latest, best.certificate, source, false);
       }
     }
     return best;

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 ///
 /// The middle is Bădoiu and Clarkson's: step i goes 1/(i+1) of the way to the farthest point.
 public final class Recentring {
+  private static final int PASSES = 2;
   private static final int STEPS = 16;
 
   private final Points points;
@@ -27,7 +28,27 @@ public final class Recentring {
     this.siting = siting;
   }
 
-  public Points pass(Points sites) {
+  public Points improve(Points sites) {
+    for (int pass = 0; pass < PASSES; pass++) {
+      sites = pass(sites);
+    }
+    return sites;
+  }
+
+  /// How far the farthest of the points is from the sites, never too little.
+  public double radius(Points sites) {
+    int[] nearest = nearest(sites);
+    Vectors centres = sites.embed();
+    double square =
+        IntStream.range(0, nearest.length)
+            .mapToDouble(point ->
+                vectors.squaredChord(point, centres.values(), centres.offset(nearest[point])))
+            .max()
+            .orElse(0);
+    return space.toDistance(Math.sqrt(square) + 2 * space.embeddingError());
+  }
+
+  private Points pass(Points sites) {
     int[][] members = members(sites);
     double[] moved = sites.coordinates().clone();
     IntStream.range(0, sites.size())
@@ -43,13 +64,16 @@ public final class Recentring {
     return new Points(space, moved);
   }
 
-  private int[][] members(Points sites) {
+  private int[] nearest(Points sites) {
     var tree = new KdTree(sites.embed());
-    int[] nearest =
-        IntStream.range(0, points.size())
-            .parallel()
-            .map(point -> tree.nearest(vectors.values(), vectors.offset(point)))
-            .toArray();
+    return IntStream.range(0, points.size())
+        .parallel()
+        .map(point -> tree.nearest(vectors.values(), vectors.offset(point)))
+        .toArray();
+  }
+
+  private int[][] members(Points sites) {
+    int[] nearest = nearest(sites);
     var sizes = new int[sites.size()];
     for (int site : nearest) {
       sizes[site]++;

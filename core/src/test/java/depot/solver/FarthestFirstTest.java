@@ -32,7 +32,8 @@ class FarthestFirstTest {
     var random = new SplittableRandom(seed);
     Points points = Shapes.awkward(Shapes.anySpace(random), random.nextInt(1, 600), random);
     Points sites = FarthestFirst.traverse(points, random.nextInt(1, 20));
-    Points moved = new Recentring(points, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE).pass(sites);
+    Points moved =
+        new Recentring(points, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE).improve(sites);
     assertThat(Shapes.radius(points, moved))
         .isLessThanOrEqualTo(Shapes.radius(points, sites) * (1 + 1e-6));
     assertThat(!atDrops || Shapes.radius(moved, points) == 0).isTrue();

@@ -3,6 +3,8 @@ package depot.lab;
 import depot.lab.plans.FactorCurve;
 import depot.lab.store.StoreBench;
 import depot.lab.tree.TreeShapes;
+import depot.lab.summaries.MergeFootprint;
+import depot.lab.summaries.SummaryRace;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -16,6 +18,8 @@ import picocli.CommandLine.Command;
       FactorCurve.class,
       StoreBench.class,
       TreeShapes.class,
+      SummaryRace.class,
+      MergeFootprint.class,
     })
 public final class Lab {
   private Lab() {}

@@ -14,7 +14,11 @@ record GreedySubset(int budget) implements Thinning {
     if (picks.size() <= budget) {
       return new Sample(picks, 0);
     }
-    double error = IntStream.range(0, budget).mapToDouble(pick -> picks.distance(pick, picks, budget)).min().orElseThrow();
+    double error =
+        IntStream.range(0, budget)
+            .mapToDouble(pick -> picks.distance(pick, picks, budget))
+            .min()
+            .orElseThrow();
     return new Sample(picks.select(IntStream.range(0, budget).toArray()), error);
   }
 }

@@ -16,7 +16,11 @@ import picocli.CommandLine.Parameters;
 
 /// Merges summaries as they arrive, as a node of the tree does. The worst case: no scale is agreed,
 /// so each partition sends all that the budget allows.
-@Command(name = "merge", description = "Prints the peak resident memory of merging many nets. Limit the heap with DEPOT_JAVA_OPTIONS.", mixinStandardHelpOptions = true)
+@Command(
+    name = "merge",
+    description =
+        "Prints the peak resident memory of merging many nets. Limit the heap with DEPOT_JAVA_OPTIONS.",
+    mixinStandardHelpOptions = true)
 public final class MergeFootprint implements Callable<Integer> {
   @Parameters(defaultValue = "courier-mixed")
   private String name;
@@ -40,8 +44,12 @@ public final class MergeFootprint implements Callable<Integer> {
       merged = survey.merge(merged, survey.run(Generated.holding(workload, partition)));
       mostCells = Math.max(mostCells, merged.result().size());
     }
-    System.out.printf("%s drops in %s cells (at most %s on the way), error %.4g%n", merged.coverage().drops(), merged.result().size(), mostCells, merged.result().error());
-    Files.readAllLines(Path.of("/proc/self/status")).stream().filter(line -> line.startsWith("VmHWM")).forEach(System.out::println);
+    System.out.printf(
+        "%s drops in %s cells (at most %s on the way), error %.4g%n",
+        merged.coverage().drops(), merged.result().size(), mostCells, merged.result().error());
+    Files.readAllLines(Path.of("/proc/self/status")).stream()
+        .filter(line -> line.startsWith("VmHWM"))
+        .forEach(System.out::println);
     return 0;
   }
 }

@@ -19,7 +19,13 @@ record PrunedNet(int budget) implements Thinning {
     Space space = points.space();
     Vectors vectors = points.embed();
     var tree = new KdTree(vectors);
-    double fits = TOLERANCE * Math.sqrt(IntStream.range(0, points.size()).mapToDouble(point -> vectors.squaredChord(point, vectors.values(), 0)).max().orElseThrow());
+    double fits =
+        TOLERANCE
+            * Math.sqrt(
+                IntStream.range(0, points.size())
+                    .mapToDouble(point -> vectors.squaredChord(point, vectors.values(), 0))
+                    .max()
+                    .orElseThrow());
     double overflows = 0;
     Points net = points.select(0);
     for (int guess = 0; guess < 200 && fits > TOLERANCE * overflows; guess++) {

@@ -1,7 +1,6 @@
 package depot.lab.summaries;
 
 import depot.geometry.Points;
-import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Covered;
 import depot.search.Sampler.Sample;
@@ -23,10 +22,15 @@ interface Summary<S> {
       return new Covered<>(Coverage.of(new Coverage.Entry(from, 1, drops.size())), of(drops));
     }
     int[] bounds = {from, (from + to) / 2, to};
-    List<Covered<S>> halves = IntStream.range(0, 2).parallel().mapToObj(half -> inBinaryTree(partitions, bounds[half], bounds[half + 1])).toList();
+    List<Covered<S>> halves =
+        IntStream.range(0, 2)
+            .parallel()
+            .mapToObj(half -> inBinaryTree(partitions, bounds[half], bounds[half + 1]))
+            .toList();
     Covered<S> left = halves.getFirst();
     Covered<S> right = halves.getLast();
-    return new Covered<>(left.coverage().disjointUnion(right.coverage()), merge(left.result(), right.result()));
+    return new Covered<>(
+        left.coverage().disjointUnion(right.coverage()), merge(left.result(), right.result()));
   }
 
   static List<Summary<?>> all(int budget) {

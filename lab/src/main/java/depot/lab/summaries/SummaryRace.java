@@ -11,9 +11,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /// Prints the table of `journal/summaries.md`.
-@Command(name = "summaries", description = "Races the three summaries: size, time, and error against tree depth.", mixinStandardHelpOptions = true)
+@Command(
+    name = "summaries",
+    description = "Races the three summaries: size, time, and error against tree depth.",
+    mixinStandardHelpOptions = true)
 public final class SummaryRace implements Runnable {
-  @Option(names = "--workloads", split = ",", defaultValue = "uniform-2d,uniform-3d,uniform-4d,courier")
+  @Option(
+      names = "--workloads",
+      split = ",",
+      defaultValue = "uniform-2d,uniform-3d,uniform-4d,courier")
   private List<String> workloads;
 
   @Option(names = "--partitions", split = ",", defaultValue = "1,10,600,4000")
@@ -30,14 +36,18 @@ public final class SummaryRace implements Runnable {
 
   @Override
   public void run() {
-    System.out.println("| Workload | Partitions | Summary | Size | Seconds | Declared error | True error |");
+    System.out.println(
+        "| Workload | Partitions | Summary | Size | Seconds | Declared error | True error |");
     for (String name : workloads) {
       for (int count : partitionCounts) {
         var workload = Workload.named(name, points, count, seed);
-        List<Points> partitions = IntStream.range(0, count).parallel().mapToObj(workload::partition).toList();
+        List<Points> partitions =
+            IntStream.range(0, count).parallel().mapToObj(workload::partition).toList();
         List<Segment> index = partitions.parallelStream().map(Segment::of).toList();
         for (Summary<?> summary : Summary.all(budget)) {
-          System.out.printf("| %s | %s | %s | %s |%n", name, count, summary.getClass().getSimpleName(), race(summary, partitions, index));
+          System.out.printf(
+              "| %s | %s | %s | %s |%n",
+              name, count, summary.getClass().getSimpleName(), race(summary, partitions, index));
         }
       }
     }
@@ -48,6 +58,7 @@ public final class SummaryRace implements Runnable {
     Sample merged = summary.sample(summary.inBinaryTree(partitions, 0, partitions.size()).result());
     double seconds = (System.nanoTime() - start) / 1e9;
     double error = Audit.beyond(merged.points(), 0).of(0, index).radius();
-    return "%s | %.2f | %.4g | %.4g".formatted(merged.points().size(), seconds, merged.error(), error);
+    return "%s | %.2f | %.4g | %.4g"
+        .formatted(merged.points().size(), seconds, merged.error(), error);
   }
 }

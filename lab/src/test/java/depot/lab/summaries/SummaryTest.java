@@ -31,7 +31,10 @@ class SummaryTest {
     Sample sample = summary.sample(merged.result());
     List<Segment> all = partitions.stream().map(Segment::of).toList();
     assertThat(merged.coverage().drops()).isEqualTo(20_000);
-    assertThat(RollCall.of(sample.points(), all).cardinality()).isEqualTo(sample.points().size()).isBetween(1, BUDGET);
-    assertThat(Audit.tally(sample.points()).of(0, all).radius()).isLessThanOrEqualTo(Rounding.radiusUp(sample.error()));
+    assertThat(RollCall.of(sample.points(), all).cardinality())
+        .isEqualTo(sample.points().size())
+        .isBetween(1, BUDGET);
+    assertThat(Audit.tally(sample.points()).of(0, all).radius())
+        .isLessThanOrEqualTo(Rounding.radiusUp(sample.error()));
   }
 }
