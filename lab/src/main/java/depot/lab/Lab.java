@@ -2,9 +2,9 @@ package depot.lab;
 
 import depot.lab.plans.FactorCurve;
 import depot.lab.store.StoreBench;
-import depot.lab.tree.TreeShapes;
 import depot.lab.summaries.MergeFootprint;
 import depot.lab.summaries.SummaryRace;
+import depot.lab.tree.TreeShapes;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
