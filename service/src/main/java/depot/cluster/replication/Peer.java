@@ -6,9 +6,10 @@ package depot.cluster.replication;
 /// @param address the `host:port` at which other nodes reach its replication port
 public record Peer(String id, String address) {
   public Peer {
-    if (id.isBlank() || address.lastIndexOf(':') < 1) {
+    if (!id.matches("[\\w.:@-]{1,200}") || !address.matches("\\S+:\\d{1,5}")) {
       throw new IllegalArgumentException(
-          "a peer needs an id and a host:port, not '%s' at '%s'".formatted(id, address));
+          "a peer needs an id of letters, digits and _.:@- and a host:port, not '%s' at '%s'"
+              .formatted(id, address));
     }
   }
 }

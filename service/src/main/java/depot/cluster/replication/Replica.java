@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /// This node's copy of one group. The futures always complete normally, within their timeout, and
-/// possibly on the thread that applies commands: don't block in their callbacks.
+/// possibly on a shared timer thread: don't block in their callbacks.
 public interface Replica {
   /// A mebibyte, and room for a header.
   int MAX_COMMAND_BYTES = (1 << 20) + (16 << 10);
@@ -24,12 +24,16 @@ public interface Replica {
   /// On the leader: hands leadership to another member.
   CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout);
 
-  /// On the leader: makes `members` the whole group, by joint consensus.
+  /// On the leader: makes `members` the whole group, one member at a time. A leader that is left
+  /// out hands over and answers [Reply.NotLeader], for its successor to finish.
   ///
   /// Each newcomer must already [host][Replication#host] the group. It copies the state first,
   /// which goes on after a timeout, so repeat the call until it is done. Only then may a replica
   /// that was left out be [discarded][Replication#discard].
   CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout);
+
+  /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
+  void requestCheckpoint();
 
   /// Reports that the state on this disk is bad. The replica stops, copies a peer's, and is
   /// restored from that. Returns at once.

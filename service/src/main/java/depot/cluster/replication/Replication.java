@@ -17,7 +17,7 @@ public interface Replication extends AutoCloseable {
 
   /// Starts listening. No group runs until it is [hosted][#host].
   static Replication start(Settings settings) throws IOException {
-    throw new IOException("replication is not available yet");
+    return RatisReplication.start(settings);
   }
 
   /// Runs this node's replica of a group, and returns at once. The call is the same for a new

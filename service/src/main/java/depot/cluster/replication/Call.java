@@ -1,0 +1,144 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.protobuf.lite.ProtoLiteUtils;
+
+/// The unary gRPC calls between peers: Raft's three, and ours for replicas that are starting.
+///
+/// Ratis's own gRPC services are not used. They can't carry a secret without TLS, and would open
+/// its client and administration protocols to the network.
+record Call<Q, R>(MethodDescriptor<Q, R> method) {
+  static final String SERVICE = "depot.Replication1";
+
+  /// A log file, which is one entry over its limit at most, or a large manifest.
+  static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+  static final Metadata.Key<byte[]> CREDENTIAL = key("credential-bin");
+  static final Metadata.Key<byte[]> SENDER = key("sender-bin");
+  static final Metadata.Key<byte[]> RECIPIENT = key("recipient-bin");
+
+  record Groups(List<String> names) {}
+
+  /// Leaves out the groups that the node can't speak for just now.
+  record Standings(Map<String, Standing> byGroup) {}
+
+  record Summons(String group, String leader) {}
+
+  record EntriesAfter(String group, Position position) {}
+
+  record FileRange(String group, String digest, long offset) {}
+
+  static final Call<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
+      of(
+          "Append",
+          proto(AppendEntriesRequestProto.getDefaultInstance()),
+          proto(AppendEntriesReplyProto.getDefaultInstance()));
+  static final Call<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
+      of(
+          "Vote",
+          proto(RequestVoteRequestProto.getDefaultInstance()),
+          proto(RequestVoteReplyProto.getDefaultInstance()));
+  static final Call<StartLeaderElectionRequestProto, StartLeaderElectionReplyProto> TAKE_OVER =
+      of(
+          "TakeOver",
+          proto(StartLeaderElectionRequestProto.getDefaultInstance()),
+          proto(StartLeaderElectionReplyProto.getDefaultInstance()));
+
+  static final Call<Groups, Standings> STANDINGS =
+      of("Standings", json(Groups.class), json(Standings.class));
+
+  /// Asks a newcomer to copy the group and start. The reply says whether it is running.
+  static final Call<Summons, Boolean> INVITE =
+      of("Invite", json(Summons.class), json(Boolean.class));
+
+  /// Tells a follower that the entries it needs are trimmed, so it must copy a checkpoint.
+  static final Call<Summons, Boolean> OVERTAKEN =
+      of("Overtaken", json(Summons.class), json(Boolean.class));
+
+  /// The reply holds the entries, and the donor's last position in place of the previous one.
+  static final Call<EntriesAfter, AppendEntriesRequestProto> ENTRIES =
+      of(
+          "Entries",
+          json(EntriesAfter.class),
+          proto(AppendEntriesRequestProto.getDefaultInstance()));
+
+  static final Call<String, Manifest> MANIFEST =
+      of("Manifest", json(String.class), json(Manifest.class));
+  static final Call<FileRange, BytesValue> FILE =
+      of("File", json(FileRange.class), proto(BytesValue.getDefaultInstance()));
+
+  /// What a caller shows in place of the secret, which may guard other ports too.
+  static byte[] credential(Optional<String> secret) {
+    return Manifest.digestOf((SERVICE + ":" + secret.orElse("")).getBytes(UTF_8));
+  }
+
+  private static Metadata.Key<byte[]> key(String name) {
+    return Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
+  }
+
+  private static <Q, R> Call<Q, R> of(
+      String name, MethodDescriptor.Marshaller<Q> request, MethodDescriptor.Marshaller<R> reply) {
+    return new Call<>(
+        MethodDescriptor.newBuilder(request, reply)
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+            .build());
+  }
+
+  /// gRPC's own marshaller would keep a buffer of the largest message for each thread.
+  private static <T extends MessageLite> MethodDescriptor.Marshaller<T> proto(T prototype) {
+    MethodDescriptor.Marshaller<T> standard = ProtoLiteUtils.marshaller(prototype);
+    return new MethodDescriptor.Marshaller<>() {
+      @Override
+      public InputStream stream(T value) {
+        return standard.stream(value);
+      }
+
+      @Override
+      @SuppressWarnings("unchecked") // A message's parser makes messages of its type.
+      public T parse(InputStream stream) {
+        try {
+          return (T) prototype.getParserForType().parseFrom(stream);
+        } catch (IOException e) {
+          throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
+        }
+      }
+    };
+  }
+
+  private static <T> MethodDescriptor.Marshaller<T> json(Class<T> type) {
+    return new MethodDescriptor.Marshaller<>() {
+      @Override
+      public InputStream stream(T value) {
+        return new ByteArrayInputStream(Json.encode(value));
+      }
+
+      @Override
+      public T parse(InputStream stream) {
+        try {
+          return Json.decode(stream.readAllBytes(), type);
+        } catch (IOException e) {
+          throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
+        }
+      }
+    };
+  }
+}

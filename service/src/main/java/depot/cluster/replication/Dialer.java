@@ -1,0 +1,145 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.InsecureChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.MetadataUtils;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
+
+/// Calls peers by id, over one connection each.
+final class Dialer implements AutoCloseable {
+  private static final long REDIAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long DEAD_LINE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final Peer self;
+  private final byte[] credential;
+  private final EventLoopGroup loop;
+  private final Map<String, String> advertised = new ConcurrentHashMap<>();
+  private final Map<String, String> addresses = new ConcurrentHashMap<>();
+  private final Map<String, Line> lines = new ConcurrentHashMap<>();
+
+  /// gRPC backs off for up to two minutes after a failure, as TCP does across a cut. So a line that
+  /// has failed is dropped, and the next call dials afresh.
+  private final class Line {
+    final String address;
+    final ManagedChannel channel;
+    final Metadata headers = new Metadata();
+    volatile long provenAtNanos = System.nanoTime();
+
+    Line(String id, String address) {
+      this.address = address;
+      headers.put(Call.CREDENTIAL, credential);
+      headers.put(Call.SENDER, Json.encode(self));
+      headers.put(Call.RECIPIENT, id.getBytes(UTF_8));
+      channel =
+          NettyChannelBuilder.forTarget("dns:///" + address, InsecureChannelCredentials.create())
+              .eventLoopGroup(loop)
+              .channelType(NioSocketChannel.class)
+              .proxyDetector(_ -> null)
+              .disableRetry()
+              .disableServiceConfigLookUp()
+              .idleTimeout(1, TimeUnit.MINUTES)
+              .maxInboundMessageSize(Call.MAX_MESSAGE_BYTES)
+              .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+              .build();
+    }
+
+    boolean brokenBy(Status.Code failure) {
+      long unprovenNanos = System.nanoTime() - provenAtNanos;
+      return (failure == Status.Code.UNAVAILABLE && unprovenNanos > REDIAL_NANOS)
+          || (failure == Status.Code.DEADLINE_EXCEEDED && unprovenNanos > DEAD_LINE_NANOS);
+    }
+  }
+
+  Dialer(Peer self, Optional<String> secret, EventLoopGroup loop) {
+    this.self = self;
+    this.credential = Call.credential(secret);
+    this.loop = loop;
+  }
+
+  /// Notes an address that may be out of date, unless one is known.
+  void suggest(Collection<Peer> peers) {
+    for (Peer peer : peers) {
+      advertised.putIfAbsent(peer.id(), peer.address());
+      addresses.putIfAbsent(peer.id(), peer.address());
+    }
+  }
+
+  /// Takes a peer's own word, if it says that it has moved.
+  void announce(Peer peer) {
+    String before = advertised.put(peer.id(), peer.address());
+    if (before == null) {
+      addresses.putIfAbsent(peer.id(), peer.address());
+    } else if (!before.equals(peer.address())) {
+      locate(peer);
+    }
+  }
+
+  void locate(Peer peer) {
+    addresses.put(peer.id(), peer.address());
+  }
+
+  Peer located(Peer recorded) {
+    return new Peer(recorded.id(), addresses.getOrDefault(recorded.id(), recorded.address()));
+  }
+
+  /// @throws Refusal if the peer answered "not now"
+  <Q, R> R call(String id, Call<Q, R> call, Q request, Duration timeout) throws IOException {
+    Line line = line(id);
+    try {
+      CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
+      R reply = ClientCalls.blockingUnaryCall(line.channel, call.method(), options, request);
+      line.provenAtNanos = System.nanoTime();
+      return reply;
+    } catch (StatusRuntimeException e) {
+      Status status = e.getStatus();
+      if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+        line.provenAtNanos = System.nanoTime();
+        throw new Refusal(id + ": " + status.getDescription());
+      }
+      if (line.brokenBy(status.getCode()) && lines.remove(id, line)) {
+        // Calls in flight end by their deadlines.
+        line.channel.shutdown();
+      }
+      throw new IOException("%s at %s: %s".formatted(id, line.address, e.getMessage()), e);
+    }
+  }
+
+  private Line line(String id) throws IOException {
+    String address = addresses.get(id);
+    if (address == null || loop.isShuttingDown()) {
+      throw new IOException("can't call %s at %s".formatted(id, address));
+    }
+    return lines.compute(
+        id,
+        (_, line) -> {
+          if (line != null && line.address.equals(address)) {
+            return line;
+          }
+          if (line != null) {
+            line.channel.shutdown();
+          }
+          return new Line(id, address);
+        });
+  }
+
+  @Override
+  public void close() {
+    lines.values().forEach(line -> line.channel.shutdownNow());
+  }
+}

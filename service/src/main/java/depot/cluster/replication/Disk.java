@@ -1,0 +1,65 @@
+package depot.cluster.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/// File operations that survive a power cut. A new name is safe only once its directory is synced.
+final class Disk {
+  private Disk() {}
+
+  static void sync(Path fileOrDirectory) throws IOException {
+    try (var channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(parent(directory));
+      Files.createDirectories(directory);
+      sync(parent(directory));
+    }
+  }
+
+  /// Leaves either the old content or the new. The caller syncs the directory.
+  static void replace(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling("draft");
+    Files.write(draft, content);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /// Sorted by name; empty if there is no such directory.
+  static List<Path> list(Path directory) throws IOException {
+    try (var entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  static void deleteTree(Path root) throws IOException {
+    if (Files.isDirectory(root)) {
+      for (Path entry : list(root)) {
+        deleteTree(entry);
+      }
+    }
+    Files.deleteIfExists(root);
+  }
+
+  static String name(Path path) {
+    return String.valueOf(path.getFileName());
+  }
+
+  private static Path parent(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

@@ -1,0 +1,97 @@
+package depot.cluster.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The node's one Ratis server, and what all its replicas share.
+final class Engine implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+  private static final int MAX_TRANSFERS = 3;
+
+  final Peer self;
+  final ClientId client = ClientId.randomId();
+  final Dialer dialer;
+  final RollCall rollCall;
+  final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
+  final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
+  final AtomicInteger hostedGroups = new AtomicInteger();
+
+  private final Map<RaftGroupId, Applier> appliers = new ConcurrentHashMap<>();
+  private final RaftServer server;
+
+  Engine(Replication.Settings settings, Dialer dialer) throws IOException {
+    this.self = settings.self();
+    this.dialer = dialer;
+    this.rollCall = new RollCall(dialer, self.id());
+    Function<RaftGroupId, Applier> applierOf = id -> requireNonNull(appliers.get(id));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(self.id()))
+            .setProperties(RatisSettings.create(settings.directory()))
+            .setParameters(new RatisTransport(dialer, settings, applierOf).asParameters())
+            .setStateMachineRegistry(applierOf::apply)
+            .build();
+    server.start();
+  }
+
+  /// One at a time, since each group is pointed at its directory through the shared properties.
+  synchronized RaftServer.Division start(Applier applier) throws IOException {
+    RaftGroupId id = applier.home().id();
+    RatisSettings.aimAt(server.getProperties(), applier.home(), hostedGroups.get());
+    appliers.put(id, applier);
+    var request =
+        GroupManagementRequest.newAdd(
+            client, server.getId(), CallId.getAndIncrement(), RaftGroup.valueOf(id), false);
+    try {
+      server.groupManagementAsync(request).join();
+      return server.getDivision(id);
+    } catch (CompletionException e) {
+      appliers.remove(id);
+      applier.division().ifPresent(RaftServer.Division::close);
+      throw new IOException("Ratis can't start " + applier.home().group(), e.getCause());
+    }
+  }
+
+  /// Keeps the files. Ratis can deadlock as it closes a log; such threads are left behind, idle.
+  void stop(Home home) {
+    var request =
+        GroupManagementRequest.newRemove(
+            client, server.getId(), CallId.getAndIncrement(), home.id(), false, false);
+    Thread closing = Thread.startVirtualThread(() -> server.groupManagementAsync(request).join());
+    Uninterruptibles.joinUninterruptibly(closing, STOP_PATIENCE);
+    if (closing.isAlive()) {
+      LOG.error("{}: Ratis has not stopped in {}", home.group(), STOP_PATIENCE);
+    }
+    appliers.remove(home.id());
+  }
+
+  @Override
+  public void close() {
+    dialer.close();
+    try {
+      server.close();
+    } catch (IOException e) {
+      LOG.warn("Ratis did not close cleanly", e);
+    }
+  }
+}

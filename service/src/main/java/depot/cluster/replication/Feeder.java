@@ -1,0 +1,203 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A leader's thread for one follower: sends a batch of entries, waits for the reply, and repeats.
+///
+/// Ratis decides what is committed. This replaces its appenders, which stream snapshots themselves,
+/// can't be told that a follower's disk went back, and may leave out the previous entry, whereupon
+/// the follower commits an entry that nobody compared.
+final class Feeder extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
+  private static final Duration HEARTBEAT = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(2);
+
+  /// How long a new commit index waits for an entry to travel with.
+  private static final Duration COMMIT_LINGER = Duration.ofMillis(2);
+
+  private static final Duration RETRY = Duration.ofMillis(150);
+  private static final Duration HEARTBEAT_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration APPEND_PATIENCE = Duration.ofSeconds(10);
+
+  private final Dialer dialer;
+  private final Applier applier;
+  private final String followerId;
+  private final Semaphore news = new Semaphore(0);
+  private volatile long heardAtNanos = System.nanoTime();
+  private volatile long answeredAtNanos = System.nanoTime();
+  private long sentAtNanos;
+  private long sentCommitIndex = -1;
+  private boolean connected;
+
+  Feeder(RaftServer.Division division, LeaderState leader, FollowerInfo follower, Dialer dialer) {
+    super(division, leader, follower);
+    this.dialer = dialer;
+    this.applier = (Applier) division.getStateMachine();
+    this.followerId = follower.getId().toString();
+    follower.setAttemptedToInstallSnapshot();
+    follower.setNextIndex(division.getRaftLog().getNextIndex());
+  }
+
+  /// The time since the follower's node gave any sign that the replica is alive.
+  Duration silence() {
+    return Duration.ofNanos(System.nanoTime() - heardAtNanos);
+  }
+
+  /// The time since the follower last took part in Raft.
+  Duration absence() {
+    return Duration.ofNanos(System.nanoTime() - answeredAtNanos);
+  }
+
+  /// Makes this leader step down, by the one means that Ratis gives an appender.
+  void resign() {
+    onFollowerTerm(getServer().getInfo().getCurrentTerm() + 1);
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    applier.feeders().put(followerId, this);
+    try {
+      while (isRunning()) {
+        connected = exchange();
+        if (connected) {
+          awaitNews();
+        } else {
+          Thread.sleep(RETRY);
+        }
+      }
+    } finally {
+      applier.feeders().remove(followerId, this);
+    }
+  }
+
+  private void awaitNews() throws InterruptedException {
+    while (isRunning() && !hasAppendEntries()) {
+      boolean committedMore = getRaftLog().getLastCommittedIndex() > sentCommitIndex;
+      long due = sentAtNanos + (committedMore ? COMMIT_LINGER : HEARTBEAT).toNanos();
+      if (!news.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        return;
+      }
+      news.drainPermits();
+    }
+  }
+
+  private boolean exchange() {
+    long next = getFollower().getNextIndex();
+    try {
+      TermIndex previous = getPrevious(next);
+      if (previous == null) {
+        reportOvertaken();
+        return false;
+      }
+      // A follower that is away is only probed, so its backlog isn't read again and again.
+      send(previous, connected ? entriesFrom(next) : List.of());
+      return true;
+    } catch (Refusal catchingUp) {
+      heardAtNanos = System.nanoTime();
+    } catch (RaftLogIOException e) {
+      if (isRunning() && next >= getRaftLog().getStartIndex()) {
+        applier.fail("the log can't be read at " + next, e);
+      }
+    } catch (IOException | RuntimeException e) {
+      // Ratis would replace a failed appender by one that it never again counts as caught up.
+      LOG.debug("{}: no append at {}", this, next, e);
+    }
+    return false;
+  }
+
+  private void reportOvertaken() throws IOException {
+    // The next heartbeat learns where the follower really is.
+    getFollower().setNextIndex(getRaftLog().getNextIndex());
+    var summons = new Call.Summons(applier.home().group(), getServer().getId().toString());
+    if (connected) {
+      dialer.call(followerId, Call.OVERTAKEN, summons, HEARTBEAT_PATIENCE);
+    }
+  }
+
+  private List<LogEntryProto> entriesFrom(long first) throws RaftLogIOException {
+    var entries = new ArrayList<LogEntryProto>();
+    long bytes = 0;
+    for (long index = first; index < getRaftLog().getNextIndex(); index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null || (bytes += entry.getSerializedSize()) > RatisSettings.MAX_APPEND_BYTES) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private void send(TermIndex previous, List<LogEntryProto> entries) throws IOException {
+    FollowerInfo follower = getFollower();
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
+    sentAtNanos = System.nanoTime();
+    sentCommitIndex = request.getLeaderCommit();
+    follower.updateLastRpcSendTime(entries.isEmpty());
+    Duration patience = entries.isEmpty() ? HEARTBEAT_PATIENCE : APPEND_PATIENCE;
+    AppendEntriesReplyProto reply = dialer.call(followerId, Call.APPEND, request, patience);
+    heardAtNanos = answeredAtNanos = System.nanoTime();
+    follower.updateLastRpcResponseTime();
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        follower.updateMatchIndex(previous.getIndex() + entries.size());
+        follower.increaseNextIndex(previous.getIndex() + entries.size() + 1);
+        getLeaderState().onFollowerSuccessAppendEntries(follower);
+      }
+      case INCONSISTENCY -> rewind(reply.getNextIndex());
+      case NOT_LEADER -> {
+        onFollowerTerm(reply.getTerm());
+        throw new Refusal("it follows another, in term " + reply.getTerm());
+      }
+      case UNRECOGNIZED -> throw new IOException("unknown result " + reply.getResultValue());
+    }
+  }
+
+  private void rewind(long next) {
+    if (next <= getFollower().getMatchIndex()) {
+      resignAfterDiskLoss(next);
+    } else {
+      getFollower().setNextIndex(next);
+    }
+  }
+
+  /// Guard 4. The follower lacks entries that it acknowledged. Ratis never lowers its record of
+  /// that, so this leader would count copies that are gone. The next one starts with no record.
+  private void resignAfterDiskLoss(long next) {
+    LOG.warn("{}: acknowledged {}, but now needs {}", this, getFollower().getMatchIndex(), next);
+    resign();
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    news.release();
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

@@ -1,0 +1,232 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A replica's life: [recover][Recovery], run in Ratis, stop, and again. Every kind of trouble
+/// takes this one path, be it a failed write, a bad checksum, a trimmed log or a removal.
+final class HostedReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+  private static final Duration TICK = Duration.ofMillis(500);
+  private static final Duration FIRST_RETRY = Duration.ofMillis(100);
+  private static final Duration LAST_RETRY = Duration.ofSeconds(1);
+  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final long INVITATION_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private record Invitation(String leader, long atNanos) {}
+
+  private final Engine engine;
+  private final Home home;
+  private final List<Peer> hints;
+  private final StateMachine machine;
+  private final Facade facade;
+  private final Thread thread;
+  private final Semaphore news = new Semaphore(0);
+  private final AtomicBoolean checkpointRequested = new AtomicBoolean();
+  private final AtomicReference<@Nullable String> damage = new AtomicReference<>();
+  private volatile @Nullable Invitation invitation;
+  private volatile boolean overtaken;
+  private volatile boolean closed;
+  private Optional<Position> earlierRun = Optional.empty();
+
+  HostedReplica(Engine engine, Home home, List<Peer> hints, StateMachine machine) {
+    this.engine = engine;
+    this.home = home;
+    this.hints = List.copyOf(hints);
+    this.machine = machine;
+    this.facade = new Facade(home, hints);
+    this.thread = Thread.ofVirtual().name("replica-" + home.group()).unstarted(this::live);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  Facade facade() {
+    return facade;
+  }
+
+  private void live() {
+    while (!closed) {
+      try {
+        try {
+          run(recover());
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+          if (!closed) {
+            facade.show(new Recovery.Held(ReplicaStatus.Phase.FAILED, e.toString()));
+            LOG.debug("{}: failed", home.group(), e);
+            Thread.sleep(REST_AFTER_FAILURE);
+          }
+        }
+      } catch (InterruptedException e) {
+        LOG.debug("{}: closing", home.group());
+      }
+    }
+  }
+
+  private Applier recover() throws IOException, InterruptedException {
+    facade.conceal();
+    var stored = new StoredReplica(home);
+    Optional.ofNullable(damage.get()).ifPresent(stored::markDamaged);
+    var recovery = new Recovery(engine, stored, hints, earlierRun, facade);
+    Duration retry = FIRST_RETRY;
+    while (true) {
+      switch (recovery.attempt(inviter())) {
+        case Recovery.Ready(long floorTerm) -> {
+          return restore(stored, floorTerm);
+        }
+        case Recovery.Held held -> facade.show(held);
+      }
+      awaitNews(retry);
+      retry = Collections.min(List.of(retry.plus(FIRST_RETRY), LAST_RETRY));
+    }
+  }
+
+  private Applier restore(StoredReplica stored, long floorTerm) throws IOException {
+    stored.prepareForRatis(floorTerm, engine.self.id());
+    earlierRun = Optional.of(new Position(floorTerm, stored.log().last().index()));
+    Checkpoint checkpoint = stored.checkpoint().orElseThrow();
+    damage.set(null);
+    try {
+      machine.restore(checkpoint.files());
+    } catch (IOException | RuntimeException e) {
+      damage.set(e.toString());
+      throw e;
+    }
+    return new Applier(home, machine, checkpoint, news::release);
+  }
+
+  private void run(Applier applier) throws IOException, InterruptedException {
+    overtaken = false;
+    facade.conceal();
+    var running = new RunningReplica(engine, applier);
+    try {
+      facade.open(running);
+      var trimmer = new Trimmer(applier, running.log(), facade.donor());
+      while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
+        running.tend();
+        trimmer.tend(checkpointRequested.getAndSet(false));
+        awaitNews(TICK);
+      }
+    } finally {
+      facade.conceal();
+      earlierRun = Optional.of(running.stop());
+    }
+    if (applier.failure().isPresent()) {
+      throw new IOException(applier.failure().get());
+    }
+  }
+
+  private boolean mustStartOver(RunningReplica running) {
+    boolean outside = !running.members().includes(engine.self.id()) && inviter().isEmpty();
+    return overtaken || outside || damage.get() != null;
+  }
+
+  private void awaitNews(Duration patience) throws InterruptedException {
+    if (closed) {
+      throw new InterruptedException();
+    }
+    if (news.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+      news.drainPermits();
+    }
+  }
+
+  private Optional<String> inviter() {
+    return Optional.ofNullable(invitation)
+        .filter(latest -> System.nanoTime() - latest.atNanos < INVITATION_NANOS)
+        .map(Invitation::leader);
+  }
+
+  /// @return whether the replica is running
+  boolean invite(String leader) {
+    boolean first = inviter().isEmpty();
+    invitation = new Invitation(leader, System.nanoTime());
+    if (first) {
+      news.release();
+    }
+    return facade.running().isPresent();
+  }
+
+  void overtake() {
+    overtaken = true;
+    news.release();
+  }
+
+  /// Begins to stop for good.
+  void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  void awaitClosed() {
+    Uninterruptibles.joinUninterruptibly(thread);
+    facade.show(new Recovery.Held(ReplicaStatus.Phase.OUTSIDE, "no longer hosted"));
+  }
+
+  @Override
+  public CompletableFuture<Reply> submit(byte[] command, Duration timeout) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "a command of %d bytes exceeds %d".formatted(command.length, MAX_COMMAND_BYTES));
+    }
+    return whileRunning(running -> within(timeout, running.requests().submit(command)));
+  }
+
+  @Override
+  public CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout) {
+    return whileRunning(running -> within(timeout, running.requests().transferLeadership(peerId)));
+  }
+
+  @Override
+  public CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout) {
+    if (members.isEmpty() || Membership.of(members).everyone().size() != members.size()) {
+      throw new IllegalArgumentException("members must be distinct, and not none: " + members);
+    }
+    return whileRunning(running -> MemberChange.start(engine, running, members, timeout));
+  }
+
+  private CompletableFuture<Reply> whileRunning(
+      Function<RunningReplica, CompletableFuture<Reply>> request) {
+    return facade
+        .running()
+        .map(request)
+        .orElseGet(() -> CompletableFuture.completedFuture(facade.unavailable()));
+  }
+
+  private static CompletableFuture<Reply> within(Duration timeout, CompletableFuture<Reply> reply) {
+    var late = new Reply.Unavailable("no majority answered in time");
+    return reply.completeOnTimeout(late, timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return facade.status();
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    checkpointRequested.set(true);
+    news.release();
+  }
+
+  @Override
+  public void reportDamage(String reason) {
+    if (damage.compareAndSet(null, reason)) {
+      LOG.error("{}: damaged: {}", home.group(), reason);
+      news.release();
+    }
+  }
+}

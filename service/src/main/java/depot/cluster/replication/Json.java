@@ -1,0 +1,28 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The encoding of manifests and of the small calls between peers.
+final class Json {
+  private static final JsonMapper MAPPER = new JsonMapper();
+
+  private Json() {}
+
+  static byte[] encode(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  static <T> T decode(byte[] bytes, Class<T> type) throws IOException {
+    try {
+      T value = MAPPER.readValue(bytes, type);
+      if (value == null) {
+        throw new IOException("null is not a " + type.getSimpleName());
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new IOException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage(), e);
+    }
+  }
+}

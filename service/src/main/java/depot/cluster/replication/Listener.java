@@ -1,0 +1,124 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.Server;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/// The replication port. Each call runs on a virtual thread, and may block.
+final class Listener implements AutoCloseable {
+  private static final int MAX_CALLS_PER_CONNECTION = 1024;
+
+  interface Handler<Q, R> {
+    R answer(Q request) throws IOException;
+  }
+
+  private final ServerServiceDefinition.Builder service =
+      ServerServiceDefinition.builder(Call.SERVICE);
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private @Nullable Server server;
+
+  <Q, R> void on(Call<Q, R> call, Handler<Q, R> handler) {
+    service.addMethod(
+        call.method(),
+        ServerCalls.asyncUnaryCall(
+            (request, reply) -> threads.execute(() -> answer(handler, request, reply))));
+  }
+
+  private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> reply) {
+    try {
+      reply.onNext(handler.answer(request));
+      reply.onCompleted();
+    } catch (Refusal e) {
+      reply.onError(Status.FAILED_PRECONDITION.withDescription(e.getMessage()).asException());
+    } catch (IOException | RuntimeException e) {
+      reply.onError(Status.INTERNAL.withDescription(e.toString()).asException());
+    }
+  }
+
+  /// @param callers is told each caller's advertised address, so a node that moved is found again
+  void start(Replication.Settings settings, EventLoopGroup loop, Consumer<Peer> callers)
+      throws IOException {
+    server =
+        NettyServerBuilder.forAddress(settings.bind())
+            .bossEventLoopGroup(loop)
+            .workerEventLoopGroup(loop)
+            .channelType(NioServerSocketChannel.class)
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .directExecutor()
+            .maxInboundMessageSize(2 * Replica.MAX_COMMAND_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .maxConnectionIdle(2, TimeUnit.MINUTES)
+            .keepAliveTime(1, TimeUnit.MINUTES)
+            .intercept(new Doorkeeper(settings, callers))
+            .addService(service.build())
+            .build()
+            .start();
+  }
+
+  /// Turns a call away on its headers, before its body is read.
+  private static final class Doorkeeper implements ServerInterceptor {
+    private final byte[] credential;
+    private final String self;
+    private final Consumer<Peer> callers;
+
+    Doorkeeper(Replication.Settings settings, Consumer<Peer> callers) {
+      this.credential = Call.credential(settings.secret());
+      this.self = settings.self().id();
+      this.callers = callers;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      Status status = check(headers);
+      if (status.isOk()) {
+        return next.startCall(call, headers);
+      }
+      call.close(status, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+
+    private Status check(Metadata headers) {
+      if (!MessageDigest.isEqual(credential, headers.get(Call.CREDENTIAL))) {
+        return Status.UNAUTHENTICATED.withDescription("the cluster secret is missing or wrong");
+      }
+      byte[] sender = headers.get(Call.SENDER);
+      if (sender == null || !Arrays.equals(headers.get(Call.RECIPIENT), self.getBytes(UTF_8))) {
+        return Status.PERMISSION_DENIED.withDescription("this is node " + self);
+      }
+      try {
+        callers.accept(Json.decode(sender, Peer.class));
+        return Status.OK;
+      } catch (IOException e) {
+        return Status.INVALID_ARGUMENT.withDescription(e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.shutdownNow();
+    }
+  }
+}

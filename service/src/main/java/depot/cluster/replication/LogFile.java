@@ -1,0 +1,127 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+
+/// One file of Ratis's log: `log_FIRST-LAST`, or `log_inprogress_FIRST` while it grows. Ratis
+/// starts a new file for each term. We read and write the format ourselves because a replica's log
+/// must be measured, lent and extended while Ratis is not running it.
+///
+/// ```
+/// "RaftLog1" | (varint length | LogEntryProto | CRC32C of those two)* | zeros
+/// ```
+record LogFile(Path path, long first, boolean open) {
+  private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
+  private static final Pattern NAME =
+      Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-\\d+)");
+
+  /// The entries up to the first that is bad.
+  ///
+  /// @param corrupt whether a bad one was written in full. A write torn by a crash instead ends in
+  ///   zeros or at the end of the file, and was never acknowledged
+  record Content(List<LogEntryProto> entries, boolean corrupt) {}
+
+  /// In order of first index, and a closed file before an open one of the same.
+  static List<LogFile> all(Path directory) throws IOException {
+    var found = new ArrayList<LogFile>();
+    for (Path path : Disk.list(directory)) {
+      Matcher name = NAME.matcher(Disk.name(path));
+      if (name.matches()) {
+        boolean open = name.group(1) != null;
+        found.add(new LogFile(path, Long.parseLong(name.group(open ? 1 : 2)), open));
+      }
+    }
+    found.sort(Comparator.comparingLong(LogFile::first).thenComparing(LogFile::open));
+    return found;
+  }
+
+  /// Writes consecutive entries of one term as a closed file. The caller syncs the directory.
+  static LogFile write(Path directory, List<LogEntryProto> entries) throws IOException {
+    var buffer = ByteBuffer.allocate(Math.toIntExact(bytesFor(entries))).put(HEADER);
+    for (LogEntryProto entry : entries) {
+      int start = buffer.position();
+      int length = framedBytes(entry);
+      CodedOutputStream.newInstance(buffer.array(), start, length).writeMessageNoTag(entry);
+      buffer.position(start + length).putInt(checksum(buffer.array(), start, length));
+    }
+    LogFile file = closed(directory, entries.getFirst().getIndex(), entries.getLast().getIndex());
+    Disk.replace(file.path, buffer.array());
+    return file;
+  }
+
+  static LogFile closed(Path directory, long first, long last) {
+    return new LogFile(directory.resolve("log_" + first + "-" + last), first, false);
+  }
+
+  /// The length of a file that holds just these entries.
+  static long bytesFor(List<LogEntryProto> entries) {
+    return HEADER.length + entries.stream().mapToLong(e -> framedBytes(e) + Integer.BYTES).sum();
+  }
+
+  Content read() throws IOException {
+    return parse(Files.readAllBytes(path), first);
+  }
+
+  static Content parse(byte[] bytes, long first) {
+    var entries = new ArrayList<LogEntryProto>();
+    if (!Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
+      return new Content(entries, !zerosFrom(bytes, HEADER.length));
+    }
+    int at = HEADER.length;
+    try {
+      while (at < bytes.length && bytes[at] != 0) {
+        var in = CodedInputStream.newInstance(bytes, at, bytes.length - at);
+        long end = Integer.toUnsignedLong(in.readRawVarint32()) + at + in.getTotalBytesRead();
+        if (end + Integer.BYTES > bytes.length) {
+          return new Content(entries, false);
+        }
+        if (ByteBuffer.wrap(bytes).getInt((int) end) != checksum(bytes, at, (int) end - at)) {
+          return new Content(entries, !zerosFrom(bytes, (int) end + Integer.BYTES - 1));
+        }
+        int body = at + in.getTotalBytesRead();
+        LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, (int) end - body);
+        if (entry.getIndex() != first + entries.size()) {
+          return new Content(entries, true);
+        }
+        entries.add(entry);
+        at = (int) end + Integer.BYTES;
+      }
+    } catch (IOException unparsable) {
+      return new Content(entries, !zerosFrom(bytes, at + Integer.BYTES));
+    }
+    return new Content(entries, !zerosFrom(bytes, at));
+  }
+
+  private static int framedBytes(LogEntryProto entry) {
+    return CodedOutputStream.computeMessageSizeNoTag(entry);
+  }
+
+  private static int checksum(byte[] bytes, int start, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, start, length);
+    return (int) checksum.getValue();
+  }
+
+  private static boolean zerosFrom(byte[] bytes, int start) {
+    for (int at = start; at < bytes.length; at++) {
+      if (bytes[at] != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

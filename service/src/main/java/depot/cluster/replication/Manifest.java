@@ -1,0 +1,89 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+
+/// What a checkpoint consists of. Stored as 64 hexadecimal digits of SHA-256, then the JSON that
+/// they cover.
+record Manifest(int format, Position position, Membership members, List<Item> items) {
+  static final int FORMAT = 1;
+  private static final int DIGEST_DIGITS = 64;
+
+  /// One of the state machine's files. The digest names its content, on any replica.
+  record Item(String name, long bytes, String digest) {
+    Item {
+      if (!name.matches("[^/\\\\\\x00]+") || name.matches("\\.\\.?")) {
+        throw new IllegalArgumentException("'%s' is not a plain file name".formatted(name));
+      }
+      if (bytes < 0 || !digest.matches("[0-9a-f]{64}")) {
+        throw new IllegalArgumentException("%d bytes with digest '%s'".formatted(bytes, digest));
+      }
+    }
+
+    static Item describe(Path file) throws IOException {
+      MessageDigest digest = sha256();
+      var buffer = new byte[64 << 10];
+      long bytes = 0;
+      try (InputStream in = Files.newInputStream(file)) {
+        for (int read; (read = in.read(buffer)) >= 0; bytes += read) {
+          digest.update(buffer, 0, read);
+        }
+      }
+      return new Item(Disk.name(file), bytes, HexFormat.of().formatHex(digest.digest()));
+    }
+
+    boolean describes(Path file) throws IOException {
+      return sizedLike(file) && describe(file).digest.equals(digest);
+    }
+
+    boolean sizedLike(Path file) throws IOException {
+      return Files.isRegularFile(file) && Files.size(file) == bytes;
+    }
+  }
+
+  Manifest {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("checkpoint format %d, not %d".formatted(format, FORMAT));
+    }
+    requireNonNull(position, "position");
+    requireNonNull(members, "members");
+    items = List.copyOf(items);
+  }
+
+  byte[] encode() {
+    byte[] json = Json.encode(this);
+    return ByteBuffer.allocate(DIGEST_DIGITS + json.length).put(digestOf(json)).put(json).array();
+  }
+
+  static Manifest decode(byte[] stored) throws IOException {
+    byte[] json = Arrays.copyOfRange(stored, Math.min(DIGEST_DIGITS, stored.length), stored.length);
+    if (!Arrays.equals(digestOf(json), Arrays.copyOf(stored, DIGEST_DIGITS))) {
+      throw new IOException("a manifest of %d bytes fails its checksum".formatted(stored.length));
+    }
+    return Json.decode(json, Manifest.class);
+  }
+
+  /// The SHA-256 of `content`, in hexadecimal digits.
+  static byte[] digestOf(byte[] content) {
+    return HexFormat.of().formatHex(sha256().digest(content)).getBytes(UTF_8);
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.nio.NioEventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
+import org.apache.ratis.util.ProtoUtils;
+
+/// Assembles a node's replication, and routes each call from a peer to its replica.
+final class RatisReplication implements Replication {
+  private static final int MAX_LOANS = 3;
+  private static final Duration LOAN_PATIENCE = Duration.ofSeconds(5);
+
+  private final Path root;
+  private final EventLoopGroup loop;
+  private final Engine engine;
+  private final Listener listener = new Listener();
+  private final Semaphore loans = new Semaphore(MAX_LOANS, true);
+  private final Map<String, HostedReplica> byName = new ConcurrentHashMap<>();
+  private final Map<RaftGroupId, HostedReplica> byId = new ConcurrentHashMap<>();
+
+  private RatisReplication(Settings settings) throws IOException {
+    root = settings.directory();
+    Disk.createDirectories(root);
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+    var factory = new DefaultThreadFactory("replication", true);
+    loop = new NioEventLoopGroup(threads, factory);
+    engine = new Engine(settings, new Dialer(settings.self(), settings.secret(), loop));
+  }
+
+  static Replication start(Settings settings) throws IOException {
+    var replication = new RatisReplication(settings);
+    try {
+      replication.route();
+      replication.listener.start(settings, replication.loop, replication.engine.dialer::announce);
+      return replication;
+    } catch (IOException e) {
+      replication.close();
+      throw e;
+    }
+  }
+
+  private void route() {
+    listener.on(Call.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
+    listener.on(Call.VOTE, call -> serving(call.getServerRequest()).vote(call));
+    listener.on(Call.TAKE_OVER, call -> serving(call.getServerRequest()).takeOver(call));
+    listener.on(Call.STANDINGS, this::standings);
+    listener.on(Call.INVITE, call -> hosted(call.group()).invite(call.leader()));
+    listener.on(
+        Call.OVERTAKEN,
+        call -> {
+          hosted(call.group()).overtake();
+          return true;
+        });
+    listener.on(Call.MANIFEST, group -> hosted(group).facade().manifest());
+    lend(Call.ENTRIES, call -> hosted(call.group()).facade().entriesAfter(call.position()));
+    lend(
+        Call.FILE,
+        call ->
+            BytesValue.of(
+                hosted(call.group()).facade().donor().piece(call.digest(), call.offset())));
+  }
+
+  /// Bounds the memory that peers' copies take up here.
+  private <Q, R> void lend(Call<Q, R> call, Listener.Handler<Q, R> handler) {
+    listener.on(
+        call,
+        request -> {
+          try {
+            if (!loans.tryAcquire(LOAN_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+              throw new IOException("busy with other copies");
+            }
+          } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+          }
+          try {
+            return handler.answer(request);
+          } finally {
+            loans.release();
+          }
+        });
+  }
+
+  private RunningReplica serving(RaftRpcRequestProto header) throws IOException {
+    RaftGroupId id = ProtoUtils.toRaftGroupId(header.getRaftGroupId());
+    return find(byId, id).facade().serving();
+  }
+
+  private HostedReplica hosted(String group) throws IOException {
+    return find(byName, group);
+  }
+
+  private static <K> HostedReplica find(Map<K, HostedReplica> replicas, K group)
+      throws IOException {
+    return Optional.ofNullable(replicas.get(group))
+        .orElseThrow(() -> new IOException(group + " is not hosted here"));
+  }
+
+  private Call.Standings standings(Call.Groups groups) {
+    var answers = new TreeMap<String, Standing>();
+    for (String group : groups.names()) {
+      HostedReplica replica = byName.get(group);
+      (replica == null ? Home.of(root, group).retirement() : replica.facade().standing())
+          .ifPresent(standing -> answers.put(group, standing));
+    }
+    return new Call.Standings(answers);
+  }
+
+  @Override
+  public Replica host(String group, List<Peer> members, StateMachine machine) {
+    Home home = Home.of(root, group);
+    var replica = new HostedReplica(engine, home, members, machine);
+    if (byName.putIfAbsent(group, replica) != null) {
+      throw new IllegalStateException(group + " is already hosted");
+    }
+    byId.put(home.id(), replica);
+    engine.hostedGroups.incrementAndGet();
+    replica.start();
+    return replica;
+  }
+
+  @Override
+  public List<String> stored() throws IOException {
+    return Disk.list(root).stream()
+        .filter(directory -> new Home(Disk.name(directory), directory).holdsReplica())
+        .map(Disk::name)
+        .toList();
+  }
+
+  @Override
+  public void discard(String group, List<Peer> successors) throws IOException {
+    Home home = Home.of(root, group);
+    HostedReplica replica = byId.remove(home.id());
+    try {
+      if (replica != null) {
+        engine.hostedGroups.decrementAndGet();
+        replica.close();
+        replica.awaitClosed();
+      }
+      home.retire(successors);
+    } finally {
+      byName.remove(group, replica);
+    }
+  }
+
+  @Override
+  public void locate(Peer peer) {
+    engine.dialer.locate(peer);
+  }
+
+  @Override
+  public void declareLost(String peerId) {
+    engine.rollCall.declareLost(peerId);
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    byName.values().forEach(HostedReplica::close);
+    byName.values().forEach(HostedReplica::awaitClosed);
+    engine.close();
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,141 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/// Takes a stopped replica from whatever is on its disk to the point where Ratis may run it. Each
+/// [attempt][#attempt] asks the peers anew, so a floor that falls is followed down.
+final class Recovery {
+  /// How an attempt ended.
+  sealed interface Progress {}
+
+  record Ready(long floorTerm) implements Progress {}
+
+  record Held(ReplicaStatus.Phase phase, String detail) implements Progress {}
+
+  /// What the replica shows to peers and operators meanwhile.
+  interface Window {
+    void show(Standing standing, boolean lendsCheckpoint);
+
+    void show(Held held);
+  }
+
+  private final Engine engine;
+  private final StoredReplica stored;
+  private final List<Peer> hints;
+  private final Window window;
+  private final String self;
+
+  /// Present if this process ran the replica before, and the disk still has all that it synced.
+  /// Then nothing was forgotten, and this takes the place of the peers that don't answer.
+  private final Optional<Position> remembered;
+
+  private final long rememberedTerm;
+
+  /// @param earlierRun the term and synced index at which the replica stopped, in this process
+  Recovery(
+      Engine engine,
+      StoredReplica stored,
+      List<Peer> hints,
+      Optional<Position> earlierRun,
+      Window window)
+      throws IOException {
+    this.engine = engine;
+    this.stored = stored;
+    this.hints = hints;
+    this.window = window;
+    this.self = engine.self.id();
+    Position last = stored.log().last();
+    remembered = earlierRun.filter(run -> run.index() <= last.index()).map(_ -> last);
+    rememberedTerm = earlierRun.map(Position::term).orElse(0L);
+    refuseToLoseTheOnlyCopy();
+    stored.log().tidy();
+  }
+
+  private void refuseToLoseTheOnlyCopy() throws IOException {
+    if (stored.log().corrupt()
+        && stored.standing().members().consistsOf(self)
+        && !engine.rollCall.lost(self)) {
+      throw new IOException(
+          "the only copy of the log is corrupt after entry %d; declaring %s lost gives up the rest"
+              .formatted(stored.log().last().index(), self));
+    }
+  }
+
+  /// @param inviter the leader that is waiting to add this replica, if any
+  Progress attempt(Optional<String> inviter) throws IOException, InterruptedException {
+    Standing own = publish();
+    List<Peer> known = Stream.concat(hints.stream(), own.members().everyone().stream()).toList();
+    Map<String, Standing> answers = engine.rollCall.ask(stored.home().group(), known);
+    var gate = new RestartGate(self, hints, own, answers, engine.rollCall::lost);
+    if (gate.unfounded()) {
+      stored.found(hints);
+      return new Ready(Position.GENESIS.term());
+    }
+    if (gate.members().current().isEmpty()) {
+      return waiting("%s to found the group, or one that holds it", hints);
+    }
+    if (remembered.isEmpty() && !gate.awaited().isEmpty()) {
+      return waiting("%s, since this disk may have gone back", gate.awaited());
+    }
+    if (!gate.members().includes(self) && inviter.filter(answers::containsKey).isEmpty()) {
+      return new Held(ReplicaStatus.Phase.OUTSIDE, "the members are " + gate.members().everyone());
+    }
+    Position floor = gate.floorEntry();
+    catchUp(gate, remembered.filter(floor::precedes).orElse(floor));
+    return new Ready(Math.max(rememberedTerm, gate.floorTerm()));
+  }
+
+  private static Held waiting(String forWhat, List<?> peers) {
+    return new Held(ReplicaStatus.Phase.WAITING, "waiting for " + forWhat.formatted(peers));
+  }
+
+  private Standing publish() {
+    Standing own = stored.standing();
+    if (stored.blank()) {
+      boolean member = Membership.of(hints).includes(self);
+      own = Standing.withNothing(member ? Standing.Kind.BLANK : Standing.Kind.ELSEWHERE, hints);
+    }
+    window.show(own, stored.whole());
+    return own;
+  }
+
+  private void catchUp(RestartGate gate, Position floor) throws IOException, InterruptedException {
+    var failures = new ArrayList<String>();
+    for (Map.Entry<String, Standing> holder : gate.holders()) {
+      Position theirs = holder.getValue().last();
+      // A repair must not trade this checkpoint for a log that ends before it.
+      boolean helps =
+          stored.whole()
+              ? stored.log().last().precedes(theirs)
+              : !theirs.precedes(stored.checkpointPosition());
+      if (helps) {
+        copy(holder.getKey(), theirs).ifPresent(failures::add);
+      }
+    }
+    if (!stored.whole() && gate.members().everyone().size() - 1 <= gate.holders().size()) {
+      stored.reexamine();
+    }
+    if (!stored.whole() || stored.log().last().precedes(floor)) {
+      throw new IOException(
+          "no peer could supply the group up to %s %s".formatted(floor, failures));
+    }
+  }
+
+  private Optional<String> copy(String donor, Position target) throws InterruptedException {
+    String why = stored.damage().map(damage -> ", to repair: " + damage).orElse("");
+    window.show(new Held(ReplicaStatus.Phase.COPYING, "copying from " + donor + why));
+    try {
+      new CatchUp(engine.dialer, engine.transfers, stored, donor).reach(target);
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e.toString());
+    } finally {
+      publish();
+    }
+  }
+}

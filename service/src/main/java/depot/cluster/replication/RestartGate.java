@@ -1,0 +1,100 @@
+package depot.cluster.replication;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Guard 1. Raft assumes that a disk never goes back, and a replica can't tell that its own has. So
+/// on every start it finds the *floor*: the highest term and the most advanced log among its peers.
+/// Whatever it once acknowledged, or whomever it voted for, the other party still knows. It copies
+/// the log up to the floor and takes the floor's term before Ratis runs it, and so before any vote.
+///
+/// It needs every other member, not a majority: the one that is silent may be a leader or a
+/// candidate that is still counting on the forgotten reply. And it takes the members from the most
+/// advanced log, since its own may list former ones.
+///
+/// @param hints the members that the node was told of
+/// @param answers one round of answers, by peer id
+/// @param lost the peers that an operator has waived
+record RestartGate(
+    String self,
+    List<Peer> hints,
+    Standing own,
+    Map<String, Standing> answers,
+    Predicate<String> lost) {
+
+  /// Whether this is a new group, and not an emptied disk: all its members say they have nothing.
+  boolean unfounded() {
+    return own.kind() == Standing.Kind.BLANK
+        && holders().isEmpty()
+        && others(hints).map(answers::get).allMatch(this::agreesToFound);
+  }
+
+  private boolean agreesToFound(@Nullable Standing answer) {
+    return answer != null
+        && answer.kind() == Standing.Kind.BLANK
+        && ids(answer.members().current()).equals(ids(hints));
+  }
+
+  Membership members() {
+    return everyStanding()
+        .filter(standing -> standing.kind() == Standing.Kind.HOLDING)
+        .filter(standing -> !standing.members().current().isEmpty())
+        .max(Comparator.comparing(Standing::last))
+        .map(Standing::members)
+        .orElse(Membership.UNKNOWN);
+  }
+
+  /// The peers whose answers are still needed.
+  List<String> awaited() {
+    Membership members = members();
+    if (members.consistsOf(self)) {
+      // The disk may date from before the group grew, when only the hints can tell.
+      return others(hints).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
+    }
+    // An outsider has promised nothing, unless a change that a majority has seen let it in.
+    if (!members.includes(self) && members.majority(peer -> heard(peer.id()))) {
+      return List.of();
+    }
+    return others(members.everyone()).filter(id -> !heard(id)).toList();
+  }
+
+  private boolean heard(String id) {
+    Standing answer = answers.get(id);
+    return lost.test(id) || (answer != null && answer.kind() != Standing.Kind.ELSEWHERE);
+  }
+
+  long floorTerm() {
+    return everyStanding().mapToLong(Standing::term).max().orElseThrow();
+  }
+
+  Position floorEntry() {
+    return everyStanding().map(Standing::last).max(Comparator.naturalOrder()).orElseThrow();
+  }
+
+  /// The peers that hold something, most advanced first.
+  List<Map.Entry<String, Standing>> holders() {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue().kind() == Standing.Kind.HOLDING)
+        .sorted(Comparator.comparing(e -> e.getValue().last(), Comparator.reverseOrder()))
+        .toList();
+  }
+
+  private Stream<Standing> everyStanding() {
+    return Stream.concat(Stream.of(own), answers.values().stream());
+  }
+
+  private Stream<String> others(List<Peer> peers) {
+    return ids(peers).stream().filter(id -> !id.equals(self));
+  }
+
+  private static Set<String> ids(List<Peer> peers) {
+    return peers.stream().map(Peer::id).collect(Collectors.toCollection(TreeSet::new));
+  }
+}

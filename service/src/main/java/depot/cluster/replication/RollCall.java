@@ -1,0 +1,96 @@
+package depot.cluster.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/// Asks peers for their standing. The questions of all this node's groups for one peer travel
+/// together, and always leave after they were asked: no answer is stale.
+final class RollCall {
+  private static final Duration GATHERING = Duration.ofMillis(20);
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  private static final int MAX_PEERS = 64;
+
+  private record Batch(Set<String> groups, CompletableFuture<Map<String, Standing>> answers) {}
+
+  private final Dialer dialer;
+  private final String self;
+  private final Set<String> lost = ConcurrentHashMap.newKeySet();
+  private final Map<String, Batch> gathering = new HashMap<>();
+
+  RollCall(Dialer dialer, String self) {
+    this.dialer = dialer;
+    this.self = self;
+  }
+
+  void declareLost(String id) {
+    lost.add(id);
+  }
+
+  boolean lost(String id) {
+    return lost.contains(id);
+  }
+
+  /// The answers, by id, of these peers and of all that they name in turn.
+  Map<String, Standing> ask(String group, Collection<Peer> known) {
+    var answers = new TreeMap<String, Standing>();
+    var asked = new HashSet<>(Set.of(self));
+    for (var next = List.copyOf(known); !next.isEmpty() && asked.size() < MAX_PEERS; ) {
+      dialer.suggest(next);
+      var pending = new TreeMap<String, CompletableFuture<Map<String, Standing>>>();
+      next.stream().map(Peer::id).filter(asked::add).forEach(id -> pending.put(id, add(id, group)));
+      var named = new ArrayList<Peer>();
+      pending.forEach((id, batch) -> {
+        Standing answer = batch.join().get(group);
+        if (answer != null) {
+          answers.put(id, answer);
+          named.addAll(answer.members().everyone());
+        }
+      });
+      next = named;
+    }
+    return answers;
+  }
+
+  private synchronized CompletableFuture<Map<String, Standing>> add(String id, String group) {
+    Batch batch = gathering.get(id);
+    if (batch == null) {
+      batch = new Batch(new TreeSet<>(), new CompletableFuture<>());
+      gathering.put(id, batch);
+      CompletableFuture.delayedExecutor(
+              GATHERING.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+          .execute(() -> send(id));
+    }
+    batch.groups.add(group);
+    return batch.answers;
+  }
+
+  private synchronized Batch take(String id) {
+    return requireNonNull(gathering.remove(id));
+  }
+
+  private void send(String id) {
+    Batch batch = take(id);
+    try {
+      var question = new Call.Groups(List.copyOf(batch.groups));
+      Map<String, Standing> answers = dialer.call(id, Call.STANDINGS, question, PATIENCE).byGroup();
+      lost.remove(id);
+      batch.answers.complete(answers);
+    } catch (IOException | RuntimeException silence) {
+      batch.answers.complete(Map.of());
+    }
+  }
+}

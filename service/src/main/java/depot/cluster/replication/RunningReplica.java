@@ -1,0 +1,147 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.apache.ratis.util.LifeCycle;
+
+/// One run of a replica inside Ratis, from passing the gate until it stops.
+final class RunningReplica {
+  /// Ratis checks its majority only when idle, so a leader that can't hear would stay under load.
+  private static final Duration LONELINESS = Duration.ofSeconds(3);
+
+  private static final Duration DRAIN_STEP = Duration.ofMillis(20);
+  private static final int MAX_DRAIN_STEPS = 250;
+
+  private final Engine engine;
+  private final Applier applier;
+  private final RaftServer.Division division;
+  private final Intake intake;
+  private final Requests requests;
+
+  RunningReplica(Engine engine, Applier applier) throws IOException {
+    this.engine = engine;
+    this.applier = applier;
+    this.division = engine.start(applier);
+    this.intake = new Intake(division, applier);
+    this.requests = new Requests(engine, division, this::leader);
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  Requests requests() {
+    return requests;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  RaftLog log() {
+    return division.getRaftLog();
+  }
+
+  Membership members() {
+    return Membership.of(division.getRaftConf());
+  }
+
+  boolean alive() {
+    return division.getInfo().isAlive() && log().isOpened();
+  }
+
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
+    if (!request.getPreVote()) {
+      // Ratis has renamed its vote into place, but syncs no directory.
+      Disk.sync(applier.home().log());
+    }
+    return reply;
+  }
+
+  StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return division.getRaftServer().startLeaderElection(request);
+  }
+
+  /// The entry is read first, so that the term and the members are at least as new.
+  Standing standing() {
+    TermIndex entry = log().getLastEntryTermIndex();
+    Position last = entry == null ? applier.checkpoint().position() : Position.of(entry);
+    return new Standing(
+        Standing.Kind.HOLDING, division.getInfo().getCurrentTerm(), last, members());
+  }
+
+  Optional<Peer> leader() {
+    RaftPeerId id = division.getInfo().getLeaderId();
+    if (id == null || (id.equals(division.getId()) && !division.getInfo().isLeaderReady())) {
+      return Optional.empty();
+    }
+    return members().find(id.toString()).map(engine.dialer::located);
+  }
+
+  ReplicaStatus status() {
+    boolean leading = division.getInfo().isLeaderReady();
+    List<Peer> members = members().everyone().stream().map(engine.dialer::located).toList();
+    var followers = new ArrayList<ReplicaStatus.Follower>();
+    for (Peer member : members) {
+      Feeder feeder = applier.feeders().get(member.id());
+      if (leading && feeder != null) {
+        long lag = log().getFlushIndex() - feeder.getFollower().getMatchIndex();
+        followers.add(new ReplicaStatus.Follower(member, Math.max(0, lag), feeder.silence()));
+      }
+    }
+    return new ReplicaStatus(
+        leading ? ReplicaStatus.Phase.LEADING : ReplicaStatus.Phase.FOLLOWING,
+        "",
+        leader(),
+        members,
+        division.getInfo().getCurrentTerm(),
+        division.getInfo().getLastAppliedIndex(),
+        followers);
+  }
+
+  /// Gets Ratis out of the two states that it would not leave by itself.
+  void tend() throws IOException {
+    Membership members = members();
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+        && members.includes(engine.self.id())) {
+      intake.awaken();
+    }
+    if (division.getInfo().isLeader() && !members.majority(this::present)) {
+      applier.feeders().values().forEach(Feeder::resign);
+    }
+  }
+
+  private boolean present(Peer member) {
+    Feeder feeder = applier.feeders().get(member.id());
+    return feeder == null || feeder.absence().compareTo(LONELINESS) < 0;
+  }
+
+  /// @return the last index that this run may have acknowledged, and the term that it reached
+  Position stop() {
+    requests.close();
+    applier.stop();
+    // Ratis closes safely only once its threads have run out of entries.
+    int steps = 0;
+    do {
+      Uninterruptibles.sleepUninterruptibly(DRAIN_STEP);
+    } while (alive()
+        && division.getInfo().getLastAppliedIndex() < log().getLastCommittedIndex()
+        && ++steps < MAX_DRAIN_STEPS);
+    engine.stop(applier.home());
+    return new Position(division.getInfo().getCurrentTerm(), log().getFlushIndex());
+  }
+}

@@ -1,0 +1,64 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/// Decides when a running replica takes a checkpoint, and when it drops what came before.
+final class Trimmer {
+  /// A restart replays at most about this much.
+  static final long BUSY_BYTES = 16 << 20;
+
+  private static final long QUIET_BYTES = 1 << 20;
+  private static final long QUIET_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /// For so long after a checkpoint, a follower that is a little behind still finds its entries.
+  private static final long GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /// A peer's copy holds back trimming, but no more than this.
+  private static final int MAX_KEPT = 64;
+
+  private record Taken(Checkpoint checkpoint, long atNanos) {}
+
+  private final Applier applier;
+  private final RaftLog log;
+  private final Donor donor;
+  private final Deque<Taken> untrimmed = new ArrayDeque<>();
+  private long takenAtNanos = System.nanoTime();
+
+  Trimmer(Applier applier, RaftLog log, Donor donor) {
+    this.applier = applier;
+    this.log = log;
+    this.donor = donor;
+    untrimmed.add(new Taken(applier.checkpoint(), takenAtNanos));
+  }
+
+  void tend(boolean requested) throws IOException {
+    long bytes = applier.uncheckpointedBytes();
+    boolean quiet = System.nanoTime() - takenAtNanos >= QUIET_NANOS;
+    if (requested || bytes >= (quiet ? QUIET_BYTES : BUSY_BYTES)) {
+      applier.takeCheckpoint();
+      takenAtNanos = System.nanoTime();
+      untrimmed.add(new Taken(applier.checkpoint(), takenAtNanos));
+    }
+    while (!untrimmed.isEmpty() && expired(untrimmed.getFirst())) {
+      trimTo(untrimmed.removeFirst().checkpoint);
+    }
+  }
+
+  private boolean expired(Taken oldest) {
+    if (donor.lending()) {
+      return untrimmed.size() > MAX_KEPT;
+    }
+    return untrimmed.size() > 2 || System.nanoTime() - oldest.atNanos >= GRACE_NANOS;
+  }
+
+  /// The checkpoint's own entry stays, as the predecessor that followers compare.
+  @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failure; the next purge repeats it.
+  private void trimTo(Checkpoint checkpoint) throws IOException {
+    checkpoint.deletePredecessors(applier.home().directory());
+    log.purge(checkpoint.position().index() - 1);
+  }
+}

@@ -1,0 +1,60 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/// A state machine that keeps every command. A checkpoint adds one immutable file and links the
+/// earlier ones, as a partition does. The empty command changes nothing.
+final class Diary implements StateMachine {
+  private final Path directory;
+  private final List<String> lines = new ArrayList<>();
+  private int filed;
+  volatile boolean failing;
+
+  Diary(Path directory) {
+    this.directory = directory;
+  }
+
+  synchronized List<String> lines() {
+    return List.copyOf(lines);
+  }
+
+  @Override
+  public synchronized void restore(Path checkpoint) throws IOException {
+    Disk.deleteTree(directory);
+    Files.createDirectories(directory);
+    lines.clear();
+    for (Path file : Disk.list(checkpoint)) {
+      lines.addAll(Files.readAllLines(Files.createLink(directory.resolve(Disk.name(file)), file)));
+    }
+    filed = lines.size();
+  }
+
+  /// Keeps the text up to the first space, and replies with the number of lines.
+  @Override
+  public synchronized byte[] apply(byte[] command) throws IOException {
+    if (failing) {
+      throw new IOException("No space left on device");
+    }
+    if (command.length > 0) {
+      lines.add(new String(command, UTF_8).split(" ", 2)[0]);
+    }
+    return Integer.toString(lines.size()).getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized void checkpoint(Path into) throws IOException {
+    if (filed < lines.size()) {
+      Files.write(directory.resolve("%09d".formatted(filed)), lines.subList(filed, lines.size()));
+      filed = lines.size();
+    }
+    for (Path file : Disk.list(directory)) {
+      Files.createLink(into.resolve(Disk.name(file)), file);
+    }
+  }
+}

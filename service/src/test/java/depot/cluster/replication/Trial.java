@@ -1,0 +1,258 @@
+package depot.cluster.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Nodes in this process, with real sockets and disks, that host one group. Each pair is joined by
+/// a [Link] in each direction.
+final class Trial implements AutoCloseable {
+  static final String GROUP = "diary";
+  static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  /// Long enough for several elections, had they been possible.
+  private static final Duration A_WHILE = Duration.ofSeconds(3);
+
+  private final Map<String, Node> nodes = new TreeMap<>();
+  private final Map<List<String>, Link> links = new HashMap<>();
+  private final List<String> acknowledged = new CopyOnWriteArrayList<>();
+  private final AtomicInteger serial = new AtomicInteger();
+
+  final class Node {
+    final Peer peer;
+    final Path directory;
+    final Diary diary;
+    List<Peer> hints = List.of();
+    Optional<String> secret = Optional.of("shared");
+    volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    private volatile @Nullable Replication replication;
+    private volatile @Nullable Replica replica;
+
+    Node(String id, Path root) {
+      peer = new Peer(id, "127.0.0.1:1");
+      directory = root.resolve(id);
+      diary = new Diary(root.resolve(id + "-diary"));
+    }
+
+    void listen() throws IOException {
+      for (int attempt = 0; replication == null; attempt++) {
+        try (var probe = new ServerSocket(0)) {
+          bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
+        }
+        try {
+          replication = Replication.start(new Replication.Settings(peer, bind, directory, secret));
+        } catch (IOException portTaken) {
+          assertThat(attempt).as("%s", portTaken).isLessThan(3);
+        }
+      }
+      for (Node other : nodes.values()) {
+        replication().locate(new Peer(other.id(), link(this, other).address()));
+      }
+    }
+
+    void start() throws IOException {
+      listen();
+      replica = replication().host(GROUP, hints, diary);
+    }
+
+    void stop() {
+      Replication running = replication;
+      replica = null;
+      replication = null;
+      if (running != null) {
+        running.close();
+      }
+    }
+
+    String id() {
+      return peer.id();
+    }
+
+    Replication replication() {
+      return requireNonNull(replication);
+    }
+
+    Replica replica() {
+      return requireNonNull(replica);
+    }
+
+    ReplicaStatus.Phase phase() {
+      Replica hosted = replica;
+      return hosted == null ? ReplicaStatus.Phase.FAILED : hosted.status().phase();
+    }
+
+    Home home() {
+      return Home.of(directory, GROUP);
+    }
+
+    /// Copies the disk, and returns what puts the copy back.
+    Callable<Path> backUp() throws IOException {
+      Path copy = directory.resolveSibling(id() + "-backup");
+      try (var paths = Files.walk(directory)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, copy.resolve(directory.relativize(path)));
+        }
+      }
+      return () -> {
+        wipe();
+        return Files.move(copy, directory);
+      };
+    }
+
+    void wipe() throws IOException {
+      Disk.deleteTree(directory);
+    }
+  }
+
+  /// Starts the first `members` of `count` nodes, and waits until they run.
+  Trial(Path root, int members, int count) throws IOException {
+    for (char id = 'a'; id < 'a' + count; id++) {
+      nodes.put(String.valueOf(id), new Node(String.valueOf(id), root));
+    }
+    List<Node> founders = nodes().subList(0, members);
+    for (Node from : nodes()) {
+      from.hints = peers(founders);
+      for (Node to : nodes()) {
+        links.put(List.of(from.id(), to.id()), new Link(() -> to.bind));
+      }
+    }
+    for (Node founder : founders) {
+      founder.start();
+    }
+    eventually(() -> founders.stream().allMatch(node -> node.phase().running()));
+  }
+
+  static List<Peer> peers(List<Node> nodes) {
+    return nodes.stream().map(node -> node.peer).toList();
+  }
+
+  static void eventually(Callable<Boolean> condition) {
+    await().pollInterval(Duration.ofMillis(20)).atMost(PATIENCE).until(condition);
+  }
+
+  static void forAWhile(Callable<Boolean> condition) throws Exception {
+    for (long end = System.nanoTime() + A_WHILE.toNanos(); System.nanoTime() < end; ) {
+      assertThat(condition.call()).isTrue();
+      Thread.sleep(20);
+    }
+  }
+
+  List<Node> nodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  Node node(String id) {
+    return requireNonNull(nodes.get(id));
+  }
+
+  Link link(Node from, Node to) {
+    return requireNonNull(links.get(List.of(from.id(), to.id())));
+  }
+
+  void isolate(Node node, boolean cut) {
+    for (Node other : nodes()) {
+      link(node, other).cut(cut);
+      link(other, node).cut(cut);
+    }
+  }
+
+  Node leader() {
+    return request(replica -> replica.submit(new byte[0], Duration.ofSeconds(2)));
+  }
+
+  List<Node> followers() {
+    Node leader = leader();
+    return nodes().stream().filter(n -> !n.equals(leader) && n.phase().running()).toList();
+  }
+
+  /// Repeats a request on whichever node leads, and returns the one that carried it out.
+  Node request(Function<Replica, CompletableFuture<Reply>> request) {
+    var done = new AtomicReference<Node>();
+    Callable<Boolean> attempt =
+        () -> {
+          for (Node node : nodes()) {
+            Replica replica = node.replica;
+            if (replica != null && request.apply(replica).join() instanceof Reply.Done) {
+              done.set(node);
+              return true;
+            }
+          }
+          return false;
+        };
+    await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(20))
+        .atMost(PATIENCE)
+        .until(attempt);
+    return requireNonNull(done.get());
+  }
+
+  void write(int lines, int paddingBytes) {
+    for (int i = 0; i < lines; i++) {
+      String line = "line" + serial.incrementAndGet();
+      byte[] command = (line + " " + "x".repeat(paddingBytes)).getBytes(UTF_8);
+      request(replica -> replica.submit(command, Duration.ofSeconds(2)));
+      acknowledged.add(line);
+    }
+  }
+
+  void write(int lines) {
+    write(lines, 0);
+  }
+
+  void changeMembers(Node... members) {
+    request(replica -> replica.changeMembers(peers(List.of(members)), Duration.ofSeconds(5)));
+  }
+
+  /// The group takes a write, and then these nodes all hold the same, acknowledged lines included.
+  void assertNothingLost(List<Node> members) {
+    write(1);
+    String last = acknowledged.getLast();
+    for (Node node : members) {
+      eventually(() -> node.phase().running() && node.diary.lines().contains(last));
+      assertThat(node.diary.lines()).as(node.id()).containsSubsequence(acknowledged);
+    }
+    eventually(() -> members.stream().map(node -> node.diary.lines()).distinct().count() == 1);
+  }
+
+  void assertNothingLost() {
+    assertNothingLost(nodes());
+  }
+
+  void stopAll() {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes().forEach(node -> threads.execute(node::stop));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAll();
+    for (Link link : links.values()) {
+      link.close();
+    }
+  }
+}
