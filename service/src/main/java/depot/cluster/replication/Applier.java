@@ -100,9 +100,12 @@ final class Applier extends BaseStateMachine {
 
   /// Returns when the state machine is idle. It gets no more commands from this run.
   void stop() {
-    stopped = true;
     machineLock.lock();
-    machineLock.unlock();
+    try {
+      stopped = true;
+    } finally {
+      machineLock.unlock();
+    }
   }
 
   /// Commands wait only while the state machine writes its files, not while they are synced.
