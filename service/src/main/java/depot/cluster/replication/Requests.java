@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -33,7 +32,7 @@ final class Requests {
   private final RaftServer.Division division;
   private final Supplier<Optional<Peer>> leader;
   private final Allowance allowance;
-  private final Set<CompletableFuture<Reply>> pending = ConcurrentHashMap.newKeySet();
+  private final Map<Request, CompletableFuture<Reply>> pending = new ConcurrentHashMap<>();
 
   /// Ratis may block the thread that submits, and closes the group if that thread is interrupted.
   private final ExecutorService submitter =
@@ -108,7 +107,7 @@ final class Requests {
 
   void close() {
     submitter.shutdown();
-    pending.forEach(reply -> reply.complete(new Reply.Unavailable("the replica stopped")));
+    pending.values().forEach(reply -> reply.complete(new Reply.Unavailable("the replica stopped")));
   }
 
   private RaftGroupId groupId() {
@@ -117,13 +116,13 @@ final class Requests {
 
   private CompletableFuture<Reply> send(Request request) {
     var reply = new CompletableFuture<Reply>();
-    pending.add(reply);
+    pending.put(request, reply);
     try {
       submitter.execute(() -> relay(request, reply));
     } catch (RejectedExecutionException e) {
       reply.complete(new Reply.Unavailable("the replica stopped"));
     }
-    return reply.whenComplete((_, _) -> pending.remove(reply));
+    return reply.whenComplete((_, _) -> pending.remove(request));
   }
 
   /// Ratis completes its futures while it holds the group's lock, which callers must not inherit.
