@@ -172,6 +172,6 @@ final class RatisReplication implements Replication {
     byName.values().forEach(HostedReplica::close);
     byName.values().forEach(HostedReplica::awaitClosed);
     engine.close();
-    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    var _ = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 }
