@@ -38,11 +38,15 @@ public final class Workload {
   private final Distribution distribution;
   private final int partitions;
   private final long seed;
+  private final String label;
+  private final int k;
 
-  private Workload(Distribution distribution, int partitions, long seed) {
+  private Workload(String name, Distribution distribution, int partitions, long seed, int k) {
+    this.k = k;
     this.distribution = distribution;
     this.partitions = partitions;
     this.seed = seed;
+    label = "%s-n%s-p%s-k%s-s%x".formatted(name, drops(), partitions, k, seed);
   }
 
   /// One of [#NAMES]; `planted` is made for k = 2,000 and `drift` for k = 11.
@@ -71,7 +75,7 @@ public final class Workload {
               throw new IllegalArgumentException(
                   "unknown workload '%s'; expected one of %s".formatted(name, NAMES));
         };
-    return new Workload(distribution, partitions, seed);
+    return new Workload(name, distribution, partitions, seed, k);
   }
 
   public Space space() {
@@ -91,7 +95,11 @@ public final class Workload {
     return distribution.drops(Objects.checkIndex(partition, partitions));
   }
 
-  /// The best radius for sites anywhere and the k given to [#named], if construction fixes it.
+  public int k() {
+    return k;
+  }
+
+  /// The best radius for [#k] sites anywhere, if construction fixes it.
   public OptionalDouble optimum() {
     return distribution.optimum();
   }
@@ -117,6 +125,12 @@ public final class Workload {
     var all = new Points.Builder(space(), Math.toIntExact(drops(partition)));
     chunks(partition).forEach(all::addAll);
     return all.build();
+  }
+
+  /// All that decides the drops, in letters, digits and dashes.
+  @Override
+  public String toString() {
+    return label;
   }
 
   /// Further drops, distributed as the partition's own are.

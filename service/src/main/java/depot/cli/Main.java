@@ -1,5 +1,8 @@
 package depot.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -8,7 +11,12 @@ import picocli.CommandLine.Command;
     name = "depot",
     description = "Chooses depot sites so that the farthest drop is as near as it can be.",
     mixinStandardHelpOptions = true,
+    version = "depot 0.1.0",
     subcommands = {
+      DemoCommand.class,
+      PlanCommand.class,
+      VerifyCommand.class,
+      GenerateCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
@@ -20,6 +28,30 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    System.exit(
+        run(
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
+            arguments));
+  }
+
+  /// Runs a command, and returns its [Exit] code.
+  static int run(PrintWriter out, PrintWriter err, String... arguments) {
+    CommandLine command =
+        new CommandLine(new Main())
+            .setOut(out)
+            .setErr(err)
+            .setExpandAtFiles(false)
+            .setParameterExceptionHandler((mistake, _) -> Failures.usage(mistake))
+            .setExecutionExceptionHandler((failure, where, _) -> Failures.report(failure, where));
+    if (arguments.length == 0) {
+      command.usage(err);
+      return Exit.BAD_INPUT;
+    }
+    try {
+      return command.execute(arguments);
+    } catch (OutOfMemoryError e) {
+      return Failures.report(e, command);
+    }
   }
 }

@@ -1,0 +1,138 @@
+package depot.verify;
+
+import depot.bound.Certificate;
+import depot.geometry.Space;
+import depot.verify.CertificateCheck.Overload;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RecursiveAction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Branch and bound over every centre that a ball could have, in search of one that holds more than
+/// the allowed weight.
+///
+/// For a [Region] of centres, a row is in all of the balls, in none, or in doubt. If the rows of
+/// the first and last kinds are light enough together, the region is cleared. If not, it is halved,
+/// and the halves look again at the rows in doubt, until they are so few that [FewRows] can tell.
+/// The radius is widened by the arithmetic's error, so a false certificate never passes; a true one
+/// does if it has a part in a billion to spare.
+final class CentreSearch {
+  private static final double FINEST = 1e-9;
+
+  private final double[] vectors;
+  private final long[] weights;
+  private final long allowed;
+  private final Region everywhere;
+  private final double radius;
+  private final double settlingReach;
+  private final double finest;
+  private volatile @Nullable Overload found;
+
+  CentreSearch(Certificate certificate, long allowed) {
+    this.allowed = allowed;
+    weights = certificate.weights();
+    // Past these limits no two rows, or all of them, share a ball; and squares would not be
+    // doubles.
+    double bound = Math.clamp(certificate.lowerBound(), 1e-130, 1e30);
+    var ruler = new Ruler(certificate.rows().space());
+    boolean geo = ruler.space() == Space.GEO;
+    double[] given = ruler.vectors(certificate.rows());
+    vectors = geo ? given : Box.closeGaps(given, bound);
+    double error = (geo ? ruler.chordError() : Box.error(vectors)) + Ruler.ROUNDING * bound;
+    radius = ruler.chord(bound) + error;
+    // In two dimensions halving is cheap, and hardly ever needs help.
+    settlingReach = radius / (ruler.space().axes() > 2 ? 16 : 65_536);
+    finest = Math.max(FINEST * radius / 4, error);
+    everywhere = geo ? Patch.globe(radius) : Box.around(vectors, radius);
+  }
+
+  Optional<Overload> run(int threads) {
+    try (var pool = new ForkJoinPool(threads)) {
+      pool.invoke(new Descent(everywhere, IntStream.range(0, weights.length).toArray(), 0));
+    }
+    return Optional.ofNullable(found);
+  }
+
+  /// A depth-first search of one region, which gives halves away when other threads are idle.
+  private final class Descent extends RecursiveAction {
+    private final Region start;
+    private final long startInside;
+
+    /// The rows in doubt at each level of the descent, one list after another.
+    private int[] stack;
+
+    Descent(Region start, int[] doubtful, long inside) {
+      this.start = start;
+      this.stack = doubtful;
+      this.startInside = inside;
+    }
+
+    @Override
+    protected void compute() {
+      search(start, 0, stack.length, startInside);
+    }
+
+    /// @param inside the weight known to be in all the balls, beside the rows at `[from, to)`
+    private void search(Region region, int from, int to, long inside) {
+      if (2 * to - from > stack.length) {
+        stack = Arrays.copyOf(stack, 2 * (2 * to - from));
+      }
+      int[] rows = stack;
+      int end = to;
+      long most = inside;
+      long least = inside;
+      for (int i = from; i < to; i++) {
+        int row = rows[i];
+        long maybe = allOnesIfNegative(region.outsideAll(vectors, row * Ruler.STRIDE));
+        long surely = allOnesIfNegative(region.outsideSome(vectors, row * Ruler.STRIDE));
+        most += weights[row] & maybe;
+        least += weights[row] & surely;
+        rows[end] = row;
+        end += (int) (maybe & ~surely & 1);
+      }
+      if (most <= allowed || found != null) {
+        return;
+      }
+      if (least > allowed || region.reach() < finest) {
+        found = new Overload(nearestRow(region), least > allowed ? least : most);
+      } else if (end - to > FewRows.MOST
+          || region.reach() > settlingReach
+          || mayOutweigh(to, end, allowed - least)) {
+        split(region, to, end, least);
+      }
+    }
+
+    private boolean mayOutweigh(int from, int to, long room) {
+      return new FewRows(vectors, weights, Arrays.copyOfRange(stack, from, to), radius)
+          .mayOutweigh(room);
+    }
+
+    private void split(Region region, int from, int to, long inside) {
+      if (getSurplusQueuedTaskCount() > 0) {
+        search(region.half(false), from, to, inside);
+        search(region.half(true), from, to, inside);
+      } else {
+        var upper = new Descent(region.half(true), Arrays.copyOfRange(stack, from, to), inside);
+        upper.fork();
+        search(region.half(false), from, to, inside);
+        upper.join();
+      }
+    }
+  }
+
+  private int nearestRow(Region region) {
+    return IntStream.range(0, weights.length)
+        .reduce((a, b) ->
+            region.outsideSome(vectors, a * Ruler.STRIDE)
+                    <= region.outsideSome(vectors, b * Ruler.STRIDE)
+                ? a
+                : b)
+        .orElseThrow();
+  }
+
+  private static long allOnesIfNegative(double value) {
+    return Double.doubleToRawLongBits(value) >> 63;
+  }
+}

@@ -1,0 +1,61 @@
+package depot.verify;
+
+import depot.plan.Plan;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/// Checks each site's count of drops and its radius, whichever way ties were broken.
+///
+/// @param groups the drops, by their set of nearest sites
+record SiteCheck(Plan.Service stated, Map<List<Integer>, Tally.Group> groups) {
+  void report(Faults faults) {
+    checkCounts(faults);
+    checkRadii(faults);
+  }
+
+  private void checkCounts(Faults faults) {
+    long seen = groups.values().stream().mapToLong(Tally.Group::drops).sum();
+    faults.require(
+        Arrays.stream(stated.drops()).allMatch(drops -> drops >= 0 && drops <= seen)
+            && Arrays.stream(stated.drops()).sum() == seen,
+        "the sites' drops do not add up to %s",
+        seen);
+    var assignment = new Assignment(stated.drops());
+    // Drops with no choice go first, so that they never have to displace others.
+    groups.entrySet().stream()
+        .sorted(Comparator.comparingInt(group -> group.getKey().size()))
+        .filter(group -> !assignment.place(group.getKey(), group.getValue().drops()))
+        .findFirst()
+        .ifPresent(group ->
+            faults.require(
+                false,
+                "%s drops are nearest to the sites numbered %s, whose counts %s have no room for them",
+                group.getValue().drops(),
+                group.getKey(),
+                group.getKey().stream().map(site -> stated.drops()[site]).toList()));
+  }
+
+  /// A site's radius must reach the drops that are surely its own, and not pass all that may be.
+  private void checkRadii(Faults faults) {
+    var greatest = new double[stated.radii().length];
+    groups.forEach((sites, group) -> {
+      faults.require(
+          sites.stream().anyMatch(site -> Faults.covers(stated.radii()[site], group.radius())),
+          "a drop is %s from the sites numbered %s, which is beyond their radius",
+          group.radius(),
+          sites);
+      sites.forEach(site -> greatest[site] = Math.max(greatest[site], group.radius()));
+    });
+    for (int site = 0; site < greatest.length; site++) {
+      double radius = stated.radii()[site];
+      faults.require(
+          radius >= 0 && Faults.isTight(radius, greatest[site]),
+          "site %s has a radius of %s, but its farthest drop is at %s",
+          site,
+          radius,
+          greatest[site]);
+    }
+  }
+}

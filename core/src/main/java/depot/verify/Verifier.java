@@ -1,0 +1,198 @@
+package depot.verify;
+
+import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.search.Siting;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntToLongFunction;
+
+/// Checks every statement of a plan against the raw drops, which it sees once and does not keep.
+///
+/// Give it all the drops, in any order and from any number of threads, and then call [#finish].
+public final class Verifier {
+  /// A planner chooses the nearest site by chords of its own, so sites tie when their chords are
+  /// within the errors of both programs: on the Earth, a tenth of a micrometre.
+  private static final int ERRORS_IN_A_TIE = 5;
+
+  private final Plan plan;
+  private final Ruler ruler;
+  private final VantageTree sites;
+  private final Set<Integer> missing;
+  private final Sought certificateRows;
+  private final Sought sitesAtDrops;
+  private final Sought farthestDrop;
+  private final Map<Integer, Long> dropsByPartition = new ConcurrentHashMap<>();
+
+  /// One for each thread that has been here at once.
+  private final Queue<Tally> idleTallies = new ConcurrentLinkedQueue<>();
+
+  public Verifier(Plan plan) {
+    this.plan = plan;
+    ruler = new Ruler(plan.space());
+    sites = new VantageTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
+    missing = Set.copyOf(plan.missing());
+    Points none = Points.of(plan.space());
+    Plan.Service service = plan.service();
+    certificateRows = new Sought(plan.certificate().rows());
+    sitesAtDrops =
+        new Sought(plan.question().siting() instanceof Siting.AtDrops ? plan.sites() : none);
+    farthestDrop =
+        new Sought(service == null ? none : Points.of(plan.space(), service.farthestDrop()));
+  }
+
+  /// Takes some drops of a partition, one at each point.
+  public void accept(int partition, Points drops) {
+    accept(partition, drops, _ -> 1);
+  }
+
+  /// Takes some drops of a partition, `counts[i]` of them at point i.
+  public void accept(int partition, Points places, long[] counts) {
+    if (counts.length != places.size() || Arrays.stream(counts).anyMatch(count -> count < 1)) {
+      throw new IllegalArgumentException(
+          "%s places need as many positive counts, not %s".formatted(places.size(), counts.length));
+    }
+    accept(partition, places, place -> counts[place]);
+  }
+
+  /// @param partitions all that exist, empty or not; the plan must cover each or say it is missing
+  /// @param threads for the check of the certificate
+  public Verdict finish(Set<Integer> partitions, int threads) {
+    var groups = new HashMap<List<Integer>, Tally.Group>();
+    idleTallies.forEach(tally -> tally.addTo(groups));
+    double radius = groups.values().stream().mapToDouble(Tally.Group::radius).max().orElse(0);
+    var faults = new Faults();
+    checkCoverage(partitions, faults);
+    checkRadius(radius, faults);
+    Plan.Service service = plan.service();
+    if (service != null && !plan.sites().isEmpty()) {
+      checkFarthestDrop(service, faults);
+      new SiteCheck(service, groups).report(faults);
+    }
+    sitesAtDrops
+        .unmatched()
+        .forEach(site ->
+            faults.require(
+                false, "the site at %s is not at a covered drop", text(plan.sites(), site)));
+    checkBound(threads, faults);
+    return new Verdict(
+        dropsByPartition.values().stream().mapToLong(drops -> drops).sum(), radius, faults.lines());
+  }
+
+  static String text(Points points, int point) {
+    return Arrays.toString(points.at(point));
+  }
+
+  private void accept(int partition, Points places, IntToLongFunction counts) {
+    if (places.space() != plan.space()) {
+      throw new IllegalArgumentException(
+          "partition %s is of space %s, but the plan is of space %s"
+              .formatted(partition, places.space(), plan.space()));
+    }
+    if (missing.contains(partition)) {
+      return;
+    }
+    Tally idle = idleTallies.poll();
+    Tally tally = idle == null ? new Tally(plan.sites().size()) : idle;
+    VantageTree.Search search = sites.new Search(ruler.vectors(places));
+    long drops = 0;
+    for (int place = 0; place < places.size(); place++) {
+      int[] nearest = search.nearest(place, -1);
+      tally.add(nearest, leastDistance(places, place, nearest), counts.applyAsLong(place));
+      drops += counts.applyAsLong(place);
+    }
+    idleTallies.add(tally);
+    dropsByPartition.merge(partition, drops, Long::sum);
+    certificateRows.crossOff(places);
+    sitesAtDrops.crossOff(places);
+    Plan.Service service = plan.service();
+    if (service != null && service.farthestPartition() == partition) {
+      farthestDrop.crossOff(places);
+    }
+  }
+
+  private double leastDistance(Points places, int place, int[] candidates) {
+    double least = Double.POSITIVE_INFINITY;
+    for (int site : candidates) {
+      least = Math.min(least, ruler.distance(places, place, plan.sites(), site));
+    }
+    return least;
+  }
+
+  private void checkCoverage(Set<Integer> partitions, Faults faults) {
+    var unaccounted = new TreeSet<>(partitions);
+    unaccounted.addAll(dropsByPartition.keySet());
+    unaccounted.removeAll(missing);
+    for (Coverage.Entry entry : plan.coverage().entries()) {
+      int partition = entry.partition();
+      long seen = dropsByPartition.getOrDefault(partition, 0L);
+      unaccounted.remove(partition);
+      faults.require(
+          !missing.contains(partition), "partition %s is both covered and missing", partition);
+      faults.require(
+          seen == entry.drops(),
+          "partition %s has %s drops, not %s",
+          partition,
+          seen,
+          entry.drops());
+    }
+    unaccounted.forEach(partition ->
+        faults.require(false, "partition %s is neither covered nor listed as missing", partition));
+  }
+
+  private void checkRadius(double radius, Faults faults) {
+    int k = plan.question().k();
+    int count = plan.sites().size();
+    faults.require(count >= 1 && count <= k, "there are %s sites for k = %s", count, k);
+    faults.require(
+        Faults.covers(plan.radius(), radius),
+        "the radius is %s, but a drop is %s from its nearest site",
+        plan.radius(),
+        radius);
+    faults.require(
+        plan.service() == null || Faults.isTight(plan.radius(), radius),
+        "the radius is %s, but no drop is over %s from its nearest site",
+        plan.radius(),
+        radius);
+  }
+
+  private void checkFarthestDrop(Plan.Service service, Faults faults) {
+    Points drop = Points.of(plan.space(), service.farthestDrop());
+    faults.require(
+        farthestDrop.unmatched().findAny().isEmpty(),
+        "the farthest drop %s is not a covered drop of partition %s",
+        text(drop, 0),
+        service.farthestPartition());
+    double distance = leastDistance(drop, 0, sites.new Search(ruler.vectors(drop)).nearest(0, -1));
+    faults.require(
+        Faults.isTight(plan.radius(), distance),
+        "the farthest drop %s is only %s from its nearest site",
+        text(drop, 0),
+        distance);
+  }
+
+  private void checkBound(int threads, Faults faults) {
+    double guarantee = 2 + plan.question().epsilon();
+    faults.require(
+        plan.radius() <= guarantee * plan.lowerBound() * (1 + Ruler.ROUNDING),
+        "the factor %s is above the guaranteed %s",
+        plan.radius() / plan.lowerBound(),
+        guarantee);
+    Points rows = plan.certificate().rows();
+    certificateRows
+        .unmatched()
+        .forEach(row ->
+            faults.require(
+                false, "the certificate's row %s is not a covered drop", text(rows, row)));
+    CertificateCheck.objection(plan.certificate(), plan.question().k(), threads)
+        .ifPresent(objection -> faults.require(false, "%s", objection));
+  }
+}

@@ -1,0 +1,95 @@
+package depot.cli;
+
+import depot.cli.local.LocalCluster;
+import depot.cli.local.Roster;
+import depot.cli.local.Shape;
+import depot.client.Connection;
+import depot.plan.Question;
+import depot.workload.Workload;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `depot demo`.
+@Command(
+    name = "demo",
+    description =
+        "Starts a small cluster, gives it a courier's drops, plans 2,000 sites, verifies the plan and stops.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+final class DemoCommand implements Callable<Integer> {
+  private static final int NODES = 3;
+  private static final int PARTITIONS = 12;
+  private static final int SITES = 2_000;
+  private static final long SEED = 1;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--points", paramLabel = "N", description = "Drops (default: ${DEFAULT-VALUE}).")
+  private long points = 2_000_000;
+
+  @Option(names = "--seconds", description = "For the plan (default: 10).")
+  private double seconds = Question.DEFAULT_SECONDS;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "For the plan's files (default: ${DEFAULT-VALUE}).")
+  private Path out = Path.of("demo-plan");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Workload workload = Workload.named("courier", points, PARTITIONS, SEED);
+    Question question = Question.of(SITES, seconds);
+    PlanCommand.requireRoom(out);
+    Path directory = Files.createTempDirectory("depot-demo-");
+    try (Terminal terminal = Terminal.of(spec);
+        var _ = new OnInterrupt(() -> remove(directory))) {
+      terminal.note("1. Starting %s nodes in %s".formatted(NODES, directory));
+      var shape = new Shape(NODES, PARTITIONS, workload.space(), false, 0, List.of());
+      Roster roster = LocalCluster.up(directory, shape, terminal::progress);
+      try {
+        return show(roster, workload, question, terminal);
+      } finally {
+        terminal.note("5. Stopping the cluster. 'depot up' starts one that stays.");
+      }
+    } finally {
+      remove(directory);
+    }
+  }
+
+  private int show(Roster roster, Workload workload, Question question, Terminal terminal)
+      throws IOException {
+    int threads = Runtime.getRuntime().availableProcessors();
+    try (Connection connection =
+        Connection.to(roster.nodes().stream().map(Roster.Entry::url).toArray(URI[]::new))) {
+      var cluster = new ClusterSource(connection, threads, terminal);
+      terminal.note("2. Ingesting drops across the United States");
+      Generator.ofAll(workload, threads, terminal).sendTo(connection);
+      terminal.note("3. Planning");
+      PlanCommand.plan(cluster, question, out, terminal);
+      terminal.note("4. Verifying the plan against every drop, with none of the planner's code");
+      return VerifyCommand.verify(out, cluster, threads, terminal);
+    }
+  }
+
+  private static void remove(Path directory) throws IOException, InterruptedException {
+    if (Files.exists(Roster.file(directory))) {
+      LocalCluster.down(directory);
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

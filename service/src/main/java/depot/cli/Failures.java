@@ -1,0 +1,63 @@
+package depot.cli;
+
+import depot.client.ClusterException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+
+/// Turns whatever ends a command into one line and an exit code. `DEPOT_DEBUG=1` adds the stack
+/// trace.
+final class Failures {
+  private Failures() {}
+
+  static int usage(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    return say(
+        command, Exit.BAD_INPUT, "%s (see '%s --help')".formatted(mistake.getMessage(), name));
+  }
+
+  static int report(Throwable failure, CommandLine command) {
+    if (System.getenv("DEPOT_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    return switch (unwrap(failure)) {
+      case IllegalArgumentException bad -> say(command, Exit.BAD_INPUT, message(bad));
+      case NoSuchFileException absent ->
+          say(command, Exit.BAD_INPUT, absent.getFile() + ": there is no such file");
+      case FileAlreadyExistsException taken ->
+          say(command, Exit.BAD_INPUT, taken.getFile() + ": a file is in the way");
+      case AccessDeniedException denied ->
+          say(command, Exit.FAILED, denied.getFile() + ": permission is denied");
+      case ClusterException problem ->
+          say(command, problem.status() == 400 ? Exit.BAD_INPUT : Exit.FAILED, message(problem));
+      case IOException trouble -> say(command, Exit.FAILED, message(trouble));
+      case OutOfMemoryError _ ->
+          say(command, Exit.FAILED, "out of memory; allow more with DEPOT_JAVA_OPTIONS=-Xmx<size>");
+      case Throwable defect -> say(command, Exit.FAILED, defect + " (DEPOT_DEBUG=1 shows where)");
+    };
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    boolean wrapper =
+        failure instanceof UncheckedIOException
+            // As futures and pools rethrow, on another thread.
+            || (cause != null && cause.toString().equals(failure.getMessage()));
+    return wrapper && cause != null ? unwrap(cause) : failure;
+  }
+
+  private static String message(Throwable failure) {
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+  }
+
+  private static int say(CommandLine command, int code, String message) {
+    command.getErr().println("depot: " + message.replaceAll("\\R", " "));
+    command.getErr().flush();
+    return code;
+  }
+}

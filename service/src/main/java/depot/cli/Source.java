@@ -1,0 +1,35 @@
+package depot.cli;
+
+import depot.client.format.DropFiles;
+import depot.plan.Outcome;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Where a command finds the drops: in files, or in a cluster.
+sealed interface Source extends AutoCloseable permits FileSource, ClusterSource {
+  /// @param threads for the work that this process does
+  static Source of(
+      List<Path> files, @Nullable ClusterOptions cluster, int threads, Terminal terminal)
+      throws IOException {
+    if (files.isEmpty() == (cluster == null)) {
+      throw new IllegalArgumentException("give either CSV files of drops or --url");
+    }
+    return cluster == null
+        ? new FileSource(DropFiles.of(files), threads, terminal)
+        : new ClusterSource(cluster.connect(), threads, terminal);
+  }
+
+  Outcome answer(Question question) throws IOException;
+
+  /// Shows the verifier every drop that a plan should cover, and returns all the partitions.
+  Set<Integer> feed(Plan plan, Verifier verifier) throws IOException;
+
+  @Override
+  void close();
+}
