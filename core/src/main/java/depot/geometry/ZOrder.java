@@ -28,7 +28,9 @@ public final class ZOrder {
   /// The indices of the points in Z-order; equal points keep their order.
   public static int[] of(Points points) {
     var sorter = new ZOrder(points);
-    sorter.sort(0, points.size());
+    if (!sorter.isSorted()) {
+      sorter.sort(0, points.size());
+    }
     var order = new int[points.size()];
     Arrays.setAll(order, sorter::pointAt);
     return order;
@@ -50,6 +52,15 @@ public final class ZOrder {
       high = order < 0 ? high : middle - 1;
     }
     return -1;
+  }
+
+  private boolean isSorted() {
+    for (int offset = axes; offset < coordinates.length; offset += axes) {
+      if (Grid.compare(coordinates, offset - axes, coordinates, offset, axes) > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void sort(int from, int to) {

@@ -1,8 +1,8 @@
 package depot.plan;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,10 +65,16 @@ public record Coverage(List<Entry> entries) {
 
   /// Whether every drop of `earlier` is a drop of this: partitions only ever grow.
   public boolean includes(Coverage earlier) {
-    var versions = new HashMap<Integer, Long>();
-    entries.forEach(entry -> versions.put(entry.partition(), entry.version()));
     return earlier.entries.stream()
-        .allMatch(entry -> entry.version() <= versions.getOrDefault(entry.partition(), 0L));
+        .allMatch(entry -> entry.version() <= versionOf(entry.partition()));
+  }
+
+  /// 0 for a partition that is not covered, as for an empty one.
+  public long versionOf(int partition) {
+    int index =
+        Collections.binarySearch(
+            entries, new Entry(partition, 0, 0), Comparator.comparingInt(Entry::partition));
+    return index < 0 ? 0 : entries.get(index).version();
   }
 
   /// An entry of this coverage that `other` does not hold with the same version and count.

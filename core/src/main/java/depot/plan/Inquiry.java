@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 /// The work on one question: a draft that outlives any one cut, so that a lost partition or a lost
 /// turn costs only the step that it interrupted.
 final class Inquiry {
+  /// A searched layout has no slack, so drops that arrived during the search can cost it several
+  /// per cent. A little more search on the final cut wins that back, within the tenth that a plan
+  /// may be late.
+  private static final double WORTH_MENDING = 1.003;
+
+  private static final double MENDING_SHARE = 0.05;
+  private static final double MOST_MENDING_SECONDS = 1;
+
   private final Question question;
   private final Problem problem;
   private final Deadline deadline;
@@ -19,8 +27,11 @@ final class Inquiry {
   private final Consumer<Progress> progress;
   private final int threads;
   private final long seed;
+  private final NetMemory memory;
   private @Nullable Draft draft;
-  private @Nullable Nets nets;
+
+  /// What the search reached on its own cut.
+  private double searchedRadius = Double.POSITIVE_INFINITY;
 
   Inquiry(
       Question question,
@@ -29,7 +40,7 @@ final class Inquiry {
       Deadline deadline,
       Stopwatch stopwatch,
       Consumer<Progress> progress,
-      long seed) {
+      Planner planner) {
     this.question = question;
     this.problem = problem;
     this.deadline = deadline;
@@ -37,7 +48,8 @@ final class Inquiry {
     this.progress = progress;
     this.threads =
         question.threads() > 0 ? question.threads() : Runtime.getRuntime().availableProcessors();
-    this.seed = seed;
+    this.seed = planner.seed();
+    this.memory = planner.memory();
     this.draft =
         earlier == null
             ? null
@@ -50,14 +62,16 @@ final class Inquiry {
     if (deadline.passed()) {
       return;
     }
+    Nets nets = nets(cut);
     // A rehearsal of the final audit tells how much time to leave for it.
     Verdict tally = cut.tally(start.sites());
     double reserve = Math.min(pinSeconds, 0.2) + stopwatch.charge("audit");
-    var searches = new Searches(start, tally.radius(), cut, nets(cut), question.factor(), progress);
+    var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
     try {
       searches.run(effort(deadline.secondsLeft() - reserve));
     } finally {
       draft = searches.best();
+      searchedRadius = searches.radius();
       stopwatch.charge("search");
     }
   }
@@ -66,6 +80,16 @@ final class Inquiry {
   Assessment assess(Cut cut) {
     Draft last = draftOn(cut);
     Verdict tally = cut.tally(last.sites());
+    if (tally.radius() > WORTH_MENDING * searchedRadius) {
+      var mending = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
+      mending.shrinkRadius(
+          effort(Math.min(MOST_MENDING_SECONDS, MENDING_SHARE * question.seconds())));
+      if (mending.radius() < tally.radius()) {
+        last = mending.best();
+        draft = last;
+        tally = cut.tally(last.sites());
+      }
+    }
     if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
       var findings = new Findings(tally.radius(), tally.worst(problem.space()));
       last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
@@ -87,8 +111,7 @@ final class Inquiry {
   }
 
   private Nets nets(Cut cut) {
-    nets = nets == null ? new Nets(cut) : nets.movedTo(cut);
-    return nets;
+    return new Nets(cut, memory);
   }
 
   private Effort effort(double seconds) {

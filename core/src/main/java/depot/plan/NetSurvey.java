@@ -3,13 +3,16 @@ package depot.plan;
 import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.Segment;
 import depot.summary.Net;
 import depot.summary.NetWalk;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 
 /// Asks for the net at the finest level, up to `level`, that has at most `budget` cells.
-public record NetSurvey(Space space, int level, int budget) implements Survey<Net> {
+///
+/// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
+///   then leave out the cells that they can tell it has.
+public record NetSurvey(Space space, int level, int budget, Coverage known) implements Survey<Net> {
   /// The hard limit on any net, wherever it is held: 128 MB in four dimensions.
   public static final int MOST_CELLS = 4_000_000;
 
@@ -19,11 +22,25 @@ public record NetSurvey(Space space, int level, int budget) implements Survey<Ne
     }
   }
 
+  public NetSurvey(Space space, int level, int budget) {
+    this(space, level, budget, Coverage.NONE);
+  }
+
   @Override
   public Net answer(Holding holding) {
+    long knownVersion = known.versionOf(holding.partition());
+    Net young = netOf(holding, layer -> layer.version() > knownVersion);
+    return young.size() == 0 || knownVersion == 0
+        ? young
+        : young.without(netOf(holding, layer -> layer.version() <= knownVersion));
+  }
+
+  private Net netOf(Holding holding, Predicate<Holding.Layer> wanted) {
     Net net = nothing();
-    for (Segment segment : holding.segments()) {
-      net = combine(net, NetWalk.of(segment, net.level(), budget));
+    for (Holding.Layer layer : holding.layers()) {
+      if (wanted.test(layer)) {
+        net = combine(net, NetWalk.of(layer.segment(), net.level(), budget));
+      }
     }
     return net;
   }
@@ -51,6 +68,6 @@ public record NetSurvey(Space space, int level, int budget) implements Survey<Ne
 
   @Override
   public Net decodeResult(ByteBuffer bytes) {
-    return SurveyFormat.decodeNet(bytes, space);
+    return SurveyFormat.decodeNet(bytes, this);
   }
 }

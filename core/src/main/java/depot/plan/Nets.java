@@ -1,13 +1,17 @@
 package depot.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import depot.geometry.Grid;
 import depot.geometry.Space;
+import depot.plan.NetMemory.Known;
 import depot.search.Sampler;
 import depot.summary.Net;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /// The merged nets of one cut, coarse first and finer on demand.
 ///
@@ -17,84 +21,109 @@ import org.jspecify.annotations.Nullable;
 public final class Nets implements Sampler {
   private static final int FIRST_CELLS = 256;
 
-  /// The finest net so far, and a budget in which the next level is known not to fit.
-  private record Finest(Net net, int[] cellsByLevel, int overflows) {}
+  /// A remembered net that lacks less than this share of the drops serves as it is. The few that it
+  /// misses and that matter are found by audits.
+  private static final double NEGLIGIBLE_GROWTH = 1e-3;
 
   private final Cut cut;
   private final Space space;
-  private final ReentrantLock fetching = new ReentrantLock();
-  private final Map<Integer, Net> coarser = new ConcurrentHashMap<>();
-  private volatile @Nullable Finest finest;
+  private final NetMemory memory;
+  private final NavigableMap<Integer, Known> known;
+  private final Map<Integer, Net> served = new ConcurrentHashMap<>();
+  private final ReentrantLock deepening = new ReentrantLock();
 
+  /// With nothing remembered, so that every sample's error holds for all of the cut.
   public Nets(Cut cut) {
-    this.cut = cut;
-    this.space = cut.drops().space();
+    this(cut, new NetMemory());
   }
 
-  /// Nets for a later cut. Those fetched so far still serve as samples if their drops are all in
-  /// it, though their error then speaks of the earlier drops alone.
-  Nets movedTo(Cut later) {
-    var moved = new Nets(later);
-    if (later.coverage().includes(cut.coverage())
-        && later.coverage().drops() < 2 * cut.coverage().drops()) {
-      moved.finest = finest;
-      moved.coarser.putAll(coarser);
-    }
-    return moved;
+  Nets(Cut cut, NetMemory memory) {
+    this.cut = cut;
+    this.space = cut.drops().space();
+    this.memory = memory;
+    this.known = new ConcurrentSkipListMap<>(memory.within(cut.coverage()));
   }
 
   @Override
   public Sample sample(double error, int budget) {
-    Net net = net(Grid.levelFor(space, error), Math.clamp(budget, 1, NetSurvey.MOST_CELLS));
+    int cells = Math.clamp(budget, 1, NetSurvey.MOST_CELLS);
+    int wanted = Grid.levelFor(space, error);
+    if (known.isEmpty() || levelsToGo(wanted, cells) > 0) {
+      deepen(wanted, cells);
+    }
+    Known finest = finest();
+    int level = Math.min(wanted, finest.net().level());
+    while (finest.cellsByLevel()[level] > cells) {
+      level--;
+    }
+    Net net = served.computeIfAbsent(level, this::upToDate);
+    net = net.size() <= cells ? net : net.coarsened(level, cells);
     return new Sample(net.points(), net.error());
   }
 
-  private Net net(int wanted, int budget) {
-    Finest known = finest;
-    if (known == null || levelsToGo(known, wanted, budget) > 0) {
-      known = deepen(wanted, budget);
+  private Net upToDate(int level) {
+    Known source = requireNonNull(known.ceilingEntry(level)).getValue();
+    Net net =
+        source.net().level() == level
+            ? source.net()
+            : source.net().coarsened(level, NetSurvey.MOST_CELLS);
+    Coverage coverage = source.coverage();
+    double tolerated = net.exhaustive() ? 0 : NEGLIGIBLE_GROWTH * coverage.drops();
+    if (cut.coverage().drops() - coverage.drops() > tolerated) {
+      net =
+          net.merge(
+              cut.ask(new NetSurvey(space, level, NetSurvey.MOST_CELLS, coverage)),
+              NetSurvey.MOST_CELLS);
+      coverage = cut.coverage();
     }
-    Net net = known.net();
-    int level = Math.min(wanted, net.level());
-    while (known.cellsByLevel()[level] > budget) {
-      level--;
+    if (source.net().level() != level || !coverage.equals(source.coverage())) {
+      keep(new Known(net, coverage, 0));
     }
-    return level == net.level()
-        ? net
-        : coarser.computeIfAbsent(level, coarse -> net.coarsened(coarse, budget));
+    return net;
   }
 
-  private Finest deepen(int wanted, int budget) {
-    fetching.lock();
+  private void deepen(int wanted, int budget) {
+    deepening.lock();
     try {
-      Finest known = finest;
-      known = known != null ? known : fetch(Grid.FINEST, FIRST_CELLS);
-      // Growth can stall and then resume, so the longest stride starts short and doubles.
-      for (int stride = 12; levelsToGo(known, wanted, budget) > 0; stride *= 2) {
-        known =
-            fetch(
-                known.net().level() + Math.min(stride, levelsToGo(known, wanted, budget)), budget);
+      if (known.isEmpty()) {
+        fetch(Grid.FINEST, FIRST_CELLS);
       }
-      return known;
+      // Growth can stall and then resume, so the longest stride starts short and doubles.
+      for (int stride = 12; levelsToGo(wanted, budget) > 0; stride *= 2) {
+        int level = finest().net().level() + Math.min(stride, levelsToGo(wanted, budget));
+        if (fetch(level, budget) < level) {
+          return;
+        }
+      }
     } finally {
-      fetching.unlock();
+      deepening.unlock();
     }
   }
 
-  private Finest fetch(int level, int budget) {
+  /// Returns the level that fitted.
+  private int fetch(int level, int budget) {
     Net net = cut.ask(new NetSurvey(space, level, budget));
-    var fetched = new Finest(net, net.cellsByLevel(), net.level() < level ? budget : 0);
-    finest = fetched;
-    return fetched;
+    keep(new Known(net, cut.coverage(), net.level() < level ? budget : 0));
+    return net.level();
+  }
+
+  private void keep(Known net) {
+    known.put(net.net().level(), net);
+    memory.keep(net);
+  }
+
+  private Known finest() {
+    return known.lastEntry().getValue();
   }
 
   /// How many more levels are wanted and are expected to fit, at the latest rate of growth.
-  private int levelsToGo(Finest known, int wanted, int budget) {
-    Net net = known.net();
-    if (net.exhaustive() || net.size() >= budget || known.overflows() >= budget) {
+  private int levelsToGo(int wanted, int budget) {
+    Known finest = finest();
+    Net net = finest.net();
+    if (net.exhaustive() || net.size() >= budget || finest.overflows() >= budget) {
       return 0;
     }
-    int earlier = known.cellsByLevel()[Math.max(0, net.level() - space.axes())];
+    int earlier = finest.cellsByLevel()[Math.max(0, net.level() - space.axes())];
     double growthPerLevel = Math.log((double) net.size() / earlier) / space.axes();
     return (int)
         Math.min(wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel);

@@ -46,8 +46,7 @@ final class Proceedings {
     this.limit = deadline.extendedBy(LENIENCE_SECONDS);
     this.attendance = new Attendance(planner.drops(), question.allowPartial(), limit);
     this.stopwatch = new Stopwatch(planner.drops(), deadline);
-    this.inquiry =
-        new Inquiry(question, problem, earlier, deadline, stopwatch, progress, planner.seed());
+    this.inquiry = new Inquiry(question, problem, earlier, deadline, stopwatch, progress, planner);
   }
 
   Outcome conclude() {

@@ -40,6 +40,10 @@ final class Searches {
     return best;
   }
 
+  double radius() {
+    return radius;
+  }
+
   void run(Effort effort) {
     report();
     Deadline deadline = effort.deadline().orWhen(() -> failed || best.keeps(goal, radius));
@@ -67,7 +71,7 @@ final class Searches {
         });
   }
 
-  private void shrinkRadius(Effort effort) {
+  void shrinkRadius(Effort effort) {
     Draft start = best;
     if (!effort.deadline().passed()) {
       RadiusSearch.improve(

@@ -4,20 +4,28 @@ import depot.audit.Audit;
 import depot.audit.Verdict;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.DamagedSegmentException;
+import depot.index.Places;
+import depot.index.Segment;
 import depot.summary.Net;
+import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 
 /// The bytes of surveys and their results, little-endian.
 ///
 /// ```
-/// survey  = version:1 kind:1 space:1 (net | audit | rollCall)
-/// net     = level:4 budget:4              result: level:4 exhaustive:1 points
-/// audit   = beyond:8 points               result: (site:4 sector:1 partition:4 distance:8 drops:8 point)*
-/// rollCall = points                       result: one bit for each point
+/// survey   = version:1 kind:1 space:1 (net | audit | rollCall)
+/// net      = level:4 budget:4 (partition:4 version:8 drops:8)*
+///   result = level:4 exhaustive:1 segment
+/// audit    = beyond:8 points
+///   result = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
+/// rollCall = points
+///   result = one bit for each point
 /// ```
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 final class SurveyFormat {
@@ -30,7 +38,14 @@ final class SurveyFormat {
   private SurveyFormat() {}
 
   static byte[] encode(NetSurvey survey) {
-    return header(NET, survey.space(), 8).putInt(survey.level()).putInt(survey.budget()).array();
+    List<Coverage.Entry> known = survey.known().entries();
+    ByteBuffer bytes =
+        header(NET, survey.space(), 8 + 20 * known.size())
+            .putInt(survey.level())
+            .putInt(survey.budget());
+    known.forEach(
+        entry -> bytes.putInt(entry.partition()).putLong(entry.version()).putLong(entry.drops()));
+    return bytes.array();
   }
 
   static byte[] encode(Audit audit) {
@@ -57,7 +72,7 @@ final class SurveyFormat {
               spaceCode);
           Space space = Space.values()[spaceCode];
           return switch (kind) {
-            case NET -> new NetSurvey(space, bytes.getInt(), bytes.getInt());
+            case NET -> new NetSurvey(space, bytes.getInt(), bytes.getInt(), coverage(bytes));
             case AUDIT -> {
               double beyond = bytes.getDouble();
               yield new AuditSurvey(new Audit(points(bytes, space, bytes.remaining()), beyond));
@@ -68,19 +83,31 @@ final class SurveyFormat {
         });
   }
 
+  /// A segment packs a drop on a map into about six bytes, and brings its own checksums.
   static byte[] encode(Net net) {
-    return endWith(
-        allocate(5 + size(net.points())).putInt(net.level()).put((byte) (net.exhaustive() ? 1 : 0)),
-        net.points());
+    ByteBuffer segment = Segment.of(net.points()).bytes().asByteBuffer();
+    return allocate(5 + segment.remaining())
+        .putInt(net.level())
+        .put((byte) (net.exhaustive() ? 1 : 0))
+        .put(segment)
+        .array();
   }
 
-  static Net decodeNet(ByteBuffer source, Space space) {
+  static Net decodeNet(ByteBuffer source, NetSurvey survey) {
     return read(
         source,
         bytes -> {
           int level = bytes.getInt();
           boolean exhaustive = bytes.get() == 1;
-          return new Net(level, points(bytes, space, bytes.remaining()), exhaustive);
+          Segment segment = Segment.open(MemorySegment.ofBuffer(bytes));
+          bytes.position(bytes.limit());
+          boolean asked = segment.space() == survey.space() && segment.drops() <= survey.budget();
+          require(asked, "a net of %s points in %s", segment.drops(), segment.space());
+          var points = new Points.Builder(survey.space(), (int) segment.drops());
+          for (Places places = segment.places(); places.next(); ) {
+            points.add(places.coordinates(), places.offset());
+          }
+          return new Net(level, points.build(), exhaustive);
         });
   }
 
@@ -123,6 +150,14 @@ final class SurveyFormat {
         });
   }
 
+  private static Coverage coverage(ByteBuffer bytes) {
+    var entries = new ArrayList<Coverage.Entry>();
+    while (bytes.hasRemaining()) {
+      entries.add(new Coverage.Entry(bytes.getInt(), bytes.getLong(), bytes.getLong()));
+    }
+    return new Coverage(entries);
+  }
+
   private static Points points(ByteBuffer bytes, Space space, int length) {
     var coordinates = new double[length / Double.BYTES];
     for (int i = 0; i < coordinates.length; i++) {
@@ -142,8 +177,9 @@ final class SurveyFormat {
       T value = reader.apply(bytes);
       require(!bytes.hasRemaining(), "%s bytes left over of %s", bytes.remaining(), bytes.limit());
       return value;
-    } catch (BufferUnderflowException e) {
-      throw new IllegalArgumentException("a survey's bytes end early, after " + bytes.limit(), e);
+    } catch (BufferUnderflowException | DamagedSegmentException e) {
+      throw new IllegalArgumentException(
+          "a survey's %s bytes are cut short or damaged".formatted(bytes.limit()), e);
     }
   }
 

@@ -56,6 +56,34 @@ public record Net(int level, Points points, boolean exhaustive) {
     return new Net(merged, union.leastOfEachCell(merged, cells[merged]), all);
   }
 
+  /// What this net adds to a net of older drops: the cells that the older one does not occupy.
+  /// Merged with it, that is a net of all the drops, though not always of the least ones.
+  public Net without(Net older) {
+    if (older.level < level) {
+      return this;
+    }
+    var added = new Points.Builder(points.space());
+    boolean all = exhaustive;
+    int axes = points.space().axes();
+    double[] mine = points.coordinates();
+    double[] theirs = older.points.coordinates();
+    for (int at = 0, other = 0; at < mine.length; at += axes) {
+      int split = 0;
+      for (; other < theirs.length; other += axes) {
+        split = Grid.splitLevel(mine, at, theirs, other, axes);
+        if (split > level || Grid.compare(mine, at, theirs, other, axes) < 0) {
+          break;
+        }
+      }
+      if (split <= level) {
+        added.add(mine, at);
+      } else {
+        all &= split == Grid.NEVER;
+      }
+    }
+    return new Net(level, added.build(), all);
+  }
+
   /// For each level, how many of its cells the points occupy.
   public int[] cellsByLevel() {
     return new Interleaving(points, Points.of(points.space())).cellsByLevel();

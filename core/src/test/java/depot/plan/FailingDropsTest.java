@@ -33,6 +33,8 @@ class FailingDropsTest {
   private final SortedSet<Integer> silent = new TreeSet<>();
   private IntConsumer beforePin = _ -> {};
   private Publisher publisher = Publisher.ALONE;
+  private final NetMemory memory = new NetMemory();
+  private long summaryBytes;
   private boolean doubled;
   private int pins;
   private long nanos;
@@ -122,9 +124,21 @@ class FailingDropsTest {
     assertThat(requireNonNull(second.movement()).farthestDistance()).isZero();
   }
 
+  @Test
+  void aLaterPlanFetchesOnlyTheNewCellsAndNoneFromAMissingPartition() {
+    ask(false, null);
+    long cold = summaryBytes;
+    batches.add(Points.of(SPACE, -500, 3));
+    Plan later = issued(ask(false, null));
+    assertThat(summaryBytes - cold).isPositive().isLessThan(cold / 10);
+    assertExact(later, all());
+    unpinned.add(0);
+    assertExact(issued(ask(true, null)), batches.get(1).concat(batches.get(2)));
+  }
+
   private Outcome ask(boolean allowPartial, @Nullable Plan earlier) {
     var question = new Question(9, 0, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null);
-    return new Planner(new Scripted(), publisher, () -> Instant.EPOCH.plusNanos(nanos), 1)
+    return new Planner(new Scripted(), publisher, memory, () -> Instant.EPOCH.plusNanos(nanos), 1)
         .answer(question, Deadline.after(0, () -> nanos), earlier, _ -> {});
   }
 
@@ -170,6 +184,7 @@ class FailingDropsTest {
         }
         Holding holding = holding(entry.partition(), entry.version());
         byte[] reply = answer(Survey.decode(ByteBuffer.wrap(survey.encode())), holding);
+        summaryBytes += survey instanceof NetSurvey ? reply.length : 0;
         var part =
             new Covered<>(
                 Coverage.of(holding.entry()), survey.decodeResult(ByteBuffer.wrap(reply)));
@@ -188,9 +203,9 @@ class FailingDropsTest {
     }
 
     private Holding holding(int partition, long version) {
-      var segments = new ArrayList<Segment>();
+      var segments = new ArrayList<Holding.Layer>();
       for (int batch = partition; batch < batches.size() && segments.size() < version; batch += 3) {
-        segments.add(Segment.of(batches.get(batch)));
+        segments.add(new Holding.Layer(Segment.of(batches.get(batch)), segments.size() + 1));
       }
       return new Holding(partition, segments.size(), segments);
     }

@@ -17,7 +17,7 @@ final class Plans {
     List<Holding> holdings =
         IntStream.range(0, partitions.size())
             .mapToObj(p ->
-                new Holding(
+                Holding.of(
                     p, partitions.get(p).isEmpty() ? 0 : 1, List.of(Segment.of(partitions.get(p)))))
             .toList();
     return new LocalDrops(partitions.getFirst().space(), holdings, ForkJoinPool.commonPool());

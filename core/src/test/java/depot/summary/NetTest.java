@@ -59,6 +59,19 @@ class NetTest {
     }
   }
 
+  @Property(seed = "3", tries = 200)
+  void aDifferenceHoldsJustTheNewCells(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Points drops = Shapes.awkward(Shapes.anySpace(random), random.nextInt(1, 500), random);
+    List<Points> ages = Shapes.split(drops, 2, random);
+    Net whole = NetWalk.of(Segment.of(drops), Grid.FINEST, random.nextInt(1, 600));
+    Net old = NetWalk.of(Segment.of(ages.getFirst()), whole.level(), 600);
+    Net added = NetWalk.of(Segment.of(ages.getLast()), whole.level(), 600).without(old);
+    Net merged = old.merge(added, 600);
+    assertThat(old.size() + added.size()).isEqualTo(merged.size()).isEqualTo(whole.size());
+    assertThat(merged.error()).isEqualTo(whole.error());
+  }
+
   /// Counts cells by their definition, in exact arithmetic.
   private static int cells(Points points, int level) {
     Space space = points.space();

@@ -11,6 +11,7 @@ import depot.cluster.planning.Requests;
 import depot.cluster.tree.Suspects;
 import depot.cluster.tree.Tree;
 import depot.cluster.wire.Wire;
+import depot.plan.NetMemory;
 import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Planner;
@@ -36,6 +37,7 @@ final class Planning implements AutoCloseable {
   private static final int MOST_QUEUED_SURVEYS = 1_024;
   private static final long TENDING_GAP_SECONDS = 5;
 
+  private final NetMemory nets = new NetMemory();
   private final ThreadPoolExecutor surveyors;
   private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
@@ -87,6 +89,7 @@ final class Planning implements AutoCloseable {
         new Planner(
             tree.drops(),
             archive.publisherFor(request),
+            nets,
             InstantSource.system(),
             request.hashCode());
     Outcome outcome = planner.answer(question, deadline, earlier, progress);

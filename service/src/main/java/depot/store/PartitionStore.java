@@ -113,11 +113,12 @@ public final class PartitionStore implements AutoCloseable {
       cover.runs().forEach(Run::hold);
     }
     try {
-      var segments = new ArrayList<>(cover.whole().stream().map(Run::segment).toList());
+      var layers = new ArrayList<Holding.Layer>();
+      cover.whole().forEach(run -> layers.add(new Holding.Layer(run.segment(), run.span().to())));
       if (cover.reach() < version) {
-        segments.add(young(new Span(cover.reach(), version), rest));
+        layers.add(new Holding.Layer(young(new Span(cover.reach(), version), rest), version));
       }
-      return Optional.of(new Lease(new Holding(partition, version, segments), cover.runs()));
+      return Optional.of(new Lease(new Holding(partition, version, layers), cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(Run::release);
       throw failure;

@@ -26,7 +26,7 @@ public final class Generated {
 
   public static Holding holding(Workload workload, int partition) {
     List<Segment> chunks = workload.chunks(partition).map(Segment::of).toList();
-    return new Holding(
+    return Holding.of(
         partition,
         chunks.size(),
         chunks.size() > 1 ? List.of(Segment.of(workload.space(), chunks)) : chunks);

@@ -194,7 +194,7 @@ class TreeTest {
 
   private static Holding holding(int partition) {
     double[] coordinates = new Random(partition).doubles(2L * (partition + 1)).toArray();
-    return new Holding(
+    return Holding.of(
         partition, partition + 1, List.of(Segment.of(Points.of(Space.EUCLIDEAN_2, coordinates))));
   }
 
@@ -231,7 +231,7 @@ class TreeTest {
       }
       Holding holding =
           mistaken.contains(node)
-              ? new Holding(partition, version - 1, List.of())
+              ? Holding.of(partition, version - 1, List.of())
               : HOLDINGS.get(partition);
       return Optional.of(reader.apply(holding));
     }
