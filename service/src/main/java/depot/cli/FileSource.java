@@ -49,7 +49,7 @@ record FileSource(DropFiles files, int threads, Terminal terminal) implements So
     List<Holding> holdings =
         segments.entrySet().stream()
             .map(file ->
-                new Holding(
+                Holding.of(
                     file.getKey(),
                     file.getValue().isEmpty() ? 0 : 1,
                     List.copyOf(file.getValue().values())))
