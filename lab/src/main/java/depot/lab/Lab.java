@@ -1,5 +1,6 @@
 package depot.lab;
 
+import depot.lab.files.FilesBench;
 import depot.lab.plans.FactorCurve;
 import depot.lab.store.StoreBench;
 import depot.lab.summaries.MergeFootprint;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       CommandLine.HelpCommand.class,
       FactorCurve.class,
+      FilesBench.class,
       StoreBench.class,
       TreeShapes.class,
       SummaryRace.class,

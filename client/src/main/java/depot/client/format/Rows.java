@@ -130,14 +130,12 @@ final class Rows extends CsvCallbackHandler<Rows> {
     return value;
   }
 
-  /// NaN unless the text is a number. Java's parser would also take "12f" and "7D".
+  /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3".
   private static double decimal(char[] text, int offset, int length) {
-    int last = offset + length - 1;
-    while (last >= offset && text[last] <= ' ') {
-      last--;
-    }
-    if (last < offset || text[last] > '9') {
-      return Double.NaN;
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] > '9' && text[i] != 'e' && text[i] != 'E') {
+        return Double.NaN;
+      }
     }
     try {
       return NumberInput.parseDouble(text, offset, length, true);
