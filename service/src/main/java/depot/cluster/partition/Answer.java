@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /// How a command to a partition ended.
 ///
@@ -43,6 +44,11 @@ public record Answer(Kind kind, long version, long drops, String text) {
         bytes.getLong(),
         bytes.getLong(),
         new String(answer, FIXED_BYTES, answer.length - FIXED_BYTES, UTF_8));
+  }
+
+  /// For the kinds whose text names a node.
+  public Optional<String> leader() {
+    return Optional.of(text).filter(id -> !id.isEmpty());
   }
 
   Answer from(String leader) {

@@ -30,7 +30,7 @@ final class Leaders {
   /// Answers with the id of the node that the replica follows, or its own, or nothing.
   static final String WHO_LEADS = "partition.leader";
 
-  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration SUSPICION = Duration.ofMillis(300);
 
   private final Topology topology;
@@ -73,7 +73,7 @@ final class Leaders {
       }
       Answer answer = attempt(partition, node.get(), command, deadline);
       switch (answer.kind()) {
-        case ELSEWHERE -> untried.addFirst(answer.text());
+        case ELSEWHERE -> answer.leader().ifPresent(untried::addFirst);
         case UNKNOWN -> trouble = answer.text();
         case DONE, CONFLICT, INCOMPLETE, BUSY, REFUSED -> {
           lastLeader.put(partition, node.get().id());

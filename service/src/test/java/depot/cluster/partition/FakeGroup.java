@@ -1,0 +1,99 @@
+package depot.cluster.partition;
+
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.replication.Reply;
+import depot.cluster.replication.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/// A group that applies each command to all its machines at once, and whose leader the test picks.
+final class FakeGroup {
+  /// Each is given in place of the true reply to the next command, which is applied all the same.
+  final Queue<Reply> mishaps = new ConcurrentLinkedQueue<>();
+
+  final Set<String> damaged = ConcurrentHashMap.newKeySet();
+  volatile String leader = "n0";
+  private final Map<String, StateMachine> machines = new TreeMap<>();
+
+  Replica join(String node, StateMachine machine, Path emptyDirectory) {
+    try {
+      machine.restore(emptyDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    machines.put(node, machine);
+    return new Member(node);
+  }
+
+  private synchronized Reply commit(byte[] command) {
+    var value = new byte[0];
+    for (StateMachine machine : machines.values()) {
+      try {
+        value = machine.apply(command);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return mishaps.isEmpty() ? new Reply.Done(value) : mishaps.remove();
+  }
+
+  private Optional<Peer> leaderPeer() {
+    return Optional.of(new Peer(leader, "nowhere:1"));
+  }
+
+  private final class Member implements Replica {
+    private final String node;
+
+    Member(String node) {
+      this.node = node;
+    }
+
+    @Override
+    public CompletableFuture<Reply> submit(byte[] command, Duration timeout) {
+      if (command.length > MAX_COMMAND_BYTES) {
+        throw new IllegalArgumentException(command.length + " bytes");
+      }
+      return CompletableFuture.completedFuture(
+          node.equals(leader) ? commit(command) : new Reply.NotLeader(leaderPeer()));
+    }
+
+    @Override
+    public ReplicaStatus status() {
+      Phase role = node.equals(leader) ? Phase.LEADING : Phase.FOLLOWING;
+      Phase phase = damaged.contains(node) ? Phase.COPYING : role;
+      return new ReplicaStatus(phase, "", leaderPeer(), List.of(), 1, 0, List.of());
+    }
+
+    @Override
+    public void reportDamage(String reason) {
+      damaged.add(node);
+    }
+
+    @Override
+    public void requestCheckpoint() {}
+
+    @Override
+    public CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout) {
+      throw new AssertionError("partitions leave leadership alone");
+    }
+
+    @Override
+    public CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout) {
+      throw new AssertionError("partitions leave membership alone");
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package depot.cluster.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.partition.Answer.Kind;
+import depot.cluster.replication.Reply;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Holding;
+import depot.store.Part;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Partition 0 is on nodes 0 to 2. Node 3 holds nothing, and takes the requests.
+class PartitionHostTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final FakeNetwork network = new FakeNetwork(4, 1);
+  private final FakeGroup group = new FakeGroup();
+  private final AtomicLong roomBytes = new AtomicLong(Long.MAX_VALUE);
+  private final List<PartitionHost> hosts = new ArrayList<>();
+  private final List<Exports> exports = new ArrayList<>();
+  @TempDir Path root;
+
+  @BeforeEach
+  void start() throws IOException {
+    Path empty = Files.createDirectory(root.resolve("empty"));
+    for (String node : List.of("n0", "n1", "n2", "n3")) {
+      var topology = network.topologyOf(node);
+      var wire = network.wireOf(node);
+      var host =
+          new PartitionHost(topology, wire, root.resolve(node), InstantSource.system(), roomBytes::get);
+      hosts.add(host);
+      exports.add(new Exports(topology, wire, host));
+      if (!node.equals("n3")) {
+        host.host(0, machine -> group.join(node, machine, empty));
+      }
+    }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (PartitionHost host : hosts) {
+      host.close();
+      host.release(0);
+    }
+  }
+
+  @Test
+  void aBatchFindsTheLeaderAndCountsOnceThoughRepliesAreLost() throws Exception {
+    network.dead.add("n0");
+    group.leader = "n2";
+    group.mishaps.addAll(List.of(new Reply.Unavailable("lost"), new Reply.Unavailable("lost")));
+    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, "n2"));
+    assertThat(save("a", 6)).isEqualTo(new Answer(Kind.CONFLICT, 1, 0, "n2"));
+    assertThat(outsider().pin(0, PATIENCE)).contains(new Coverage.Entry(0, 1, 5));
+  }
+
+  @Test
+  void aPausedLeaderIsLeftOnceAnotherIsElectedAndNoSooner() throws Exception {
+    network.paused.add("n0");
+    var saving = new FutureTask<>(() -> save("a", 5));
+    Thread.startVirtualThread(saving);
+    await().until(() -> sent(Leaders.WHO_LEADS) >= 4);
+    assertThat(sent(Leaders.SUBMIT)).isEqualTo(1);
+    group.leader = "n1";
+    assertThat(saving.get()).isEqualTo(new Answer(Kind.DONE, 1, 5, "n1"));
+  }
+
+  @Test
+  void withNoLeaderNothingIsConfirmed() throws Exception {
+    network.dead.add("n0");
+    Duration brief = Duration.ofMillis(200);
+    assertThat(outsider().save(0, batch("a", 5), brief).kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(hosts.get(1).pin(0, brief)).isEmpty();
+  }
+
+  @Test
+  void aNearlyFullDiskRefusesBatchesButNotPins() throws Exception {
+    roomBytes.set(-1);
+    assertThat(save("a", 5).text()).contains("nearly full");
+    assertThat(outsider().pin(0, PATIENCE)).contains(new Coverage.Entry(0, 0, 0));
+    roomBytes.set(1);
+    assertThat(save("a", 5).kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void pressureGoesBackToTheSenderOfABatchButAPinWaits() throws Exception {
+    group.mishaps.addAll(List.of(new Reply.Overloaded(), new Reply.Overloaded()));
+    assertThat(save("a", 5).kind()).isEqualTo(Kind.BUSY);
+    assertThat(outsider().pin(0, PATIENCE)).isPresent();
+  }
+
+  @Test
+  void aBatchLargerThanAnEntryIsOneVersion() throws Exception {
+    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, "n0"));
+    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, "n0"));
+    assertThat(save("large", 200_001).kind()).isEqualTo(Kind.CONFLICT);
+    assertThat(hosts.get(2).read(0, 1, Holding::entry)).contains(new Coverage.Entry(0, 1, 200_000));
+    assertThat(outsider().read(0, 1, Holding::entry)).isEmpty();
+  }
+
+  @Test
+  void aMalformedCommandIsRefusedAndStopsNoReplica() throws Exception {
+    var part = new Part(batch("a", 5).key(), 0, 1);
+    byte[] command = new Command.Save(0, part, ByteBuffer.allocate(30)).encode();
+    var leader = network.replicas(0).getFirst().endpoint();
+    byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, command, PATIENCE);
+    assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.REFUSED);
+    assertThat(save("a", 5).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aDamagedReplicaReportsItselfAndAnotherAnswers() throws Exception {
+    save("a", 20_000);
+    try (var files = Files.walk(root.resolve("n0"));
+        var run = new RandomAccessFile(files.filter(Files::isRegularFile).findAny().orElseThrow().toFile(), "rw")) {
+      run.seek(1000);
+      run.writeLong(0);
+    }
+    var page = (Exports.Outcome.Page) exports.get(3).page(0, 1, new double[0]);
+    assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
+    assertThat(group.damaged).containsExactly("n0");
+    assertThat(hosts.getFirst().read(0, 1, Holding::entry)).isEmpty();
+  }
+
+  @Test
+  void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
+    save("a", 10_000);
+    save("b", 10_000);
+    assertThat(exports.get(3).page(0, 1, new double[0])).isEqualTo(new Exports.Outcome.Gone());
+    network.dead.add("n1");
+    assertThat(exports.get(3).page(0, 1, new double[0]))
+        .isEqualTo(new Exports.Outcome.Unavailable());
+  }
+
+  private PartitionHost outsider() {
+    return hosts.get(3);
+  }
+
+  private Answer save(String id, int drops) throws InterruptedException {
+    return outsider().save(0, batch(id, drops), PATIENCE);
+  }
+
+  private long sent(String method) {
+    return network.sent.stream().filter(call -> call.method().equals(method)).count();
+  }
+
+  private static Batch batch(String id, int drops) {
+    var batch = new Batch.Builder(Space.EUCLIDEAN_2);
+    batch.add(drops(drops));
+    return batch.build(id);
+  }
+
+  private static Points drops(int count) {
+    return new Points(Space.EUCLIDEAN_2, new SplittableRandom(count).doubles(2L * count).toArray());
+  }
+}
