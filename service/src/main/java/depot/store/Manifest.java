@@ -1,6 +1,9 @@
 package depot.store;
 
 import depot.index.DamagedSegmentException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -38,8 +41,19 @@ record Manifest(
     }
   }
 
-  static Manifest empty(int partition) {
-    return new Manifest(partition, 0, 0, List.of(), List.of(), new TreeMap<>());
+  /// An empty checkpoint stands for a partition with no batches.
+  static Manifest read(int partition, Path checkpoint) throws IOException {
+    try (var files = Files.list(checkpoint)) {
+      if (files.findAny().isEmpty()) {
+        return new Manifest(partition, 0, 0, List.of(), List.of(), new TreeMap<>());
+      }
+    }
+    Manifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
+    if (manifest.partition != partition) {
+      throw new DamagedSegmentException(
+          "%s is of partition %s, not %s".formatted(checkpoint, manifest.partition, partition));
+    }
+    return manifest;
   }
 
   static Manifest decode(byte[] sealed) {

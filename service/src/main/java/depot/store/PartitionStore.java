@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
-  /// Each run is then more than twice the size of all the newer ones together.
-  private static final double QUIET_MERGE_RATIO = 0.5;
-
   /// @param runs the live ones, which every read and every new batch must consult
   public record Statistics(
       long version, long drops, int runs, long liveBytes, long retainedBytes) {}
@@ -42,14 +39,11 @@ public final class PartitionStore implements AutoCloseable {
 
   private final int partition;
   private final Path directory;
-  private final Tuning tuning;
   private final InstantSource clock;
   private final Contents contents;
+  private final Compaction compaction;
   private volatile @Nullable Young lastYoung;
   private volatile boolean closed;
-  private boolean merging;
-  private long flushedVersion;
-  private long flushedAtMillis;
 
   /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
   ///
@@ -57,9 +51,8 @@ public final class PartitionStore implements AutoCloseable {
   public PartitionStore(
       int partition, Space space, Path checkpoint, Path scratch, Tuning tuning, InstantSource clock)
       throws IOException {
-    Manifest manifest = readManifest(partition, checkpoint);
+    Manifest manifest = Manifest.read(partition, checkpoint);
     this.partition = partition;
-    this.tuning = tuning;
     this.clock = clock;
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
@@ -68,6 +61,7 @@ public final class PartitionStore implements AutoCloseable {
       Directories.delete(directory);
       throw failure;
     }
+    this.compaction = new Compaction(contents, tuning, clock);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
@@ -129,6 +123,13 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized void checkpoint(Path checkpoint) throws IOException {
     requireOpen();
     contents.checkpoint(checkpoint);
+    compaction.checkpointed();
+  }
+
+  /// Whether the last checkpoint holds on to much that has since been merged, with no batches
+  /// coming that would soon bring another.
+  public synchronized boolean wantsCheckpoint() {
+    return compaction.wantsCheckpoint();
   }
 
   /// Does one merge if one is due, without holding up batches or readers, and deletes what no
@@ -185,24 +186,10 @@ public final class PartitionStore implements AutoCloseable {
       closed = true;
       notifyAll();
       contents.files().forEach(Run::release);
-      if (!merging) {
+      if (!compaction.isUnderWay()) {
         Directories.delete(directory);
       }
     }
-  }
-
-  private static Manifest readManifest(int partition, Path checkpoint) throws IOException {
-    try (var files = Files.list(checkpoint)) {
-      if (files.findAny().isEmpty()) {
-        return Manifest.empty(partition);
-      }
-    }
-    var manifest = Manifest.decode(Files.readAllBytes(checkpoint.resolve(Manifest.FILE_NAME)));
-    if (manifest.partition() != partition) {
-      throw new DamagedSegmentException(
-          "%s is of partition %s, not %s".formatted(checkpoint, manifest.partition(), partition));
-    }
-    return manifest;
   }
 
   /// A plan asks many times at one version, so the last is kept.
@@ -216,36 +203,21 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   private synchronized Optional<Merge> beginMerge(LongSupplier roomBytes) throws IOException {
-    if (closed || merging) {
-      return Optional.empty();
-    }
-    long now = clock.millis();
-    if (flushedVersion != contents.runs.lastVersion()) {
-      flushedVersion = contents.runs.lastVersion();
-      flushedAtMillis = now;
-    }
-    contents.dropCostlyPins(now);
-    boolean quiet = Math.abs(now - flushedAtMillis) >= tuning.quietAfter().toMillis();
-    double ratio = quiet ? QUIET_MERGE_RATIO : tuning.busyMergeRatio();
-    Optional<Merge> merge = Merge.choose(contents.runs.live(), ratio, roomBytes);
-    merge.ifPresent(chosen -> chosen.inputs().forEach(Run::hold));
-    merging = merge.isPresent();
-    return merge;
+    return closed ? Optional.empty() : compaction.begin(roomBytes);
   }
 
   private synchronized void install(Run merged) throws IOException {
     if (closed) {
       merged.release();
     } else {
-      contents.runs.add(merged);
-      contents.sweep();
+      compaction.install(merged);
     }
   }
 
   private void endMerge(Merge merge) throws IOException {
     merge.inputs().forEach(Run::release);
     synchronized (this) {
-      merging = false;
+      compaction.end();
       if (closed) {
         Directories.delete(directory);
       }

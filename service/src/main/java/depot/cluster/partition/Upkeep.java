@@ -76,7 +76,11 @@ final class Upkeep implements AutoCloseable {
   }
 
   private static Optional<Boolean> compact(Hosted hosted, PartitionStore store) throws IOException {
-    return Optional.of(store.compact(hosted.roomBytes()));
+    boolean merged = store.compact(hosted.roomBytes());
+    if (!merged && store.wantsCheckpoint()) {
+      hosted.replica().requestCheckpoint();
+    }
+    return Optional.of(merged);
   }
 
   private Optional<Boolean> scrub(PartitionStore store) {
