@@ -20,14 +20,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import java.util.function.LongConsumer;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /// `depot ingest`: CSV files into a cluster.
 @Command(
@@ -45,7 +45,10 @@ final class IngestCommand implements Callable<Integer> {
 
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "CSV files, or directories of them.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "CSV files, or directories of them.")
   private List<Path> paths;
 
   @Spec private CommandSpec spec;
@@ -76,7 +79,8 @@ final class IngestCommand implements Callable<Integer> {
           terminal.meter("Ingesting", check(files, shape.space(), terminal), "drops");
       var saved = new LongAdder();
       try (var backfill =
-          new Backfill(client, parallel, batch -> meter.andThen(saved::add).accept(batch.drops()))) {
+          new Backfill(
+              client, parallel, batch -> meter.andThen(saved::add).accept(batch.drops()))) {
         files.read(
             THREADS,
             chunk -> send(fileOf(files, chunk, shape.space()), chunk, backfill),
@@ -92,8 +96,8 @@ final class IngestCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  /// Counts the drops. Correcting a bad row shifts the batches after it, so none may be saved before
-  /// it is found. A pipe can be read only once, and so goes unchecked.
+  /// Counts the drops. Correcting a bad row shifts the batches after it, so none may be saved
+  /// before it is found. A pipe can be read only once, and so goes unchecked.
   private static long check(DropFiles files, Space space, Terminal terminal) {
     var drops = new LongAdder();
     if (files.byPartition().values().stream().allMatch(Files::isRegularFile)) {
@@ -131,11 +135,10 @@ final class IngestCommand implements Callable<Integer> {
     return onlyPartition != null
         ? onlyPartition
         : DropFiles.partitionNamedBy(file)
-            .orElseThrow(
-                () ->
-                    new BadInputException(
-                        file.toString(),
-                        "it is not named for a partition, as 17.csv is; give --partition"));
+            .orElseThrow(() ->
+                new BadInputException(
+                    file.toString(),
+                    "it is not named for a partition, as 17.csv is; give --partition"));
   }
 
   private void requireKnown(Path file, int partitions) {

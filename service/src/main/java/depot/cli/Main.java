@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       PlanCommand.class,
       VerifyCommand.class,
       GenerateCommand.class,
+      IngestCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,

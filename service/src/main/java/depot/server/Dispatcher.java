@@ -53,8 +53,9 @@ final class Dispatcher extends Handler.Abstract {
     long start = System.nanoTime();
     // A plan may take hours. Reads and writes that stall still time out.
     request.addIdleTimeoutListener(_ -> false);
-    List<String> path =
-        Router.segments(request.getHttpURI().getPath()).stream().map(URIUtil::decodePath).toList();
+    // Jetty would drop what follows a semicolon, and so make one batch id of two.
+    String encoded = request.getHttpURI().getPath().replace(";", "%3B");
+    List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = router.find(request.getMethod(), path);
     BodyBudget budget = match.pattern().startsWith("/wire/") ? wireBudget : clientBudget;
     var call = new JettyCall(request, match.values(), budget);

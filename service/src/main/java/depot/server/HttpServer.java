@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
+import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -59,6 +60,14 @@ public final class HttpServer implements AutoCloseable {
   private static ServerConnector connector(Server server, InetSocketAddress address) {
     var http = new HttpConfiguration();
     http.setSendServerVersion(false);
+    // A batch id may hold any character. Paths name no files, and are split before they are
+    // decoded.
+    http.setUriCompliance(
+        UriCompliance.DEFAULT.with(
+            "batch ids",
+            UriCompliance.Violation.AMBIGUOUS_PATH_SEPARATOR,
+            UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
+            UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
     http.setHeaderCacheSize(0);
     http.setHeaderCacheCaseSensitive(true);
     var factory = new HttpConnectionFactory(http);

@@ -72,7 +72,9 @@ final class PartitionRoutes {
 
   private Reply acknowledge(int partition, Answer answer) {
     Reply reply = Reply.json(200, new Saved(partition, answer.version(), answer.drops()));
-    return answer.leader().flatMap(topology.map()::member)
+    return answer
+        .leader()
+        .flatMap(topology.map()::member)
         .map(leader -> reply.withHeader(PartitionClient.LEADER_HEADER, leader.endpoint().url()))
         .orElse(reply);
   }

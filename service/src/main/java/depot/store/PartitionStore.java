@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Holding;

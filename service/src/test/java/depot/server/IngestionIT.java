@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Batches over HTTP into four real nodes, so that one always has to forward. Each test has
 /// partitions of its own.
@@ -77,6 +76,7 @@ class IngestionIT {
 
     String oddId = "2027/01 é%;+..";
     assertThat(client.save(0, oddId, Points.of(Space.GEO, 1, 2))).isEqualTo(new Saved(0, 2, 1));
+    assertThat(put(node, "0/batches/a;2", "[[1,2]]").body()).contains("\"version\":3");
   }
 
   @Test
@@ -107,12 +107,13 @@ class IngestionIT {
     assertThat(version(3)).isEqualTo(1);
     client.save(3, "second", drops(5, 4));
     List<String> replicas = cluster.replicas(3);
-    String leader = cluster.status().partitions().get(3).leader();
+    String leader = cluster.status().partitions().get(3).leader().orElseThrow();
     cluster.kill(leader);
     // Enough for a checkpoint, which is then the only way to refill the emptied disk.
     Points large = drops(1_000_000, 5);
     for (int batch = 0; batch < 3; batch++) {
-      assertThat(client.save(3, "large" + batch, large)).isEqualTo(new Saved(3, 3 + batch, 1_000_000));
+      assertThat(client.save(3, "large" + batch, large))
+          .isEqualTo(new Saved(3, 3 + batch, 1_000_000));
     }
     cluster.wipe(leader);
     cluster.start(leader);
@@ -134,7 +135,11 @@ class IngestionIT {
     client.save(4, "a", drops);
     String victim = cluster.replicas(4).getFirst();
     Path working = Path.of(cluster.node(victim).dir(), "partitions");
-    Path run = await().atMost(TestCluster.PATIENCE).until(() -> runs(working), found -> !found.isEmpty()).getFirst();
+    Path run =
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .until(() -> runs(working), found -> !found.isEmpty())
+            .getFirst();
     byte[] sound = Files.readAllBytes(run);
     try (var file = new RandomAccessFile(run.toFile(), "rw")) {
       file.seek(5000);
@@ -150,14 +155,17 @@ class IngestionIT {
 
   private static List<Path> runs(Path working) throws IOException {
     try (var files = Files.walk(working)) {
-      return files.filter(file -> working.relativize(file).toString().matches("4-.*flushed")).toList();
+      return files
+          .filter(file -> working.relativize(file).toString().matches("4-.*flushed"))
+          .toList();
     }
   }
 
   private static void assertHolds(int partition, long version, Points drops) throws IOException {
     var pages = new ArrayList<Segment>();
     client.export(partition, version, pages::add);
-    assertThat(Segment.of(Space.GEO, pages).bytes().mismatch(Segment.of(drops).bytes())).isEqualTo(-1);
+    assertThat(Segment.of(Space.GEO, pages).bytes().mismatch(Segment.of(drops).bytes()))
+        .isEqualTo(-1);
   }
 
   /// Also pins it.
@@ -170,7 +178,8 @@ class IngestionIT {
     return Workload.named("courier-mixed", count, 1, seed).partition(0);
   }
 
-  private static HttpResponse<String> put(String node, String path, String body) throws IOException {
+  private static HttpResponse<String> put(String node, String path, String body)
+      throws IOException {
     return cluster.send(node, "PUT", "/v1/partitions/" + path, body);
   }
 

@@ -47,7 +47,8 @@ class PartitionHostTest {
       var topology = network.topologyOf(node);
       var wire = network.wireOf(node);
       var host =
-          new PartitionHost(topology, wire, root.resolve(node), InstantSource.system(), roomBytes::get);
+          new PartitionHost(
+              topology, wire, root.resolve(node), InstantSource.system(), roomBytes::get);
       hosts.add(host);
       exports.add(new Exports(topology, wire, host));
       if (!node.equals("n3")) {
@@ -132,7 +133,9 @@ class PartitionHostTest {
   void aDamagedReplicaReportsItselfAndAnotherAnswers() throws Exception {
     save("a", 20_000);
     try (var files = Files.walk(root.resolve("n0"));
-        var run = new RandomAccessFile(files.filter(Files::isRegularFile).findAny().orElseThrow().toFile(), "rw")) {
+        var run =
+            new RandomAccessFile(
+                files.filter(Files::isRegularFile).findAny().orElseThrow().toFile(), "rw")) {
       run.seek(1000);
       run.writeLong(0);
     }
