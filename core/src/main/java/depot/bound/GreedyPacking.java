@@ -1,0 +1,83 @@
+package depot.bound;
+
+import depot.geometry.Vectors;
+import java.util.Arrays;
+
+/// The opening move: k+1 drops far apart, taken greedily along a sweep. Each lies close against the
+/// ones before it, which wastes much less room than farthest-first does, and costs milliseconds.
+final class GreedyPacking {
+  private static final int TRIES = 14;
+
+  private final Candidates candidates;
+  private final Vectors vectors;
+  private final int[] sweep;
+  private final int k;
+  private final Workers workers;
+
+  private GreedyPacking(Candidates candidates, int k, Workers workers) {
+    this.candidates = candidates;
+    this.vectors = candidates.tiling().vectors();
+    this.sweep = alongLongestAxis(vectors);
+    this.k = k;
+    this.workers = workers;
+  }
+
+  /// The widest packing that a search over the bounds from `lowest` to `highest` finds, if any.
+  static Certificate widest(
+      Candidates candidates, int k, double lowest, double highest, Workers workers) {
+    var packing = new GreedyPacking(candidates, k, workers);
+    int atOnce = Math.min(workers.threads(), TRIES / 2);
+    int[] widest = {};
+    double low = lowest;
+    double range = highest - lowest;
+    for (int tried = 0; tried < TRIES && range > 0.005 * low; tried += atOnce) {
+      double from = low;
+      double step = range / (atOnce + 1);
+      var packings = new int[atOnce][];
+      workers.forEach(atOnce, i -> packings[i] = packing.pack(from + (i + 1) * step));
+      for (int i = 0; i < atOnce; i++) {
+        if (packings[i].length > k) {
+          widest = packings[i];
+          low = from + (i + 1) * step;
+        }
+      }
+      range = step;
+    }
+    return Witnesses.of(candidates.drops().select(widest), k);
+  }
+
+  /// Up to k+1 drops, each over twice the radius from the others.
+  private int[] pack(double radius) {
+    double apart = candidates.drops().space().toChord(2 * radius);
+    var blocked = new boolean[sweep.length];
+    var near = new Neighbours();
+    var taken = new int[k + 1];
+    int count = 0;
+    for (int i = 0; i < sweep.length && count <= k; i++) {
+      int slot = sweep[i];
+      if (!blocked[slot]) {
+        workers.checkTime();
+        taken[count++] = candidates.tiling().sources()[slot];
+        Box point = Box.around(vectors.values(), vectors.components(), slot, slot + 1);
+        candidates.tiling().gather(point, apart, near);
+        for (int j = 0; j < near.size; j++) {
+          blocked[near.slots[j]] = true;
+        }
+      }
+    }
+    return Arrays.copyOf(taken, count);
+  }
+
+  private static int[] alongLongestAxis(Vectors vectors) {
+    Box box = Box.around(vectors.values(), vectors.components(), 0, vectors.size());
+    int axis = box.longestAxis();
+    var keys = new long[vectors.size()];
+    for (int slot = 0; slot < keys.length; slot++) {
+      double along =
+          (vectors.values()[vectors.offset(slot) + axis] - box.low()[axis]) / box.side(axis);
+      keys[slot] = (long) (along * Integer.MAX_VALUE) << Integer.SIZE | slot;
+    }
+    Arrays.parallelSort(keys);
+    return Arrays.stream(keys).mapToInt(key -> (int) key).toArray();
+  }
+}

@@ -1,0 +1,76 @@
+package depot.bound;
+
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.geometry.Space;
+import depot.search.Problem;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+
+/// What is proved so far, and the one place where shaved weights become a certificate.
+final class Ledger {
+  /// On the sphere, `depot verify` cannot confirm a weighted certificate for less.
+  private static final double SHORTEST_METRES = 1;
+
+  private final Problem problem;
+  private final DoubleSupplier bestRadius;
+  private final Consumer<Certificate> better;
+  private Certificate best;
+
+  Ledger(
+      Problem problem, Certificate start, DoubleSupplier bestRadius, Consumer<Certificate> better) {
+    this.problem = problem;
+    this.best = start;
+    this.bestRadius = bestRadius;
+    this.better = better;
+  }
+
+  /// The radius of the best proof, or the least that is worth proving.
+  double lowest() {
+    return Math.max(best.lowerBound(), problem.space() == Space.GEO ? SHORTEST_METRES : 0)
+        * (1 + margin());
+  }
+
+  /// No proof can go beyond this radius.
+  double highest() {
+    return Math.min(bestRadius.getAsDouble(), CircleSweep.longestRadius(problem.space()));
+  }
+
+  /// Whether no bound could be better by enough to matter.
+  boolean closed() {
+    return lowest() * (1 + margin()) >= highest();
+  }
+
+  /// Reports a certificate if the weights add up to more than k, and the bound is the best yet.
+  ///
+  /// @param shaved multiples of the grain, of which no closed ball of the radius holds more than 1
+  void offer(Points drops, Weighted shaved, double radius) {
+    double proved = Rounding.boundDown(radius / (1 + margin()));
+    double[] weights = shaved.weights();
+    if (shaved.total() > problem.k() && radius > lowest()) {
+      int[] rows = IntStream.range(0, weights.length).filter(row -> weights[row] > 0).toArray();
+      long[] grains =
+          Arrays.stream(rows).mapToLong(row -> (long) (weights[row] / Weighted.GRAIN)).toArray();
+      offer(new Certificate(drops.select(rows), grains, proved));
+    }
+  }
+
+  void offer(Certificate certificate) {
+    if (certificate.lowerBound() > best.lowerBound()) {
+      best = certificate;
+      better.accept(certificate);
+    }
+  }
+
+  Certificate best() {
+    return best;
+  }
+
+  /// Room for an independent check, whose work grows as the room shrinks, and faster in more
+  /// dimensions. In three and four it also absorbs the rounding of [BoxSearch].
+  private double margin() {
+    return problem.space().axes() == 2 ? 1e-6 : 1e-4;
+  }
+}

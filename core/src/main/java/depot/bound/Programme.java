@@ -1,0 +1,112 @@
+package depot.bound;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Vectors;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/// The linear programme behind a certificate: put the greatest total weight on drops, with at most
+/// 1 in any ball. If the total is above k, then k balls cannot cover the drops.
+///
+/// It has a variable for every drop and a constraint for every centre, so only some of each are
+/// held at a time: the *rows* and the *balls*. Both come and go while the solution carries over.
+final class Programme {
+  private static final int STEPS = (int) T.p("ep", 6);
+
+  /// A new row starts at this part of the mean weight, and any row leaves below the second.
+  private static final double FRESH = T.p("w0", 0.2);
+
+  private static final double NEGLIGIBLE = 0.01;
+
+  /// The chance that a ball without a price stays for another round.
+  private static final double PATIENCE = T.p("pat", 0.7);
+
+  private final Space space;
+  private final Workers workers;
+  private final IterativeScaling scaling;
+  private Points drops;
+  private Weighted rows;
+  private Weighted balls;
+
+  Programme(Space space, Workers workers) {
+    this.space = space;
+    this.workers = workers;
+    this.scaling = new IterativeScaling(workers);
+    this.drops = Points.of(space);
+    this.rows = Weighted.of(drops.embed(), new double[0], 0);
+    this.balls = rows;
+  }
+
+  /// The drops that are rows, by slot.
+  Points drops() {
+    return drops;
+  }
+
+  Weighted rows() {
+    return rows;
+  }
+
+  Weighted balls() {
+    return balls;
+  }
+
+  /// Replaces all the rows. The balls and their prices stay.
+  void restart(Points fresh, double[] weights, double radius) {
+    rows = Weighted.of(fresh.embed(), weights, space.toChord(radius));
+    drops = fresh.select(rows.tiling().sources());
+  }
+
+  /// Takes in drops and balls, lets the lightest rows go to keep within `capacity`, and improves
+  /// the weights by [IterativeScaling].
+  void advance(
+      Points freshDrops,
+      int capacity,
+      Vectors freshBalls,
+      double radius,
+      double pace,
+      double PATIENCE) {
+    double chord = space.toChord(radius);
+    SplittableRandom random = workers.random().split();
+    T.lap(0);
+    Runnable[] revisions = {
+      () -> reviseRows(freshDrops, capacity, chord),
+      () -> reviseBalls(freshBalls, chord, random, PATIENCE)
+    };
+    workers.forEach(revisions.length, index -> revisions[index].run());
+    T.lap(1);
+    scaling.solve(rows, balls, chord, pace, STEPS);
+  }
+
+  private void reviseRows(Points fresh, int capacity, double chord) {
+    double[] weights = rows.weights();
+    double mean = rows.total() / rows.size();
+    double lightest = Math.max(NEGLIGIBLE * mean, lightest(rows.size() + fresh.size() - capacity));
+    int[] kept = IntStream.range(0, rows.size()).filter(row -> weights[row] >= lightest).toArray();
+    if (kept.length + fresh.size() > kept.length || kept.length < 0.98 * rows.size()) {
+      rows = rows.revised(kept, fresh.embed(), FRESH * mean, chord);
+      drops = drops.select(kept).concat(fresh).select(rows.tiling().sources());
+    }
+  }
+
+  /// Estimates the weight below which lie `count` rows, or a third of them if that is fewer.
+  private double lightest(int count) {
+    if (count <= 0) {
+      return 0;
+    }
+    var sample = new double[Math.min(rows.size(), 2_000)];
+    Arrays.setAll(sample, i -> rows.weights()[(int) ((long) i * rows.size() / sample.length)]);
+    Arrays.sort(sample);
+    return sample[(int) (sample.length * Math.min(1 / 3.0, (double) count / rows.size()))];
+  }
+
+  private void reviseBalls(Vectors fresh, double chord, SplittableRandom random, double PATIENCE) {
+    double[] prices = balls.weights();
+    int[] kept =
+        IntStream.range(0, prices.length)
+            .filter(ball -> prices[ball] > 0 || random.nextDouble() < PATIENCE)
+            .toArray();
+    balls = balls.revised(kept, fresh, 0, chord);
+  }
+}

@@ -1,0 +1,64 @@
+package depot.bound;
+
+import depot.geometry.Space;
+import depot.search.Sampler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+
+/// Keeps the search supplied with [Candidates]: it works on one net while a finer one is fetched.
+final class Supply {
+  private static final int FEWEST = 50_000;
+  private static final int MOST = 4_000_000;
+
+  /// Cells smaller than this part of the radius would add nothing that a proof could use.
+  private static final double FINEST = 1e-4;
+
+  private static final long POLL_NANOS = 500_000;
+
+  private final Space space;
+  private final Sampler sampler;
+  private final Workers workers;
+  private int budget;
+  private CompletableFuture<Candidates> current;
+  private CompletableFuture<Candidates> next;
+
+  Supply(Space space, Sampler sampler, Workers workers, double wanted, double radius) {
+    this.space = space;
+    this.sampler = sampler;
+    this.workers = workers;
+    this.current = fetch(wanted, radius);
+    this.next = current;
+  }
+
+  /// Starts to fetch a net of up to this many drops, unless one is on its way or it is hardly
+  /// finer.
+  void request(double wanted, double radius) {
+    if (next.isDone() && Math.min(wanted, MOST) >= Math.min(2.0 * budget, MOST) && budget < MOST) {
+      current = next;
+      next = fetch(wanted, radius);
+    }
+  }
+
+  /// The finest net that has arrived. Waits only for the first, and passes on the sampler's
+  /// failure.
+  Candidates candidates() {
+    while (!current.isDone()) {
+      workers.checkTime();
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    try {
+      return (next.isDone() ? next : current).join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  private CompletableFuture<Candidates> fetch(double wanted, double radius) {
+    int cells = (int) Math.clamp(wanted, FEWEST, MOST);
+    budget = cells;
+    return CompletableFuture.supplyAsync(
+        () -> Candidates.of(sampler.sample(FINEST * radius, cells).points(), space.toChord(radius)),
+        Thread.ofPlatform().daemon().name("bound-net")::start);
+  }
+}

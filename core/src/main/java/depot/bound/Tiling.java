@@ -1,0 +1,147 @@
+package depot.bound;
+
+import depot.geometry.Vectors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinTask;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Vectors sorted into small *tiles*, the leaves of a tree of bounding boxes. Work goes a tile at a
+/// time: one walk of the tree finds the [Neighbours] of all its vectors, and plain loops do the
+/// rest.
+///
+/// A vector's place in the sorted order is its *slot*.
+final class Tiling {
+  private static final int WORTH_A_FORK = 4_096;
+
+  /// The slots `[from, to)`, and the box around their vectors.
+  record Tile(int from, int to, Box box) {}
+
+  private record Node(Tile tile, @Nullable Node left, @Nullable Node right) {}
+
+  private final int components;
+  private final double[] values;
+  private final int[] sources;
+  private final double widest;
+  private final int fullest;
+  private final Node root;
+  private final List<Tile> tiles = new ArrayList<>();
+
+  /// @param widest the longest side that a tile may have
+  /// @param fullest the most vectors that a tile may hold, unless they are all alike
+  Tiling(Vectors vectors, double widest, int fullest) {
+    this.components = vectors.components();
+    this.values = vectors.values().clone();
+    this.sources = IntStream.range(0, vectors.size()).toArray();
+    this.widest = widest;
+    this.fullest = fullest;
+    this.root = build(0, size(), Box.around(values, components, 0, size()));
+    collectTiles(root);
+  }
+
+  int size() {
+    return sources.length;
+  }
+
+  /// The vectors by slot.
+  Vectors vectors() {
+    return new Vectors(components, values);
+  }
+
+  /// For each slot, the index that its vector had before sorting.
+  int[] sources() {
+    return sources;
+  }
+
+  /// Puts in the order of the slots what was in the order of the vectors.
+  double[] sorted(double[] bySource) {
+    var bySlot = new double[sources.length];
+    for (int slot = 0; slot < bySlot.length; slot++) {
+      bySlot[slot] = bySource[sources[slot]];
+    }
+    return bySlot;
+  }
+
+  /// Tiles that are near in the list are mostly near in space.
+  List<Tile> tiles() {
+    return tiles;
+  }
+
+  /// Replaces the contents of `found` with the vectors within `reach` of a box.
+  void gather(Box box, double reach, Neighbours found) {
+    found.reset(box);
+    gather(root, box, reach * reach, found);
+  }
+
+  private void gather(Node node, Box box, double squaredReach, Neighbours found) {
+    if (node.tile.box.squaredGap(box) > squaredReach) {
+      return;
+    }
+    if (node.left != null && node.right != null) {
+      gather(node.left, box, squaredReach, found);
+      gather(node.right, box, squaredReach, found);
+    } else {
+      found.addWithin(squaredReach, values, node.tile.from, node.tile.to);
+    }
+  }
+
+  /// Measuring the box of every node would take most of the time. So a node is cut by the box that
+  /// it inherits, which is measured anew only if the cut parts nothing, and fitted on the way up.
+  private Node build(int from, int to, Box loose) {
+    int axis = loose.longestAxis();
+    double width = loose.side(axis);
+    if (to - from <= 1 || !(width > 0) || (width <= widest && to - from <= fullest)) {
+      return new Node(new Tile(from, to, Box.around(values, components, from, to)), null, null);
+    }
+    double cut = loose.cut(axis);
+    int middle = partition(from, to, axis, cut);
+    if (middle == from || middle == to) {
+      return build(from, to, Box.around(values, components, from, to));
+    }
+    ForkJoinTask<Node> above = ForkJoinTask.adapt(() -> build(middle, to, loose.above(axis, cut)));
+    boolean forked = to - from >= WORTH_A_FORK && ForkJoinTask.inForkJoinPool();
+    if (forked) {
+      above.fork();
+    }
+    Node left = build(from, middle, loose.below(axis, cut));
+    Node right = forked ? above.join() : above.invoke();
+    return new Node(new Tile(from, to, left.tile.box.union(right.tile.box)), left, right);
+  }
+
+  /// Moves the vectors below the cut to the front, and says where the others begin.
+  private int partition(int from, int to, int axis, double cut) {
+    int up = from;
+    int down = to - 1;
+    while (up <= down) {
+      if (values[up * components + axis] < cut) {
+        up++;
+      } else if (values[down * components + axis] >= cut) {
+        down--;
+      } else {
+        swap(up++, down--);
+      }
+    }
+    return up;
+  }
+
+  private void swap(int a, int b) {
+    int source = sources[a];
+    sources[a] = sources[b];
+    sources[b] = source;
+    for (int component = 0; component < components; component++) {
+      double value = values[a * components + component];
+      values[a * components + component] = values[b * components + component];
+      values[b * components + component] = value;
+    }
+  }
+
+  private void collectTiles(Node node) {
+    if (node.left != null && node.right != null) {
+      collectTiles(node.left);
+      collectTiles(node.right);
+    } else if (node.tile.to > node.tile.from) {
+      tiles.add(node.tile);
+    }
+  }
+}
