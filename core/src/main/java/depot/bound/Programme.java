@@ -13,15 +13,12 @@ import java.util.stream.IntStream;
 /// It has a variable for every drop and a constraint for every centre, so only some of each are
 /// held at a time: the *rows* and the *balls*. Both come and go while the solution carries over.
 final class Programme {
-  private static final int STEPS = (int) T.p("ep", 6);
+  private static final int STEPS = (int) T.p("ep", 5);
 
   /// A new row starts at this part of the mean weight, and any row leaves below the second.
-  private static final double FRESH = T.p("w0", 0.2);
+  private static final double FRESH = T.p("w0", 0.3);
 
   private static final double NEGLIGIBLE = 0.01;
-
-  /// The chance that a ball without a price stays for another round.
-  private static final double PATIENCE = T.p("pat", 0.7);
 
   private final Space space;
   private final Workers workers;

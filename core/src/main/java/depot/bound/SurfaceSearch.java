@@ -7,10 +7,10 @@ import depot.search.Deadline;
 import depot.search.Problem;
 
 final class SurfaceSearch {
-  private static final double GROWING = T.p("gf", 0.62);
+  private static final double GROWING = T.p("gf", 0.64);
   private static final double PROVING = T.p("pf", 0.7);
   private static final double PACE = T.p("eta", 0.7);
-  private static final double ROUNDS = T.p("rounds", 34);
+  private static final double ROUNDS = T.p("rounds", 27);
 
   private final Problem problem;
   private final Programme programme;
@@ -20,7 +20,7 @@ final class SurfaceSearch {
   private final Workers workers;
   private final SweepOracle oracle;
   private double capacity;
-  private double excess, caution = T.p("caut", .5);
+  private double excess, caution = T.p("caut", .33);
 
   SurfaceSearch(
       Problem problem,
@@ -70,13 +70,13 @@ final class SurfaceSearch {
       supply.request(T.p("netx", 16) * capacity, steering.radius());
       double ratio =
           programme.rows().total()
-              / (problem.k() * (1 + 1e-6) + Math.min(.03 * problem.k(), caution * excess));
+              / (problem.k() * (1 + 1e-6) + Math.min(.06 * problem.k(), caution * excess));
       if (((span.passed() || round > 100)
           && (ratio > 1
               || span.secondsElapsed() > 1.15 * (span.endNanos() - span.startNanos()) / 1e9))) {
         return;
       }
-      steering.steer(ratio);
+      if (SweepOracle.X < .2 * problem.k() || round > 8) steering.steer(ratio);
     }
   }
 
@@ -112,7 +112,7 @@ final class SurfaceSearch {
           balls,
           radius,
           PACE * Math.pow(T.p("decay", .03), Math.min(1, z / T.p("zd", .7))),
-          T.p("pat2", .9));
+          T.p("pat2", .8));
       log("settle");
     }
     info += " low";
@@ -155,7 +155,7 @@ final class SurfaceSearch {
     int wanted =
         (int)
             Math.clamp(
-                capacity - size + T.p("add", .08) * size,
+                capacity - size + T.p("add", .16) * size,
                 20,
                 Math.max(20, T.p("maxadd", .7) * size));
     Points drops =
@@ -169,7 +169,10 @@ final class SurfaceSearch {
                 workers);
     T.lap(0);
     programme.advance(drops, (int) capacity, balls, radius, PACE, T.p("pat", .7));
-    excess = excess == 0 ? SweepOracle.X : Math.sqrt(excess * SweepOracle.X);
+    excess =
+        excess == 0 || excess > 2 * SweepOracle.X
+            ? SweepOracle.X
+            : Math.sqrt(excess * SweepOracle.X);
     log("grow");
   }
 }
