@@ -1,5 +1,11 @@
 package depot.lab;
 
+import depot.lab.benchmark.Failover;
+import depot.lab.benchmark.MainBenchmark;
+import depot.lab.faults.CheckHistoryCommand;
+import depot.lab.faults.FaultsCommand;
+import depot.lab.faults.LoadCommand;
+import depot.lab.faults.SabotageCommand;
 import depot.lab.files.FilesBench;
 import depot.lab.plans.FactorCurve;
 import depot.lab.store.StoreBench;
@@ -18,6 +24,12 @@ import picocli.CommandLine.Command;
       CommandLine.HelpCommand.class,
       FactorCurve.class,
       FilesBench.class,
+      MainBenchmark.class,
+      Failover.class,
+      FaultsCommand.class,
+      SabotageCommand.class,
+      LoadCommand.class,
+      CheckHistoryCommand.class,
       StoreBench.class,
       TreeShapes.class,
       SummaryRace.class,

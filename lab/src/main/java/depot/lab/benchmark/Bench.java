@@ -1,0 +1,167 @@
+package depot.lab.benchmark;
+
+import depot.cli.local.LocalCluster;
+import depot.cli.local.Processes;
+import depot.cli.local.Roster;
+import depot.client.Connection;
+import depot.client.PartitionClient;
+import depot.client.Plans;
+import depot.client.Request;
+import depot.client.format.QuestionJson;
+import depot.cluster.membership.ClusterStatus;
+import depot.lab.Depot;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import depot.store.Directories;
+import depot.verify.Verdict;
+import depot.verify.Verifier;
+import depot.workload.Traffic;
+import depot.workload.Workload;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/// A fresh cluster of the shipped program with new data, used only as its users could.
+final class Bench implements AutoCloseable {
+  private static final Duration LATEST_PLAN = Duration.ofMinutes(10);
+
+  /// @param seconds from the request to the last byte of the answer
+  record Timed(Plan plan, double seconds) {}
+
+  private final Setting setting;
+  private final long seed;
+  private final Workload workload;
+  private final Path directory;
+  private final Roster roster;
+  private final Connection connection;
+
+  Bench(Setting setting, long seed) throws IOException, InterruptedException {
+    this.setting = setting;
+    this.seed = seed;
+    workload = Workload.named(setting.workload, setting.drops, setting.partitions, seed);
+    directory = Files.createTempDirectory(Files.createDirectories(setting.directory), "depot-");
+    roster = Depot.up(directory, setting.nodes, setting.partitions, workload.space());
+    List<URI> urls = roster.nodes().stream().map(node -> URI.create(node.url())).toList();
+    connection = new Connection(urls, Optional.empty(), Connection.USUAL_PATIENCE);
+  }
+
+  /// Runs `depot generate`, and returns the drops acknowledged for each second that it took.
+  double ingest() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Depot.run(
+        "generate",
+        setting.workload,
+        "--points=" + setting.drops,
+        "--partitions=" + setting.partitions,
+        "--seed=" + seed,
+        "--url=" + roster.nodes().getFirst().url());
+    return workload.drops() / secondsSince(startNanos);
+  }
+
+  LiveTraffic startTraffic() {
+    var traffic = new Traffic(workload, setting.trafficDropsPerSecond, seed);
+    return new LiveTraffic(new PartitionClient(connection), traffic);
+  }
+
+  /// A plan that starts from no earlier one. If the node that was asked dies, another is.
+  Timed plan(double seconds) throws IOException {
+    var question =
+        new Question(
+            setting.k,
+            seconds,
+            1,
+            Question.DEFAULT_EPSILON,
+            Siting.ANYWHERE,
+            false,
+            true,
+            false,
+            0,
+            null);
+    Request request =
+        Request.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
+            .withHeader("Idempotency-Key", UUID.randomUUID().toString())
+            .withTimeout(LATEST_PLAN.plusSeconds((long) seconds));
+    long startNanos = System.nanoTime();
+    byte[] answer = connection.send(request).body();
+    double waited = secondsSince(startNanos);
+    long id = JsonMapper.shared().readTree(answer).required("id").asLong();
+    return new Timed(new Plans(connection).get(id), waited);
+  }
+
+  ClusterStatus status() throws IOException {
+    return ClusterStatus.fetch(connection);
+  }
+
+  /// SIGKILL. The result is the moment at which it was sent.
+  CompletableFuture<Long> killAfter(double seconds, String node) {
+    ProcessHandle process = Optional.ofNullable(Processes.running(roster).get(node)).orElseThrow();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          process.destroyForcibly();
+          return System.nanoTime();
+        },
+        CompletableFuture.delayedExecutor((long) (seconds * 1e3), TimeUnit.MILLISECONDS));
+  }
+
+  /// Starts the nodes that are down, and returns once all is healthy.
+  void revive() throws IOException, InterruptedException {
+    Depot.run("up", "--dir", directory);
+  }
+
+  /// Checks a plan against drops made again from the seed, not against those that were stored.
+  ///
+  /// @throws IllegalStateException if it is wrong in any way
+  void verify(Plan plan, LiveTraffic traffic) throws IOException, InterruptedException {
+    var verifier = new Verifier(plan);
+    IntStream.range(0, workload.partitions())
+        .boxed()
+        .flatMap(p -> IntStream.range(0, workload.chunkCount(p)).mapToObj(i -> new int[] {p, i}))
+        .toList()
+        .parallelStream()
+        .forEach(chunk -> verifier.accept(chunk[0], workload.chunk(chunk[0], chunk[1])));
+    var versions = new HashMap<Integer, Long>();
+    plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
+    traffic.finish().parallelStream()
+        .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
+        .forEach(write -> verifier.accept(write.partition(), traffic.batch(write).drops()));
+    Verdict verdict =
+        verifier.finish(
+            IntStream.range(0, workload.partitions()).boxed().collect(Collectors.toSet()),
+            Runtime.getRuntime().availableProcessors());
+    if (!verdict.accepted() || !plan.complete()) {
+      throw new IllegalStateException(
+          "plan %d of seed %d misses %s, or is wrong: %s"
+              .formatted(plan.id(), seed, plan.missing(), verdict.faults()));
+    }
+  }
+
+  /// The nodes' logs stay, in case the measurement failed.
+  @Override
+  public void close() throws IOException {
+    connection.close();
+    try {
+      LocalCluster.down(directory);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+    for (Roster.Entry node : roster.nodes()) {
+      Directories.delete(Path.of(node.dir()));
+    }
+  }
+
+  private static double secondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+}

@@ -1,0 +1,96 @@
+package depot.lab.benchmark;
+
+import depot.client.PartitionClient;
+import depot.workload.Traffic;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/// Small batches through depot's own client, each sent when it is due, whatever became of the last.
+final class LiveTraffic implements AutoCloseable {
+  /// Beyond this the schedule waits. That wait is counted, since times run from when a batch is
+  /// due.
+  private static final int MOST_IN_FLIGHT = 8_000;
+
+  /// @param number in the [Traffic]
+  record Write(long number, int partition, long version, long dueNanos, long savedNanos) {}
+
+  private final PartitionClient client;
+  private final Traffic traffic;
+  private final long startNanos = System.nanoTime();
+  private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
+  private final Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+  private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile boolean stopping;
+  private final Thread schedule;
+
+  LiveTraffic(PartitionClient client, Traffic traffic) {
+    this.client = client;
+    this.traffic = traffic;
+    schedule = Thread.ofPlatform().daemon().start(this::keepSchedule);
+  }
+
+  /// Sends no more, and returns every write once all are saved.
+  ///
+  /// @throws IOException if one failed for good
+  List<Write> finish() throws IOException, InterruptedException {
+    stopping = true;
+    schedule.join();
+    senders.close();
+    if (!failures.isEmpty()) {
+      throw new IOException(failures.size() + " writes failed for good", failures.peek());
+    }
+    return List.copyOf(writes);
+  }
+
+  Traffic.Batch batch(Write write) {
+    return traffic.batch(write.number);
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    senders.shutdownNow();
+  }
+
+  private void keepSchedule() {
+    var room = new Semaphore(MOST_IN_FLIGHT);
+    try {
+      for (long next = 0; !stopping; next++) {
+        long number = next;
+        Traffic.Batch batch = traffic.batch(number);
+        TimeUnit.NANOSECONDS.sleep(startNanos + batch.dueNanos() - System.nanoTime());
+        room.acquire();
+        senders.execute(() -> {
+          send(number, batch);
+          room.release();
+        });
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void send(long number, Traffic.Batch batch) {
+    try {
+      long version = client.save(batch.partition(), batch.id(), batch.drops()).version();
+      writes.add(
+          new Write(
+              number,
+              batch.partition(),
+              version,
+              startNanos + batch.dueNanos(),
+              System.nanoTime()));
+      if (batch.sentTwice()) {
+        client.save(batch.partition(), batch.id(), batch.drops());
+      }
+    } catch (IOException failure) {
+      failures.add(failure);
+    }
+  }
+}

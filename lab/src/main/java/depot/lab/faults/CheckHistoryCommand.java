@@ -1,0 +1,29 @@
+package depot.lab.faults;
+
+import depot.lab.faults.history.Checker;
+import depot.lab.faults.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/// `lab/run check-history`.
+@Command(
+    name = "check-history",
+    description = "Holds a saved history against every promise.",
+    mixinStandardHelpOptions = true)
+public final class CheckHistoryCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE")
+  private Path file;
+
+  @Override
+  public Integer call() throws IOException {
+    var findings =
+        Findings.of(Checker.check(HistoryFile.read(file)), new TreeMap<>(), List.of(), List.of());
+    System.out.println(findings);
+    return findings.exitCode();
+  }
+}

@@ -1,0 +1,130 @@
+package depot.lab.faults;
+
+import depot.geometry.Space;
+import depot.lab.faults.load.Pace;
+import depot.lab.faults.nemesis.Schedule;
+import depot.lab.faults.sabotage.Sabotage;
+import depot.lab.faults.sabotage.Variant;
+import depot.store.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/// `lab/run faults`: trial after trial, each on a fresh cluster.
+@Command(
+    name = "faults",
+    description = {
+      "Breaks clusters under load, and holds what clients saw against every promise.",
+      "A trial's seed picks its size, space and faults. The files of a failed trial are kept."
+    },
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false)
+public final class FaultsCommand implements Callable<Integer> {
+  private static final int STORMS = 6;
+  private static final int NAMED_SCHEDULES = 6;
+  private static final int CORES_PER_CLUSTER = 8;
+
+  @Option(names = "--faults", description = "Starts trials until so many faults were injected...")
+  private int leastFaults = 1_000;
+
+  @Option(names = "--plans", description = "...and so many plans checked.")
+  private int leastPlans = 1_000;
+
+  @Option(names = "--one", description = "Runs just the trial of the given seed.")
+  private boolean one;
+
+  @Option(names = "--seed", description = "Of the first trial; the others count up from it.")
+  private long seed = System.currentTimeMillis() / 1_000;
+
+  @Option(names = "--clusters", description = "Trials side by side.")
+  private int clusters =
+      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CLUSTER);
+
+  @Option(
+      names = "--rounds",
+      split = ",",
+      description = "Plays these and no others: ${COMPLETION-CANDIDATES}.")
+  private @Nullable List<Schedule> rounds;
+
+  @Option(names = "--sabotage", description = "Plants a bug: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Sabotage sabotage;
+
+  @Option(names = "--dir", description = "For the clusters' files.")
+  private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-faults");
+
+  private Findings findings = Findings.NONE;
+  private int started;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    try (var threads = Executors.newCachedThreadPool()) {
+      List<Callable<Boolean>> lanes = Collections.nCopies(clusters, this::runTrials);
+      for (Future<Boolean> lane : threads.invokeAll(lanes)) {
+        lane.get();
+      }
+    }
+    System.out.printf("%nIn all, over %d trials from seed %d:%n%s%n", started, seed, findings);
+    return findings.exitCode();
+  }
+
+  private boolean runTrials() throws IOException, InterruptedException {
+    for (Optional<Trial> next = nextTrial(); next.isPresent(); next = nextTrial()) {
+      Path home = directory.resolve("seed-" + next.get().seed());
+      Directories.delete(home);
+      Findings found = next.get().run(home);
+      System.out.printf("%n%s%n%s%n", next.get(), found);
+      if (found.violations().isEmpty()) {
+        Directories.delete(home);
+      } else {
+        Files.write(
+            home.resolve("violations.txt"),
+            found.violations().stream().map(Object::toString).toList());
+        System.out.println("Its logs, disks and history are in " + home);
+      }
+      synchronized (this) {
+        findings = findings.plus(found);
+      }
+    }
+    return true;
+  }
+
+  private synchronized Optional<Trial> nextTrial() {
+    boolean enough = findings.faultCount() >= leastFaults && findings.plans() >= leastPlans;
+    return started > 0 && (one || enough) ? Optional.empty() : Optional.of(trial(seed + started++));
+  }
+
+  /// Three nodes leave no spare for repair, four have a catalog of three, and more one of five.
+  private Trial trial(long own) {
+    var random = new SplittableRandom(own);
+    int nodes = List.of(3, 4, 4, 5, 6).get(random.nextInt(5));
+    Space space = random.nextBoolean() ? Space.GEO : Space.euclidean(2 + random.nextInt(3));
+    var variant = new Variant(random.nextInt(4) > 0, Optional.ofNullable(sabotage));
+    Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors() / (one ? 1 : clusters));
+    return new Trial(
+        own, nodes, nodes + 1, space, variant, pace, rounds == null ? mix(own, random) : rounds);
+  }
+
+  /// Successive seeds take the named schedules in turn, so that none is left out.
+  private static List<Schedule> mix(long seed, SplittableRandom random) {
+    var named = new ArrayList<>(List.of(Schedule.values()));
+    named.remove(Schedule.STORM);
+    Collections.rotate(named, Math.floorMod(-seed * NAMED_SCHEDULES, named.size()));
+    var mixed = new ArrayList<>(named.subList(0, NAMED_SCHEDULES));
+    mixed.addAll(Collections.nCopies(STORMS, Schedule.STORM));
+    Collections.shuffle(mixed, random);
+    return mixed;
+  }
+}

@@ -1,0 +1,67 @@
+package depot.lab.faults;
+
+import depot.geometry.Space;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.load.Pace;
+import depot.lab.faults.sabotage.Sabotage;
+import depot.lab.faults.sabotage.Variant;
+import depot.store.Directories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// `lab/run sabotage`: the proof that the fault suite can fail.
+@Command(
+    name = "sabotage",
+    description = "Plants one bug after another, and fails unless the fault suite finds each.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class SabotageCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "BUG", description = "Which to plant.")
+  private List<Sabotage> bugs = List.of(Sabotage.values());
+
+  @Option(names = "--rounds", description = "How often each bug's schedule is played.")
+  private int rounds = 4;
+
+  @Option(names = "--seed")
+  private long seed = 1;
+
+  @Option(names = "--dir", description = "For the clusters' files.")
+  private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-sabotage");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int missed = 0;
+    for (Sabotage bug : bugs) {
+      missed += isFound(bug) ? 0 : 1;
+    }
+    System.out.printf("%d of %d planted bugs were found%n", bugs.size() - missed, bugs.size());
+    return missed == 0 ? 0 : 1;
+  }
+
+  private boolean isFound(Sabotage bug) throws IOException, InterruptedException {
+    Path home = directory.resolve(bug.toString());
+    Directories.delete(home);
+    Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors());
+    var variant = new Variant(false, Optional.of(bug));
+    Findings found =
+        new Trial(seed, 3, 4, Space.GEO, variant, pace, Collections.nCopies(rounds, bug.exposure()))
+            .run(home);
+    List<Violation> telling =
+        found.violations().stream().filter(violation -> bug.explains(violation.promise())).toList();
+    if (telling.isEmpty()) {
+      System.out.printf("%s: MISSED; see %s%n%s%n", bug, home, found);
+      return false;
+    }
+    System.out.printf(
+        "%s: found, %d times, as in%n  %s%n", bug, telling.size(), telling.getFirst());
+    Directories.delete(home);
+    return true;
+  }
+}

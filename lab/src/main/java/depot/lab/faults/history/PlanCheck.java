@@ -1,0 +1,123 @@
+package depot.lab.faults.history;
+
+import static depot.lab.faults.history.Promise.EXACT;
+import static depot.lab.faults.history.Promise.INCLUDED;
+import static depot.lab.faults.history.Promise.NOTHING_OMITTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.BadInputException;
+import depot.client.format.PlanJson;
+import depot.lab.faults.history.SavedBatches.Batch;
+import depot.lab.faults.history.Sightings.Sighting;
+import depot.verify.Verifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Holds one plan against the batches that its versions name.
+final class PlanCheck {
+  /// How far a node's time of day may be from the clients' when no clock is being tampered with.
+  private static final long CLOCK_ERROR_MICROS = 100_000;
+
+  private final History history;
+  private final SavedBatches saved;
+  private final SeenPlan plan;
+  private final Exchange firstSeen;
+  private final long askedMicros;
+  private final List<Violation> violations = new ArrayList<>();
+
+  PlanCheck(History history, SavedBatches saved, List<Sighting> sightings) {
+    this.history = history;
+    this.saved = saved;
+    plan = sightings.getFirst().plan();
+    firstSeen = sightings.getFirst().exchange();
+    askedMicros =
+        sightings.stream()
+            .map(Sighting::exchange)
+            .filter(exchange -> exchange.method().equals("POST"))
+            .mapToLong(Exchange::sentMicros)
+            .max()
+            .orElse(0);
+  }
+
+  List<Violation> run(Optional<String> certificate) {
+    checkEveryPartitionOnce();
+    if (violations.isEmpty()) {
+      plan.entries().forEach(this::checkVersion);
+      recompute(certificate)
+          .forEach(objection -> violations.add(EXACT.broken("%s: %s", plan, objection)));
+    }
+    return violations;
+  }
+
+  /// Radius, counts and bound, from exactly the batches that the versions name.
+  private List<String> recompute(Optional<String> certificate) {
+    String noRows = String.join(",", history.space().axisNames()) + ",weight\n";
+    try {
+      var verifier =
+          new Verifier(
+              PlanJson.read(
+                  firstSeen.response().getBytes(UTF_8),
+                  certificate.orElse(noRows).getBytes(UTF_8)));
+      for (SeenPlan.Entry entry : plan.entries()) {
+        for (Batch batch : saved.upTo(entry.partition(), entry.version())) {
+          verifier.accept(entry.partition(), batch.drops());
+        }
+      }
+      return verifier.finish(Set.of(), 1).faults().stream()
+          .filter(fault -> certificate.isPresent() || !fault.contains("certificate has no rows"))
+          .toList();
+    } catch (BadInputException contradiction) {
+      return List.of(String.valueOf(contradiction.getMessage()));
+    }
+  }
+
+  private void checkEveryPartitionOnce() {
+    List<Integer> covered = plan.entries().stream().map(SeenPlan.Entry::partition).toList();
+    List<Integer> named =
+        Stream.concat(covered.stream(), plan.missing().stream()).sorted().toList();
+    if (!named.equals(IntStream.range(0, history.partitions()).boxed().toList())
+        || plan.complete() != plan.missing().isEmpty()) {
+      violations.add(
+          NOTHING_OMITTED.broken(
+              "%s covers %s and misses %s of %d partitions, and says complete: %s",
+              plan, covered, plan.missing(), history.partitions(), plan.complete()));
+    }
+  }
+
+  private void checkVersion(SeenPlan.Entry entry) {
+    Collection<Batch> covered = saved.upTo(entry.partition(), entry.version());
+    long drops = covered.stream().mapToLong(batch -> batch.drops().size()).sum();
+    if (covered.size() != entry.version() || drops != entry.drops()) {
+      violations.add(
+          EXACT.broken(
+              "%s has %s, but clients know of %d batches up to there, with %d drops",
+              plan, entry, covered.size(), drops));
+    }
+    covered.stream()
+        .filter(batch -> batch.first().sentMicros() > firstSeen.endedMicros())
+        .limit(1)
+        .map(batch -> EXACT.broken("%s has %s, and came before %s", plan, entry, batch.first()))
+        .forEach(violations::add);
+    long issuedMicros = issuedMicros();
+    saved.after(entry.partition(), entry.version()).stream()
+        .filter(batch -> batch.acknowledgment().endedMicros() < issuedMicros)
+        .limit(1)
+        .map(batch ->
+            INCLUDED.broken(
+                "%s, issued after %.3f s, has %s, but %s had got version %d",
+                plan, issuedMicros / 1e6, entry, batch.acknowledgment(), batch.version()))
+        .forEach(violations::add);
+  }
+
+  /// The plan was issued after it was asked for and, if clocks were right, when it says.
+  private long issuedMicros() {
+    return history.clocksWereRight(askedMicros, firstSeen.endedMicros())
+        ? Math.max(askedMicros, history.microsAt(plan.issuedAt()) - CLOCK_ERROR_MICROS)
+        : askedMicros;
+  }
+}

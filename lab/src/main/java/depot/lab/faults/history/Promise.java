@@ -1,0 +1,24 @@
+package depot.lab.faults.history;
+
+/// What a history is held against.
+public enum Promise {
+  /// An acknowledged batch stays saved, once, at one version, and so does a published plan.
+  SAVED_ONCE,
+  /// Every plan issued after an acknowledgment includes the batch.
+  INCLUDED,
+  /// Radius, counts, bound and factor are true of exactly the versions that the plan names.
+  EXACT,
+  /// Each partition is covered once or listed as missing, and only if the client allowed that.
+  NOTHING_OMITTED,
+  /// No client sees older data after any has seen newer.
+  NEVER_BACK,
+  /// A sound request is served, delayed or refused for now; an unsound one is never served.
+  NEVER_WRONG,
+  /// Within 60 s of the last fault, every group takes writes and every replica has caught up.
+  RECOVERS;
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  public Violation broken(String format, Object... values) {
+    return new Violation(this, String.format(format, values));
+  }
+}

@@ -1,0 +1,141 @@
+package depot.lab.faults.history;
+
+import static depot.lab.faults.history.Promise.NEVER_WRONG;
+import static depot.lab.faults.history.Promise.SAVED_ONCE;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// What each version of each partition holds, going by the acknowledgments alone.
+///
+/// The load ends by sending every batch again until it is acknowledged. So a batch whose reply was
+/// lost learns its version, and one that the cluster lost shows by getting a second.
+final class SavedBatches {
+  /// @param first the first attempt to send it
+  /// @param acknowledgment the earliest to arrive
+  record Batch(long version, Points drops, Exchange first, Exchange acknowledgment) {}
+
+  private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
+  private final Space space;
+  private final Consumer<Violation> report;
+
+  SavedBatches(History history, Consumer<Violation> report) {
+    this.space = history.space();
+    this.report = report;
+    for (int partition = 0; partition < history.partitions(); partition++) {
+      byPartition.add(new TreeMap<>());
+    }
+    history.exchanges().stream()
+        .filter(exchange -> exchange.method().equals("PUT"))
+        .collect(groupingBy(Exchange::target, LinkedHashMap::new, toList()))
+        .values()
+        .forEach(this::add);
+    byPartition.forEach(this::checkOrder);
+  }
+
+  int count() {
+    return byPartition.stream().mapToInt(NavigableMap::size).sum();
+  }
+
+  Collection<Batch> upTo(int partition, long version) {
+    return byPartition.get(partition).headMap(version, true).values();
+  }
+
+  Collection<Batch> after(int partition, long version) {
+    return byPartition.get(partition).tailMap(version, false).values();
+  }
+
+  /// @param attempts all under one id, in the order sent. Other content follows an acknowledgment.
+  private void add(List<Exchange> attempts) {
+    Exchange first = attempts.getFirst();
+    Optional<Points> drops = parse(first.request());
+    Exchange earliest = null;
+    for (Exchange attempt : attempts) {
+      int due = drops.isEmpty() ? 400 : attempt.request().equals(first.request()) ? 200 : 409;
+      if (attempt.status() != due && !attempt.inconclusive()) {
+        Promise promise = due == 409 ? SAVED_ONCE : NEVER_WRONG;
+        report.accept(promise.broken("%s should be %d: %s", attempt, due, attempt.response()));
+      } else if (attempt.status() == 200) {
+        checkSameAnswer(earliest == null ? attempt : earliest, attempt);
+        if (earliest == null || attempt.endedMicros() < earliest.endedMicros()) {
+          earliest = attempt;
+        }
+      }
+    }
+    if (earliest != null) {
+      enter(new Batch(answer(earliest).path("version").asLong(), drops.get(), first, earliest));
+    }
+  }
+
+  private void checkSameAnswer(Exchange one, Exchange other) {
+    if (!answer(one).equals(answer(other))) {
+      report.accept(
+          SAVED_ONCE.broken("%s said %s, but %s said %s", one, answer(one), other, answer(other)));
+    }
+  }
+
+  private void enter(Batch batch) {
+    int partition = Integer.parseInt(batch.first.target().split("/", -1)[3]);
+    JsonNode answer = answer(batch.acknowledgment);
+    if (answer.path("partition").asInt(-1) != partition
+        || answer.path("drops").asLong(-1) != batch.drops.size()
+        || batch.version < 1) {
+      report.accept(
+          NEVER_WRONG.broken(
+              "%s of %d drops said %s", batch.acknowledgment, batch.drops.size(), answer));
+    }
+    Batch rival = byPartition.get(partition).putIfAbsent(batch.version, batch);
+    if (rival != null) {
+      report.accept(
+          SAVED_ONCE.broken(
+              "both %s and %s got version %d",
+              rival.acknowledgment, batch.acknowledgment, batch.version));
+    }
+  }
+
+  /// A batch first sent after another was acknowledged must come after it.
+  private void checkOrder(NavigableMap<Long, Batch> batches) {
+    Batch lastSent = null;
+    for (Batch batch : batches.values()) {
+      if (lastSent != null && batch.acknowledgment.endedMicros() < lastSent.first.sentMicros()) {
+        report.accept(
+            SAVED_ONCE.broken(
+                "%s got version %d, and the later %s got %d",
+                batch.acknowledgment, batch.version, lastSent.first, lastSent.version));
+      }
+      if (lastSent == null || batch.first.sentMicros() > lastSent.first.sentMicros()) {
+        lastSent = batch;
+      }
+    }
+  }
+
+  private static JsonNode answer(Exchange exchange) {
+    return JsonMapper.shared().readTree(exchange.response());
+  }
+
+  /// Reads the load's own CSV, whose columns are the axes in order. Empty if a row is bad.
+  private Optional<Points> parse(String csv) {
+    double[] coordinates =
+        csv.lines()
+            .skip(1)
+            .flatMap(row -> Arrays.stream(row.split(",", -1)))
+            .mapToDouble(Double::parseDouble)
+            .toArray();
+    return Arrays.stream(coordinates).allMatch(Double::isFinite)
+        ? Optional.of(new Points(space, coordinates))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,199 @@
+package depot.lab.faults.load;
+
+import static depot.lab.faults.history.Promise.RECOVERS;
+
+import depot.geometry.Space;
+import depot.lab.faults.history.Exchange;
+import depot.lab.faults.history.History;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.load.Clients.Request;
+import depot.workload.Workload;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/// Writers, planners and readers at work on a cluster, which they know only by its URLs.
+public final class Load implements AutoCloseable {
+  private static final int MOST_PLANS_AT_ONCE = 8;
+  private static final int MOST_READS_AT_ONCE = 100;
+  private static final int REPEATS_AT_ONCE = 32;
+
+  private interface Errand {
+    void run(long number, SplittableRandom random) throws InterruptedException;
+  }
+
+  private final Clients clients;
+  private final Workload workload;
+  private final Writers writers;
+  private final Planners planners;
+  private final Pace pace;
+  private final SplittableRandom seeds;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  public Load(Clients clients, Space space, int partitions, Pace pace, long seed) {
+    this.clients = clients;
+    this.pace = pace;
+    String name = space == Space.GEO ? "courier" : "uniform-" + space.axes() + "d";
+    workload = Workload.named(name, 10_000L * partitions, partitions, seed);
+    var farDrops = new FarDrops(space);
+    writers = new Writers(clients, workload, farDrops, pace, seed);
+    planners = new Planners(clients, farDrops);
+    seeds = new SplittableRandom(seed);
+  }
+
+  /// Keeps up the pace until [#finish].
+  public void start() {
+    repeat(
+        pace.batchesPerSecond(),
+        pace.mostUnsaved() * workload.partitions() + 1,
+        (number, random) -> writers.write(number, random, threads));
+    repeat(pace.plansPerSecond(), MOST_PLANS_AT_ONCE, (_, random) -> planners.plan(random));
+    repeat(pace.readsPerSecond(), MOST_READS_AT_ONCE, (_, random) -> planners.readLatest(random));
+  }
+
+  /// Asks any node, once, for a complete plan.
+  public Exchange plan(double seconds) {
+    return plan(clients.anyNode(nextRandom()), seconds);
+  }
+
+  public Exchange plan(URI node, double seconds) {
+    return planners.planCompletely(node, seconds, nextRandom());
+  }
+
+  /// Writes a new batch, and says whether it was acknowledged in time.
+  public boolean write(int partition, int drops, Duration patience) throws InterruptedException {
+    return insistOnAll(List.of(writers.extra(partition, drops, nextRandom())), patience).isEmpty();
+  }
+
+  /// Has one node, which may be paused, sent a new batch and a request for the latest plan. Returns
+  /// at once.
+  public void pester(URI node, int partition) {
+    Request batch = writers.extra(partition, 1, nextRandom());
+    threads.execute(() -> clients.send(node, batch));
+    threads.execute(() -> planners.readLatest(node, ""));
+  }
+
+  /// Writes a new batch to every partition, and says if one takes none in time.
+  public Optional<Violation> probe(Duration patience) throws InterruptedException {
+    return insistOnAll(
+        IntStream.range(0, workload.partitions())
+            .mapToObj(p -> writers.extra(p, 1, nextRandom()))
+            .toList(),
+        patience);
+  }
+
+  /// Stops the traffic. Then sends every batch again, to settle those in doubt and expose any that
+  /// were lost; reads every plan again; and asks for a last plan, which must cover everything.
+  public List<Violation> finish(Duration patience) throws InterruptedException {
+    stop();
+    var violations = new ArrayList<Violation>();
+    insistOnAll(writers.sent(), patience).ifPresent(violations::add);
+    insistOnAll(planners.archive(), patience).ifPresent(violations::add);
+    Exchange last = plan(0);
+    for (long end = clients.nowMicros() + patience.toNanos() / 1_000;
+        last.inconclusive() && clients.nowMicros() < end; ) {
+      Thread.sleep(Duration.ofSeconds(1));
+      last = plan(0);
+    }
+    if (!last.succeeded()) {
+      violations.add(RECOVERS.broken("the last plan, %s, got %s", last, last.response()));
+    }
+    return violations;
+  }
+
+  public Clients clients() {
+    return clients;
+  }
+
+  public History history() {
+    return clients.history(workload.space(), workload.partitions());
+  }
+
+  @Override
+  public void close() {
+    stop();
+  }
+
+  private void stop() {
+    threads.shutdownNow();
+    threads.close();
+  }
+
+  private void repeat(double perSecond, int mostAtOnce, Errand errand) {
+    SplittableRandom random = nextRandom();
+    var room = new Semaphore(mostAtOnce);
+    long startMicros = clients.nowMicros();
+    Errand schedule =
+        (_, _) -> {
+          for (long number = 0; !threads.isShutdown(); number++) {
+            double dueMicros = startMicros + (number + random.nextDouble()) * 1e6 / perSecond;
+            TimeUnit.MICROSECONDS.sleep((long) dueMicros - clients.nowMicros());
+            SplittableRandom own = random.split();
+            if (room.tryAcquire()) {
+              spawn(threads, errand, number, own, room::release);
+            }
+          }
+        };
+    spawn(threads, schedule, 0, random, () -> {});
+  }
+
+  /// Gives up once `patience` passes without any request being settled.
+  private Optional<Violation> insistOnAll(List<Request> requests, Duration patience)
+      throws InterruptedException {
+    var open = ConcurrentHashMap.<String>newKeySet();
+    var room = new Semaphore(REPEATS_AT_ONCE);
+    var settled = new CountDownLatch(requests.size());
+    try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      boolean moving = true;
+      for (int i = 0; i < requests.size() && moving; i++) {
+        Request request = requests.get(i);
+        open.add(request.target());
+        Errand errand =
+            (_, random) -> {
+              clients.insist(request, random);
+              open.remove(request.target());
+              settled.countDown();
+            };
+        moving = room.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
+        spawn(senders, errand, i, nextRandom(), room::release);
+      }
+      boolean all = moving && settled.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+      senders.shutdownNow();
+      return all
+          ? Optional.empty()
+          : Optional.of(RECOVERS.broken("no answer in %d s to %s", patience.toSeconds(), open));
+    }
+  }
+
+  private static void spawn(
+      ExecutorService threads,
+      Errand errand,
+      long number,
+      SplittableRandom random,
+      Runnable after) {
+    threads.execute(() -> {
+      try {
+        errand.run(number, random);
+      } catch (InterruptedException | RejectedExecutionException stopped) {
+        // The load is over.
+      } finally {
+        after.run();
+      }
+    });
+  }
+
+  private synchronized SplittableRandom nextRandom() {
+    return seeds.split();
+  }
+}

@@ -1,0 +1,128 @@
+package depot.lab.faults.nemesis;
+
+import depot.client.Request;
+import depot.lab.faults.rig.Machine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/// Schedules that strike in the middle of some work. A trap in the hardware freezes the node
+/// between two of that work's writes; only a trap that springs counts as a fault.
+final class Ambushes {
+  private static final int PATIENCE_SECONDS = 20;
+
+  /// Enough for a checkpoint in a hasty node, and so for one more run to merge.
+  private static final int DROPS_FOR_A_CHECKPOINT = 2_500;
+
+  private Ambushes() {}
+
+  /// Power fails between a write to the log and its sync, and part of the write survives.
+  static void tornLogTail(Scene scene) throws IOException, InterruptedException {
+    Cast cast = Cast.of(scene, scene.any(scene.status().partitions()));
+    Machine victim = scene.any(List.of(cast.leader(), cast.b()));
+    scene.tally().inject("torn-log-tail", victim);
+    victim.dials().delaySyncs(Duration.ofSeconds(2));
+    scene.load().write(cast.partition(), 300, Duration.ofMillis(300));
+    victim.kill();
+    victim.disk().tearUnsynced(scene.random());
+  }
+
+  static void duringCompaction(Scene scene) throws IOException, InterruptedException {
+    List<Machine> all = scene.rig().machines();
+    int step = 1 + scene.random().nextInt(4);
+    all.forEach(machine -> machine.dials().arm(".merged", step));
+    int partition = scene.random().nextInt(scene.status().partitionCount());
+    for (int batch = 0; batch < 20 && sprung(all).isEmpty(); batch++) {
+      scene.load().write(partition, DROPS_FOR_A_CHECKPOINT, Duration.ofSeconds(2));
+      scene.await(1, () -> sprung(all).isPresent());
+    }
+    strike(scene, "during-compaction", all);
+  }
+
+  /// An emptied disk is filled from a peer's checkpoint. The donor may fail too.
+  static void duringSnapshotInstallation(Scene scene) throws IOException, InterruptedException {
+    Machine victim = scene.fragile();
+    victim.kill();
+    victim.disk().wipe();
+    victim.dials().arm("/incoming/", 1 + scene.random().nextInt(6));
+    victim.start();
+    if (scene.await(PATIENCE_SECONDS, victim.dials()::sprung) && scene.random().nextBoolean()) {
+      scene.any(scene.allBut(List.of(victim))).kill();
+    }
+    strike(scene, "during-snapshot-installation", List.of(victim));
+  }
+
+  /// A node is drained. Whoever first records new members is struck, and then the order is revoked.
+  static void duringMembershipChange(Scene scene) throws IOException, InterruptedException {
+    List<Machine> all = scene.rig().machines();
+    Machine drained = scene.any(all);
+    int step = 1 + scene.random().nextInt(8);
+    all.forEach(machine -> machine.dials().arm("raft-meta.conf", step));
+    try {
+      rule(scene, drained, "drain");
+      scene.await(PATIENCE_SECONDS, () -> sprung(all).isPresent());
+      strike(scene, "during-membership-change", all);
+    } catch (IOException refused) {
+      scene.tally().note("  %s is not drained: %s".formatted(drained, refused.getMessage()));
+    }
+    scene.rig().restore();
+    scene.waitSeconds(1, 6);
+    scene.await(60, () -> activate(scene, drained));
+  }
+
+  /// A node stays away until its replicas are replaced, or nearly, and returns believing in them.
+  static void replacedNodeReturns(Scene scene) throws IOException, InterruptedException {
+    Machine victim = scene.any(scene.rig().machines());
+    scene.tally().inject("replaced-node-returns", victim);
+    try (var _ = scene.isolate(victim)) {
+      if (scene.random().nextBoolean()) {
+        victim.kill();
+      }
+      scene.waitSeconds(Nemesis.REPAIR_AFTER_SECONDS, Nemesis.REPAIR_AFTER_SECONDS + 8);
+    }
+  }
+
+  private static void strike(Scene scene, String kind, List<Machine> armed)
+      throws IOException, InterruptedException {
+    List<Machine> caught = armed.stream().filter(machine -> machine.dials().sprung()).toList();
+    armed.forEach(machine -> machine.dials().disarm());
+    if (caught.isEmpty()) {
+      scene.tally().note("  no trap sprang");
+      return;
+    }
+    String blow = scene.any(List.of("power", "power", "blackout", "kill", "pause", "full"));
+    scene.tally().inject(kind, blow + " " + caught);
+    switch (blow) {
+      case "power" -> scene.cutPower(caught);
+      case "blackout" -> scene.cutPower(scene.rig().machines());
+      case "kill" -> caught.forEach(Machine::kill);
+      case "full" -> {
+        for (Machine machine : caught) {
+          machine.dials().fillDisk(0);
+          machine.resume();
+        }
+      }
+      default -> scene.waitSeconds(2, 3);
+    }
+    scene.waitSeconds(1, 3);
+  }
+
+  private static Optional<Machine> sprung(List<Machine> armed) {
+    return armed.stream().filter(machine -> machine.dials().sprung()).findFirst();
+  }
+
+  private static boolean activate(Scene scene, Machine machine) {
+    try {
+      rule(scene, machine, "activate");
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private static void rule(Scene scene, Machine machine, String ruling) throws IOException {
+    String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), ruling);
+    scene.rig().operator().send(Request.of("POST", path, "application/json", new byte[0]));
+  }
+}

@@ -1,0 +1,59 @@
+package depot.lab.faults.nemesis;
+
+import depot.lab.faults.rig.Machine;
+import java.io.IOException;
+import java.time.Duration;
+
+/// Schedules in which every machine loses power at once, under writes.
+final class Blackouts {
+  private Blackouts() {}
+
+  static void blackout(Scene scene) throws IOException, InterruptedException {
+    scene.tally().inject("blackout", "");
+    strike(scene);
+    restartInAnyOrder(scene);
+  }
+
+  /// One disk then comes back old, or empty.
+  static void withOldDisk(Scene scene) throws IOException, InterruptedException {
+    boolean empty = scene.random().nextBoolean();
+    scene.tally().inject("blackout-old-disk", scene.fragile() + (empty ? " empty" : " old"));
+    scene.fragile().disk().copy();
+    strike(scene);
+    if (empty) {
+      scene.fragile().disk().wipe();
+    } else {
+      scene.fragile().disk().rollBack();
+    }
+    restartInAnyOrder(scene);
+  }
+
+  /// Only the leader holds the end of the log. A gate that let no laggard vote would deadlock.
+  static void withTwoBehind(Scene scene) throws IOException, InterruptedException {
+    Cast cast = Cast.of(scene, scene.any(scene.status().partitions()));
+    scene.announce("blackout-two-behind", cast);
+    try (var cut = cast.estrange(cast.a())) {
+      scene.load().pester(cast.leader().url(), cast.partition());
+      scene.waitSeconds(0.2, 0.5);
+      scene.cutPower(scene.rig().machines());
+      cut.breakConnections();
+    }
+    restartInAnyOrder(scene);
+  }
+
+  /// Slow disks widen the gap between a write and its sync.
+  private static void strike(Scene scene) throws IOException, InterruptedException {
+    var delay = Duration.ofMillis(scene.random().nextInt(150, 500));
+    scene.rig().machines().forEach(machine -> machine.dials().delaySyncs(delay));
+    scene.waitSeconds(1.5, 2.5);
+    scene.cutPower(scene.rig().machines());
+    scene.rig().machines().forEach(machine -> machine.dials().syncAsUsual());
+  }
+
+  private static void restartInAnyOrder(Scene scene) throws IOException, InterruptedException {
+    for (Machine machine : scene.shuffled(scene.rig().machines())) {
+      machine.start();
+      scene.waitSeconds(0, 0.7);
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package depot.lab.faults.nemesis;
+
+import depot.lab.faults.rig.Link;
+import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.Network.Ports;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/// The single faults, which overlap at random. Each strikes one machine, lasts some seconds, and
+/// ends with that machine switched on and its hardware sound.
+enum Fault {
+  KILL(Fault::kill),
+  PAUSE(Fault::pause),
+  POWER_LOSS(Fault::powerLoss),
+  PARTITION(Fault::partition),
+  ONE_WAY_PARTITION(Fault::oneWayPartition),
+  BRIDGE(Fault::bridge),
+  DELAY(Fault::delay),
+  LOSS(Fault::loss),
+  CLOCK_JUMP(Fault::clockJump),
+  SLOW_DISK(Fault::slowDisk),
+  FULL_DISK(Fault::fullDisk),
+  WIPED_DISK(Fault::wipedDisk),
+  ROLLED_BACK_DISK(Fault::rolledBackDisk),
+  FLIPPED_BITS(Fault::flippedBits);
+
+  private interface Action {
+    void strike(Scene scene, Machine victim) throws IOException, InterruptedException;
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final Action action;
+
+  Fault(Action action) {
+    this.action = action;
+  }
+
+  boolean damagesDisk() {
+    return this == WIPED_DISK || this == ROLLED_BACK_DISK || this == FLIPPED_BITS;
+  }
+
+  void strike(Scene scene, Machine victim) throws IOException, InterruptedException {
+    scene.tally().inject(toString(), victim);
+    action.strike(scene, victim);
+    scene.tally().note("  end of %s %s".formatted(this, victim));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static void kill(Scene scene, Machine victim) throws IOException, InterruptedException {
+    victim.kill();
+    scene.waitSeconds(0, 3);
+    victim.start();
+  }
+
+  private static void pause(Scene scene, Machine victim) throws IOException, InterruptedException {
+    victim.pause();
+    scene.waitSeconds(0.5, 6);
+    victim.resume();
+  }
+
+  /// A slow disk first, so that there is something to lose.
+  private static void powerLoss(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    victim.dials().delaySyncs(Duration.ofMillis(scene.random().nextInt(400)));
+    scene.waitSeconds(0.3, 0.8);
+    try (var _ = scene.isolate(victim)) {
+      scene.cutPower(List.of(victim));
+      scene.waitSeconds(0, 3);
+    }
+    victim.dials().syncAsUsual();
+    victim.start();
+  }
+
+  private static void partition(Scene scene, Machine victim) throws InterruptedException {
+    List<Machine> side = sideOf(scene, victim);
+    try (var _ = scene.cut(side, scene.allBut(side), anyPorts(scene), Link.CUT)) {
+      scene.waitSeconds(1, 6);
+    }
+  }
+
+  private static void oneWayPartition(Scene scene, Machine victim) throws InterruptedException {
+    List<Machine> side = sideOf(scene, victim);
+    List<List<Machine>> ends = scene.shuffled(List.of(side, scene.allBut(side)));
+    Link link = scene.any(List.of(Link.CUT, Link.FIREWALLED));
+    try (var cut = scene.rig().network().impair(ends.get(0), ends.get(1), Ports.ALL, link)) {
+      if (link.refusing()) {
+        cut.breakConnections();
+      }
+      scene.waitSeconds(1, 6);
+    }
+  }
+
+  /// The victim loses some machines, and the rest still reach both.
+  private static void bridge(Scene scene, Machine victim) throws InterruptedException {
+    List<Machine> others = scene.shuffled(scene.allBut(List.of(victim)));
+    List<Machine> lost = others.subList(0, 1 + scene.random().nextInt(others.size() - 1));
+    try (var _ = scene.cut(List.of(victim), lost, Ports.ALL, Link.CUT)) {
+      scene.waitSeconds(2, 6);
+    }
+  }
+
+  private static void delay(Scene scene, Machine victim) throws InterruptedException {
+    degrade(scene, victim, Link.slow(Duration.ofMillis(scene.any(List.of(20, 150, 600, 1_800)))));
+  }
+
+  private static void loss(Scene scene, Machine victim) throws InterruptedException {
+    degrade(scene, victim, Link.lossy(scene.any(List.of(0.05, 0.2, 0.5))));
+  }
+
+  private static void clockJump(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    long seconds = scene.any(List.of(5L, 90L, 7_200L, 400 * 86_400L)) * scene.any(List.of(-1, 1));
+    try (var _ = scene.load().clients().distrustClocks()) {
+      victim.dials().offsetClock(Duration.ofSeconds(seconds));
+      scene.waitSeconds(1, 4);
+      victim.dials().offsetClock(Duration.ZERO);
+    }
+  }
+
+  private static void slowDisk(Scene scene, Machine victim) throws InterruptedException {
+    victim.dials().delaySyncs(Duration.ofMillis(scene.any(List.of(50, 400, 2_500))));
+    scene.waitSeconds(1, 5);
+    victim.dials().syncAsUsual();
+  }
+
+  /// Sometimes the node must also start on the full disk.
+  private static void fullDisk(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    victim.dials().fillDisk(scene.any(List.of(0, 0, 20_000, 3_000_000)));
+    if (scene.random().nextInt(3) == 0) {
+      kill(scene, victim);
+    }
+    scene.waitSeconds(3, 7);
+    victim.dials().freeDisk();
+    victim.start();
+  }
+
+  private static void wipedDisk(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    victim.kill();
+    victim.disk().wipe();
+    scene.waitSeconds(0, 2);
+    victim.start();
+  }
+
+  /// The copy is seconds old, or from some earlier round.
+  private static void rolledBackDisk(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    if (scene.random().nextBoolean() || !victim.disk().hasCopy()) {
+      victim.disk().copy();
+      scene.waitSeconds(0.5, 3);
+    }
+    victim.kill();
+    victim.disk().rollBack();
+    victim.start();
+  }
+
+  /// Bits rot under a running node as well as a stopped one.
+  private static void flippedBits(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    boolean running = scene.random().nextBoolean();
+    if (running) {
+      victim.pause();
+    } else {
+      victim.kill();
+    }
+    for (int flips = 1 + scene.random().nextInt(4); flips > 0; flips--) {
+      scene.tally().note("  flipped " + victim.disk().flipBit(scene.random()));
+    }
+    victim.resume();
+    victim.start();
+    scene.waitSeconds(1, 2);
+  }
+
+  private static void degrade(Scene scene, Machine victim, Link link) throws InterruptedException {
+    List<Machine> side = sideOf(scene, victim);
+    try (var _ = scene.cut(side, scene.allBut(side), Ports.ALL, link)) {
+      scene.waitSeconds(2, 5);
+    }
+  }
+
+  /// The victim alone, or with one other.
+  private static List<Machine> sideOf(Scene scene, Machine victim) {
+    return scene.random().nextBoolean()
+        ? List.of(victim)
+        : List.of(victim, scene.any(scene.allBut(List.of(victim))));
+  }
+
+  private static Ports anyPorts(Scene scene) {
+    return scene.any(List.of(Ports.ALL, Ports.ALL, Ports.REPLICATION, Ports.CALLS));
+  }
+}

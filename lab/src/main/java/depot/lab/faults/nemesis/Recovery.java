@@ -1,0 +1,106 @@
+package depot.lab.faults.nemesis;
+
+import static depot.lab.faults.history.Promise.RECOVERS;
+
+import depot.client.Connection;
+import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.ClusterStatus.Copy;
+import depot.cluster.membership.ClusterStatus.Group;
+import depot.lab.faults.history.Exchange;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.load.Load;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/// The rule for when faults end: within 60 s every partition takes a write, a complete plan is
+/// published, and every replica of every group has caught up. The traffic goes on meanwhile.
+public final class Recovery {
+  public static final Duration LIMIT = Duration.ofSeconds(60);
+
+  private static final Duration POLL = Duration.ofMillis(400);
+
+  /// The catalog has no version to compare, and under traffic a follower is seldom quite level.
+  private static final long MOST_CATALOG_LAG = 4;
+
+  private final Connection operator;
+  private final Load load;
+  private final long endNanos = System.nanoTime() + LIMIT.toNanos();
+
+  /// The version that each partition was first seen to have after its write.
+  private final Map<Integer, Long> dueVersions = new HashMap<>();
+
+  private Optional<ClusterStatus> healthy = Optional.empty();
+
+  /// The time runs from now.
+  public Recovery(Connection operator, Load load) {
+    this.operator = operator;
+    this.load = load;
+  }
+
+  public Optional<Violation> await() throws InterruptedException {
+    Optional<Violation> noWrite = load.probe(LIMIT);
+    Optional<String> lack = awaitNo(this::laggards);
+    if (lack.isEmpty()) {
+      lack = awaitNo(this::refusal);
+    }
+    return lack.map(what -> RECOVERS.broken("%d s after the faults: %s", LIMIT.toSeconds(), what))
+        .or(() -> noWrite);
+  }
+
+  /// The status that showed every replica caught up, if one did.
+  Optional<ClusterStatus> healthy() {
+    return healthy;
+  }
+
+  private Optional<String> awaitNo(Supplier<Optional<String>> trouble) throws InterruptedException {
+    Optional<String> last = trouble.get();
+    while (last.isPresent() && System.nanoTime() < endNanos) {
+      Thread.sleep(POLL);
+      last = trouble.get();
+    }
+    return last.or(
+        () -> Optional.of("only just recovered").filter(_ -> System.nanoTime() > endNanos));
+  }
+
+  private Optional<String> laggards() {
+    try {
+      ClusterStatus status = ClusterStatus.fetch(operator);
+      List<Group> groups =
+          Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
+              .filter(it -> !caughtUp(it))
+              .toList();
+      List<ClusterStatus.Node> nodes =
+          status.nodes().stream().filter(node -> !node.state().equals("ready")).toList();
+      if (!groups.isEmpty() || !nodes.isEmpty() || !status.state().equals("healthy")) {
+        return Optional.of("%s, %s, %s".formatted(status.state(), groups, nodes));
+      }
+      healthy = Optional.of(status);
+      return Optional.empty();
+    } catch (IOException noStatus) {
+      return Optional.of(noStatus.toString());
+    }
+  }
+
+  private boolean caughtUp(Group group) {
+    if (!group.state().equals("healthy") || !group.replicas().stream().allMatch(Copy::caughtUp)) {
+      return false;
+    }
+    if (group.partition().isEmpty()) {
+      return group.replicas().stream().allMatch(copy -> copy.lag().orElse(0L) <= MOST_CATALOG_LAG);
+    }
+    group.version().ifPresent(version -> dueVersions.putIfAbsent(group.partition().get(), version));
+    long due = dueVersions.getOrDefault(group.partition().get(), Long.MAX_VALUE);
+    return group.replicas().stream().allMatch(copy -> copy.version().orElse(-1L) >= due);
+  }
+
+  private Optional<String> refusal() {
+    Exchange answer = load.plan(0);
+    return answer.succeeded() ? Optional.empty() : Optional.of(answer + ": " + answer.response());
+  }
+}

@@ -1,0 +1,118 @@
+package depot.lab.faults.rig;
+
+import depot.cli.local.Roster;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// One node's process, on hardware that the suite controls.
+public final class Machine {
+  private final Roster.Entry node;
+  private final ProcessBuilder launcher;
+  private final Dials dials;
+  private final Disk disk;
+  private final Network network;
+  private @Nullable Process process;
+  private volatile boolean switchedOn;
+
+  Machine(Roster.Entry node, List<String> command, Path library, Network network)
+      throws IOException {
+    this.node = node;
+    this.network = network;
+    Path hardware = Path.of(node.dir() + ".hardware");
+    dials = new Dials(Files.createDirectories(hardware).resolve("dials"));
+    disk = new Disk(Path.of(node.dir()), hardware);
+    launcher =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(new File(node.log())));
+    launcher.environment().put("LD_PRELOAD", library.toString());
+    launcher.environment().put("DEPOT_DISK", node.dir());
+    launcher.environment().put("DEPOT_HARDWARE", hardware.toString());
+  }
+
+  public String id() {
+    return node.id();
+  }
+
+  public URI url() {
+    return URI.create(node.url());
+  }
+
+  int raftPort() {
+    return node.raftPort();
+  }
+
+  public Dials dials() {
+    return dials;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  /// Starts the node, unless it runs.
+  public synchronized void start() throws IOException {
+    if (process == null || !process.isAlive()) {
+      switchedOn = true;
+      network.refresh();
+      process = launcher.start();
+    }
+  }
+
+  /// SIGKILL. What the node wrote stays in the operating system's hands.
+  public synchronized void kill() {
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+    process = null;
+    switchedOn = false;
+    network.refresh();
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    pauseTogether(List.of(this));
+  }
+
+  public static void pauseTogether(List<Machine> machines)
+      throws IOException, InterruptedException {
+    signal("STOP", machines);
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT", List.of(this));
+  }
+
+  /// The exit code, if the node has ended without being killed.
+  public synchronized OptionalInt endedByItself() {
+    return process == null || process.isAlive()
+        ? OptionalInt.empty()
+        : OptionalInt.of(process.exitValue());
+  }
+
+  boolean switchedOn() {
+    return switchedOn;
+  }
+
+  @Override
+  public String toString() {
+    return id();
+  }
+
+  private synchronized String pid() {
+    return process == null || !process.isAlive() ? "" : " " + process.pid();
+  }
+
+  private static void signal(String name, List<Machine> machines)
+      throws IOException, InterruptedException {
+    String pids = machines.stream().map(Machine::pid).collect(Collectors.joining());
+    new ProcessBuilder("sh", "-c", "kill -" + name + pids).start().waitFor();
+  }
+}

@@ -1,0 +1,131 @@
+package depot.lab.faults.rig;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+
+/// The links between machines. Clients stand outside it and reach every machine, so they also hear
+/// from those that are cut off.
+public final class Network implements AutoCloseable {
+  /// Which connections an impairment touches.
+  public enum Ports {
+    ALL,
+    /// Only those of the replicas' logs: a deposed leader can still be asked for its version.
+    REPLICATION,
+    /// Only calls between nodes: pins, surveys, forwarded requests.
+    CALLS
+  }
+
+  /// Lasts until it is closed. Where several touch one link, the latest holds.
+  public final class Impairment implements AutoCloseable {
+    private final List<Machine> from;
+    private final List<Machine> to;
+    private final Ports ports;
+    private final Link link;
+
+    private Impairment(Collection<Machine> from, Collection<Machine> to, Ports ports, Link link) {
+      this.from = List.copyOf(from);
+      this.to = List.copyOf(to);
+      this.ports = ports;
+      this.link = link;
+    }
+
+    /// Loses what is held up on these links, as when connections time out before a cut ends.
+    public void breakConnections() {
+      for (Route route : routes()) {
+        if (touches(route.caller, route.callee, route.ports)
+            || touches(route.callee, route.caller, route.ports)) {
+          route.relay.breakConnections();
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      lift(this::equals);
+    }
+
+    private boolean touches(Machine sender, Machine receiver, Ports kind) {
+      return (ports == Ports.ALL || ports == kind)
+          && from.contains(sender)
+          && to.contains(receiver);
+    }
+  }
+
+  private record Route(Machine caller, Machine callee, Ports ports, int port, Relay relay) {}
+
+  private final List<Route> routes = new ArrayList<>();
+  private final List<Impairment> impairments = new ArrayList<>();
+
+  /// Gives a machine a link to each of the others.
+  synchronized void connect(Machine machine, List<Machine> others, long seed) throws IOException {
+    for (Machine other : others) {
+      addRoutes(machine, other, seed);
+      addRoutes(other, machine, seed);
+    }
+    refresh();
+  }
+
+  /// Impairs what the first machines send to the second: their requests, and their replies.
+  public synchronized Impairment impair(
+      Collection<Machine> from, Collection<Machine> to, Ports ports, Link link) {
+    var impairment = new Impairment(from, to, ports, link);
+    impairments.add(impairment);
+    refresh();
+    return impairment;
+  }
+
+  /// Resets the connections that one machine has made to another.
+  public void breakConnections(Machine caller, Machine callee) {
+    routes().stream()
+        .filter(route -> route.caller.equals(caller) && route.callee.equals(callee))
+        .forEach(route -> route.relay.breakConnections());
+  }
+
+  public void mend() {
+    lift(_ -> true);
+  }
+
+  /// A stopped machine is called directly, so that callers are refused as they really would be.
+  synchronized void refresh() {
+    for (Route route : routes) {
+      route.relay.outward.link = link(route.caller, route.callee, route.ports);
+      route.relay.homeward.link = link(route.callee, route.caller, route.ports);
+      boolean direct = route.relay.sound() && !route.callee.switchedOn();
+      route.caller.dials().detour(route.port, direct ? 0 : route.relay.entrancePort());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Route route : routes()) {
+      route.relay.close();
+    }
+  }
+
+  private synchronized void lift(Predicate<Impairment> which) {
+    impairments.removeIf(which);
+    refresh();
+  }
+
+  private synchronized List<Route> routes() {
+    return List.copyOf(routes);
+  }
+
+  private void addRoutes(Machine caller, Machine callee, long seed) throws IOException {
+    for (Ports ports : List.of(Ports.CALLS, Ports.REPLICATION)) {
+      int port = ports == Ports.CALLS ? callee.url().getPort() : callee.raftPort();
+      routes.add(new Route(caller, callee, ports, port, new Relay(port, seed + routes.size())));
+    }
+  }
+
+  private Link link(Machine sender, Machine receiver, Ports ports) {
+    return impairments.reversed().stream()
+        .filter(impairment -> impairment.touches(sender, receiver, ports))
+        .map(impairment -> impairment.link)
+        .findFirst()
+        .orElse(Link.SOUND);
+  }
+}

@@ -1,0 +1,118 @@
+package depot.lab.faults.rig;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/// What a stopped node wrote but never synced, from the notes that `hardware.c` keeps.
+///
+/// ```
+/// names-0   pairs of paths, each ended by a zero byte: moving the first to the second undoes one
+///           creation, removal or renaming
+/// inode-N   for each write: the size before, an offset, a length, and the bytes that stood there
+/// ```
+final class Unsynced {
+  private static final int SECTOR_BYTES = 512;
+
+  private record Write(long sizeBefore, long offset, byte[] bytesBefore) {}
+
+  private final Path notes;
+  private final Path disk;
+
+  Unsynced(Path notes, Path disk) throws IOException {
+    this.notes = Files.createDirectories(notes);
+    this.disk = disk;
+  }
+
+  /// Everything reaches the disk after all.
+  void keep() throws IOException {
+    FileTrees.empty(notes);
+  }
+
+  /// Nothing does.
+  void loseAll() throws IOException {
+    undoNames(moves(), 0);
+    for (Path file : FileTrees.files(disk)) {
+      undoWrites(file, takeWrites(file), 0, 0);
+    }
+    keep();
+  }
+
+  /// The changes of names up to some moment do; and of each file, the writes up to some moment,
+  /// with the first sectors of the next.
+  void loseSome(RandomGenerator random) throws IOException {
+    List<Path> moves = moves();
+    undoNames(moves, 2 * random.nextInt(moves.size() / 2 + 1));
+    for (Path file : FileTrees.files(disk)) {
+      List<Write> writes = takeWrites(file);
+      undoWrites(file, writes, random.nextInt(writes.size() + 1), random.nextInt(3));
+    }
+    keep();
+  }
+
+  private List<Path> moves() throws IOException {
+    String text = new String(take("names-0"), UTF_8);
+    var paths = new ArrayList<Path>();
+    for (int from = 0, end; (end = text.indexOf(0, from)) >= 0; from = end + 1) {
+      paths.add(Path.of(text.substring(from, end)));
+    }
+    return paths.subList(0, paths.size() / 2 * 2);
+  }
+
+  /// A note precedes its change, which may have failed or never come: then the move is blocked.
+  private static void undoNames(List<Path> moves, int kept) throws IOException {
+    for (int i = moves.size() - 2; i >= kept; i -= 2) {
+      if (Files.exists(moves.get(i)) && !Files.exists(moves.get(i + 1))) {
+        Files.move(moves.get(i), moves.get(i + 1));
+      }
+    }
+  }
+
+  private List<Write> takeWrites(Path file) throws IOException {
+    var bytes = ByteBuffer.wrap(take("inode-" + Files.getAttribute(file, "unix:ino")));
+    bytes.order(ByteOrder.nativeOrder());
+    var writes = new ArrayList<Write>();
+    while (bytes.remaining() >= 3 * Long.BYTES) {
+      var write = new Write(bytes.getLong(), bytes.getLong(), new byte[(int) bytes.getLong()]);
+      if (bytes.remaining() < write.bytesBefore.length) {
+        break;
+      }
+      bytes.get(write.bytesBefore);
+      writes.add(write);
+    }
+    return writes;
+  }
+
+  private static void undoWrites(Path path, List<Write> writes, int kept, int sectorsKept)
+      throws IOException {
+    for (int i = writes.size() - 1; i >= kept; i--) {
+      Write write = writes.get(i);
+      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+        boolean torn = i == kept && sectorsKept > 0 && file.length() >= write.sizeBefore;
+        long tear =
+            torn ? (write.offset / SECTOR_BYTES + sectorsKept) * SECTOR_BYTES : write.offset;
+        int skipped = (int) Math.min(tear - write.offset, write.bytesBefore.length);
+        long size = Math.max(write.sizeBefore, torn ? Math.min(tear, file.length()) : 0);
+        file.seek(write.offset + skipped);
+        file.write(write.bytesBefore, skipped, write.bytesBefore.length - skipped);
+        file.setLength(size);
+      }
+    }
+  }
+
+  /// Deletes the note, so that a file with two names is not undone twice.
+  private byte[] take(String name) throws IOException {
+    Path note = notes.resolve(name);
+    byte[] bytes = Files.exists(note) ? Files.readAllBytes(note) : new byte[0];
+    Files.deleteIfExists(note);
+    return bytes;
+  }
+}

@@ -1,0 +1,81 @@
+package depot.lab.faults.sabotage;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/// A change to the bytecode of one method, its lambdas included. The shipped program has no
+/// switches; the lab edits copies of its classes instead.
+sealed interface Edit {
+  String className();
+
+  String method();
+
+  /// Writes the element's replacement, if it is one that this edit is for.
+  boolean replace(CodeBuilder code, CodeElement element);
+
+  /// Calls one of the [Impostors], with the receiver and the arguments, in place of `called`.
+  record Call(String className, String method, String called, String impostor) implements Edit {
+    @Override
+    public boolean replace(CodeBuilder code, CodeElement element) {
+      if (!(element instanceof InvokeInstruction call && call.name().equalsString(called))) {
+        return false;
+      }
+      Method found =
+          Arrays.stream(Impostors.class.getMethods())
+              .filter(candidate -> candidate.getName().equals(impostor))
+              .findFirst()
+              .orElseThrow();
+      code.invokestatic(
+          ClassDesc.of(Impostors.class.getName()),
+          impostor,
+          MethodType.methodType(found.getReturnType(), found.getParameterTypes())
+              .describeConstable()
+              .orElseThrow());
+      return true;
+    }
+  }
+
+  record Constant(String className, String method, long shipped, long instead) implements Edit {
+    @Override
+    public boolean replace(CodeBuilder code, CodeElement element) {
+      if (!(element instanceof ConstantInstruction constant
+          && constant.constantValue().equals(shipped))) {
+        return false;
+      }
+      code.loadConstant(instead);
+      return true;
+    }
+  }
+
+  /// @throws IllegalStateException if there is nothing to change, as after a renaming
+  default byte[] applyTo(byte[] classFile) {
+    var changed = new AtomicBoolean();
+    String names = "%1$s|lambda\\$%1$s\\$\\d+".formatted(method());
+    ClassFile format = ClassFile.of();
+    byte[] edited =
+        format.transformClass(
+            format.parse(classFile),
+            ClassTransform.transformingMethodBodies(
+                candidate -> candidate.methodName().stringValue().matches(names),
+                (code, element) -> {
+                  if (replace(code, element)) {
+                    changed.set(true);
+                  } else {
+                    code.with(element);
+                  }
+                }));
+    if (!changed.get()) {
+      throw new IllegalStateException(this + " no longer fits the code");
+    }
+    return edited;
+  }
+}

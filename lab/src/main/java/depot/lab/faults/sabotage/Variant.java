@@ -1,0 +1,59 @@
+package depot.lab.faults.sabotage;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/// The program that the nodes of one run execute: the shipped jar, behind some edited classes.
+///
+/// @param hasty checkpoints and log files are a small part of their usual size, so that minutes of
+///   light load flush, merge, trim and copy as often as hours of heavy load would
+public record Variant(boolean hasty, Optional<Sabotage> sabotage) {
+  static final String REPLICATION = "depot.cluster.replication.";
+
+  private static final List<Edit> HASTE =
+      List.of(
+          new Edit.Constant(REPLICATION + "Trimmer", "tend", 16 << 20, 32 << 10),
+          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 4 << 20, 128 << 10));
+
+  public void writeClasses(Path directory) throws IOException {
+    var edits = new ArrayList<Edit>(hasty ? HASTE : List.of());
+    sabotage.ifPresent(bug -> edits.addAll(bug.edits));
+    copy(Impostors.class.getName(), directory);
+    for (Edit edit : edits) {
+      Path file = copy(edit.className(), directory);
+      Files.write(file, edit.applyTo(Files.readAllBytes(file)));
+    }
+  }
+
+  /// A node's command, changed to prefer the classes in a directory.
+  public List<String> command(List<String> shipped, Path directory) {
+    if (!hasty && sabotage.isEmpty()) {
+      return shipped;
+    }
+    int jar = shipped.indexOf("-jar");
+    var command = new ArrayList<>(shipped.subList(0, jar));
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.addAll(List.of("-cp", directory + File.pathSeparator + shipped.get(jar + 1)));
+    command.add("depot.cli.Main");
+    command.addAll(shipped.subList(jar + 2, shipped.size()));
+    return command;
+  }
+
+  private static Path copy(String className, Path directory) throws IOException {
+    String name = className.replace('.', '/') + ".class";
+    Path file = directory.resolve(name);
+    if (!Files.exists(file)) {
+      Files.createDirectories(file.getParent());
+      try (var original = Variant.class.getResourceAsStream("/" + name)) {
+        Files.copy(Objects.requireNonNull(original, name), file);
+      }
+    }
+    return file;
+  }
+}
