@@ -8,6 +8,7 @@ import depot.lab.faults.LoadCommand;
 import depot.lab.faults.SabotageCommand;
 import depot.lab.files.FilesBench;
 import depot.lab.plans.FactorCurve;
+import depot.lab.replication.ReplicationBench;
 import depot.lab.store.StoreBench;
 import depot.lab.summaries.MergeFootprint;
 import depot.lab.summaries.SummaryRace;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       LoadCommand.class,
       CheckHistoryCommand.class,
       StoreBench.class,
+      ReplicationBench.class,
       TreeShapes.class,
       SummaryRace.class,
       MergeFootprint.class,

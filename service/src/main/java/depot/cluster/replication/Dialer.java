@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -28,7 +29,7 @@ final class Dialer implements AutoCloseable {
 
   private final Peer self;
   private final byte[] credential;
-  private final EventLoopGroup loop;
+  private final Network network;
   private final Map<String, String> advertised = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, Line> lines = new ConcurrentHashMap<>();
@@ -48,7 +49,7 @@ final class Dialer implements AutoCloseable {
       headers.put(Call.RECIPIENT, id.getBytes(UTF_8));
       channel =
           NettyChannelBuilder.forTarget("dns:///" + address, InsecureChannelCredentials.create())
-              .eventLoopGroup(loop)
+              .eventLoopGroup(network.loop()).withOption(ChannelOption.ALLOCATOR, network.buffers())
               .channelType(NioSocketChannel.class)
               .proxyDetector(_ -> null)
               .disableRetry()
@@ -66,10 +67,10 @@ final class Dialer implements AutoCloseable {
     }
   }
 
-  Dialer(Peer self, Optional<String> secret, EventLoopGroup loop) {
+  Dialer(Peer self, Optional<String> secret, Network network) {
     this.self = self;
     this.credential = Call.credential(secret);
-    this.loop = loop;
+    this.network = network;
   }
 
   /// Notes an address that may be out of date, unless one is known.
@@ -122,7 +123,7 @@ final class Dialer implements AutoCloseable {
 
   private Line line(String id) throws IOException {
     String address = addresses.get(id);
-    if (address == null || loop.isShuttingDown()) {
+    if (address == null || network.loop().isShuttingDown()) {
       throw new IOException("can't call %s at %s".formatted(id, address));
     }
     return lines.compute(

@@ -56,12 +56,11 @@ final class Listener implements AutoCloseable {
   }
 
   /// @param callers is told each caller's advertised address, so a node that moved is found again
-  void start(Replication.Settings settings, EventLoopGroup loop, Consumer<Peer> callers)
+  void start(Replication.Settings settings, Network network, Consumer<Peer> callers)
       throws IOException {
     server =
         NettyServerBuilder.forAddress(settings.bind())
-            .bossEventLoopGroup(loop)
-            .workerEventLoopGroup(loop)
+            .bossEventLoopGroup(network.loop()).workerEventLoopGroup(network.loop()).withChildOption(ChannelOption.ALLOCATOR, network.buffers())
             .channelType(NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()

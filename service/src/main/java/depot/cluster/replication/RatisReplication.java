@@ -25,7 +25,7 @@ final class RatisReplication implements Replication {
   private static final Duration LOAN_PATIENCE = Duration.ofSeconds(5);
 
   private final Path root;
-  private final EventLoopGroup loop;
+  private final Network network = Network.create();
   private final Engine engine;
   private final Listener listener = new Listener();
   private final Semaphore loans = new Semaphore(MAX_LOANS, true);
@@ -35,17 +35,14 @@ final class RatisReplication implements Replication {
   private RatisReplication(Settings settings) throws IOException {
     root = settings.directory();
     Disk.createDirectories(root);
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
-    var factory = new DefaultThreadFactory("replication", true);
-    loop = new NioEventLoopGroup(threads, factory);
-    engine = new Engine(settings, new Dialer(settings.self(), settings.secret(), loop));
+    engine = new Engine(settings, new Dialer(settings.self(), settings.secret(), network));
   }
 
   static Replication start(Settings settings) throws IOException {
     var replication = new RatisReplication(settings);
     try {
       replication.route();
-      replication.listener.start(settings, replication.loop, replication.engine.dialer::announce);
+      replication.listener.start(settings, replication.network, replication.engine.dialer::announce);
       return replication;
     } catch (IOException e) {
       replication.close();
@@ -172,6 +169,6 @@ final class RatisReplication implements Replication {
     byName.values().forEach(HostedReplica::close);
     byName.values().forEach(HostedReplica::awaitClosed);
     engine.close();
-    var _ = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    network.close();
   }
 }
