@@ -1,6 +1,16 @@
 package depot.lab.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.replication.Replication;
+import depot.cluster.replication.Reply;
+import depot.cluster.replication.StateMachine;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -12,15 +22,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import depot.cluster.replication.Peer;
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.ReplicaStatus;
-import depot.cluster.replication.Replication;
-import depot.cluster.replication.Reply;
-import depot.cluster.replication.StateMachine;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 
 /// One process of [ReplicationBench]: replication alone, over a state machine that keeps nothing.
 /// It answers each line of its input with one number.
@@ -83,7 +84,9 @@ public final class BenchNode {
   }
 
   private List<Replica> led() {
-    return replicas.stream().filter(it -> it.status().phase() == ReplicaStatus.Phase.LEADING).toList();
+    return replicas.stream()
+        .filter(it -> it.status().phase() == ReplicaStatus.Phase.LEADING)
+        .toList();
   }
 
   /// Returns how many commands were committed, in the groups that this node leads.

@@ -1,7 +1,11 @@
 package depot.lab.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -15,9 +19,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.BufferedReader;
-import java.io.PrintStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,7 +49,7 @@ public final class ReplicationBench implements Callable<Integer> {
           "-XX:+UseSerialGC",
           "-Xms32m",
           "-Xmn16m",
-          "-Xmx1536m",
+          "-Xmx160m",
           "-XX:CICompilerCount=2",
           "-XX:+UseCompactObjectHeaders",
           "-XX:TrimNativeHeapInterval=5000",
@@ -120,7 +121,8 @@ public final class ReplicationBench implements Callable<Integer> {
   private Child start(int index) throws IOException {
     var command = new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
     command.addAll(jvm);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), BenchNode.class.getName()));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), BenchNode.class.getName()));
     command.addAll(List.of(directory.resolve("node-" + index).toString(), "" + groups, "" + index));
     command.addAll(ports);
     File log = Files.createDirectories(directory).resolve("node-" + index + ".log").toFile();
@@ -137,7 +139,8 @@ public final class ReplicationBench implements Callable<Integer> {
 
   private long millisUntilSettled(List<Child> nodes) throws InterruptedException, TimeoutException {
     long start = System.nanoTime();
-    while (total(nodes, "leading") != groups || total(nodes, "running") < groups * (long) nodes.size()) {
+    while (total(nodes, "leading") != groups
+        || total(nodes, "running") < groups * (long) nodes.size()) {
       if (System.nanoTime() - start > PATIENCE.toNanos()) {
         throw new TimeoutException("the groups did not settle in " + PATIENCE);
       }
@@ -161,7 +164,8 @@ public final class ReplicationBench implements Callable<Integer> {
 
   private void load(int bytes, int inFlight) throws IOException {
     long terms = children.getFirst().ask("terms");
-    double rate = total(children, "load " + bytes + " " + inFlight + " " + seconds) / (double) seconds;
+    double rate =
+        total(children, "load " + bytes + " " + inFlight + " " + seconds) / (double) seconds;
     long peakKibibytes = 0;
     for (Child child : children) {
       peakKibibytes = Math.max(peakKibibytes, child.status("VmHWM"));

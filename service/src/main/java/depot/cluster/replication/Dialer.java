@@ -1,6 +1,5 @@
 package depot.cluster.replication;
 
-import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -19,7 +18,7 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.MetadataUtils;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
 
 /// Calls peers by id, over one connection each.
@@ -49,7 +48,8 @@ final class Dialer implements AutoCloseable {
       headers.put(Call.RECIPIENT, id.getBytes(UTF_8));
       channel =
           NettyChannelBuilder.forTarget("dns:///" + address, InsecureChannelCredentials.create())
-              .eventLoopGroup(network.loop()).withOption(ChannelOption.ALLOCATOR, network.buffers())
+              .eventLoopGroup(network.loop())
+              .withOption(ChannelOption.ALLOCATOR, network.buffers())
               .channelType(NioSocketChannel.class)
               .proxyDetector(_ -> null)
               .disableRetry()

@@ -20,7 +20,6 @@ import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +59,9 @@ final class Listener implements AutoCloseable {
       throws IOException {
     server =
         NettyServerBuilder.forAddress(settings.bind())
-            .bossEventLoopGroup(network.loop()).workerEventLoopGroup(network.loop()).withChildOption(ChannelOption.ALLOCATOR, network.buffers())
+            .bossEventLoopGroup(network.loop())
+            .workerEventLoopGroup(network.loop())
+            .withChildOption(ChannelOption.ALLOCATOR, network.buffers())
             .channelType(NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()

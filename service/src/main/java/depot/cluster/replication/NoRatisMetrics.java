@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.ratis.util.TimeDuration;
 import org.apache.ratis.metrics.LongCounter;
 import org.apache.ratis.metrics.MetricRegistries;
 import org.apache.ratis.metrics.MetricRegistryInfo;
 import org.apache.ratis.metrics.RatisMetricRegistry;
 import org.apache.ratis.metrics.Timekeeper;
+import org.apache.ratis.util.TimeDuration;
 
 /// Discards Ratis's own metrics, which it finds as a service. Nothing reads them, and by default
 /// each group keeps dozens of timers, each with a reservoir of a thousand samples.

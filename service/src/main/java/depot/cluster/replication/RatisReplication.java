@@ -14,9 +14,6 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.nio.NioEventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.apache.ratis.util.ProtoUtils;
 
 /// Assembles a node's replication, and routes each call from a peer to its replica.
@@ -42,7 +39,8 @@ final class RatisReplication implements Replication {
     var replication = new RatisReplication(settings);
     try {
       replication.route();
-      replication.listener.start(settings, replication.network, replication.engine.dialer::announce);
+      replication.listener.start(
+          settings, replication.network, replication.engine.dialer::announce);
       return replication;
     } catch (IOException e) {
       replication.close();

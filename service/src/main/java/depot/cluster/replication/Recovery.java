@@ -77,13 +77,16 @@ final class Recovery {
       return new Ready(Position.GENESIS.term());
     }
     if (gate.members().current().isEmpty()) {
-      return waiting("%s to found the group, or one that holds it", hints.stream().map(Peer::id).toList());
+      return waiting(
+          "%s to found the group, or one that holds it", hints.stream().map(Peer::id).toList());
     }
     if (remembered.isEmpty() && !gate.awaited().isEmpty()) {
       return waiting("%s, since this disk may have gone back", gate.awaited());
     }
     if (!gate.members().includes(self) && inviter.filter(answers::containsKey).isEmpty()) {
-      return new Held(ReplicaStatus.Phase.OUTSIDE, "the members are " + gate.members().everyone().stream().map(Peer::id).toList());
+      return new Held(
+          ReplicaStatus.Phase.OUTSIDE,
+          "the members are " + gate.members().everyone().stream().map(Peer::id).toList());
     }
     Position floor = gate.floorEntry();
     catchUp(gate, remembered.filter(floor::precedes).orElse(floor));

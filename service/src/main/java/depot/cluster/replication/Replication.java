@@ -42,9 +42,9 @@ public interface Replication extends AutoCloseable {
   /// Reaches a peer at this address from now on, whatever its groups recorded.
   void locate(Peer peer);
 
-  /// Lets starting replicas go on without hearing from a peer, until it holds something again or this
-  /// process ends. **Acknowledged commands are lost** if that peer and a disk that has since gone
-  /// back were the only two to hold them, so only an operator may decide this.
+  /// Lets starting replicas go on without hearing from a peer, until it holds something again or
+  /// this process ends. **Acknowledged commands are lost** if that peer and a disk that has since
+  /// gone back were the only two to hold them, so only an operator may decide this.
   void declareLost(String peerId);
 
   @Override

@@ -88,7 +88,10 @@ final class RollCall {
       var question = new Call.Groups(List.copyOf(batch.groups));
       Map<String, Standing> answers = dialer.call(id, Call.STANDINGS, question, PATIENCE).byGroup();
       // An emptied node has nothing to tell, so the operator's word about its disk still stands.
-if (answers.values().stream().allMatch(answer -> answer.kind() == Standing.Kind.HOLDING) && !answers.isEmpty()) { lost.remove(id); }
+      if (answers.values().stream().allMatch(answer -> answer.kind() == Standing.Kind.HOLDING)
+          && !answers.isEmpty()) {
+        lost.remove(id);
+      }
       batch.answers.complete(answers);
     } catch (IOException | RuntimeException silence) {
       batch.answers.complete(Map.of());

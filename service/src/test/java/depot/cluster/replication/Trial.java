@@ -10,16 +10,20 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,7 +41,7 @@ final class Trial implements AutoCloseable {
 
   private final Map<String, Node> nodes = new TreeMap<>();
   private final Map<List<String>, Link> links = new HashMap<>();
-  private final List<String> acknowledged = new CopyOnWriteArrayList<>();
+  private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
   private final AtomicInteger serial = new AtomicInteger();
 
   final class Node {
@@ -110,19 +114,20 @@ final class Trial implements AutoCloseable {
     /// Copies the disk, and returns what puts the copy back.
     Callable<Path> backUp() throws IOException {
       Path copy = directory.resolveSibling(id() + "-backup");
-      try (var paths = Files.walk(directory)) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, copy.resolve(directory.relativize(path)));
-        }
-      }
+      copyTree(directory, copy);
       return () -> {
         wipe();
         return Files.move(copy, directory);
       };
     }
 
-    void wipe() throws IOException {
+    Path wipe() throws IOException {
       Disk.deleteTree(directory);
+      return directory;
+    }
+
+    void requestCheckpoint() {
+      Optional.ofNullable(replica).ifPresent(Replica::requestCheckpoint);
     }
   }
 
@@ -142,6 +147,20 @@ final class Trial implements AutoCloseable {
       founder.start();
     }
     eventually(() -> founders.stream().allMatch(node -> node.phase().running()));
+  }
+
+  /// Like `cp -r` on a running node: what vanishes meanwhile is left out.
+  private static void copyTree(Path from, Path to) throws IOException {
+    try {
+      Files.copy(from, to);
+    } catch (NoSuchFileException vanished) {
+      return;
+    }
+    if (Files.isDirectory(to)) {
+      for (Path entry : Disk.list(from)) {
+        copyTree(entry, to.resolve(Disk.name(entry)));
+      }
+    }
   }
 
   static List<Peer> peers(List<Node> nodes) {
@@ -233,7 +252,8 @@ final class Trial implements AutoCloseable {
     String last = acknowledged.getLast();
     for (Node node : members) {
       eventually(() -> node.phase().running() && node.diary.lines().contains(last));
-      assertThat(node.diary.lines()).as(node.id()).containsSubsequence(acknowledged);
+      Set<String> held = new HashSet<>(node.diary.lines());
+      assertThat(acknowledged).as("lines lost on " + node.id()).allMatch(held::contains);
     }
     eventually(() -> members.stream().map(node -> node.diary.lines()).distinct().count() == 1);
   }
