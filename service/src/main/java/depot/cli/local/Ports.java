@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /// Finds runs of free ports on loopback.
-final class Ports {
+public final class Ports {
   /// Below the range from which the system takes the ports of outgoing connections, or one of those
   /// could take a node's port while the node is down.
   private static final int LOWEST = 10_000;
@@ -19,7 +19,7 @@ final class Ports {
   private Ports() {}
 
   /// The first of `count` free ports in a row: `preferred` if that will do and is not 0.
-  static int freeRun(int preferred, int count, Set<Integer> reserved, RandomGenerator random)
+  public static int freeRun(int preferred, int count, Set<Integer> reserved, RandomGenerator random)
       throws IOException {
     for (int attempt = preferred == 0 ? 1 : 0; attempt < ATTEMPTS; attempt++) {
       int first = attempt == 0 ? preferred : random.nextInt(LOWEST, HIGHEST - count);

@@ -1,0 +1,87 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.local.Processes;
+import depot.cli.local.Roster;
+import depot.cluster.TestCluster;
+import depot.store.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Every node dies at once, and the cluster returns with no operator, whatever became of one disk.
+/// Each of the three nodes is a seed, and holds the catalog and every partition.
+class ComingBackIT {
+  private static final int PARTITIONS = 2;
+
+  @TempDir Path directory;
+  @TempDir Path backups;
+
+  @Test
+  void withOneDiskEmptiedRolledBackOrCorrupt() throws IOException {
+    try (var cluster = TestCluster.up(directory, 3, PARTITIONS)) {
+      var deliveries = new Deliveries(cluster, PARTITIONS);
+      deliveries.saveRound();
+      deliveries.assertNothingIsLost();
+
+      cluster.killAll();
+      copy(directory.resolve("node-01"), backups.resolve("old"));
+      cluster.wipe("node-00");
+      restartAndCheck(cluster, deliveries);
+
+      cluster.killAll();
+      cluster.wipe("node-01");
+      copy(backups.resolve("old"), directory.resolve("node-01"));
+      restartAndCheck(cluster, deliveries);
+
+      cluster.killAll();
+      flipABitInEveryFile(directory.resolve("node-02"));
+      restartAndCheck(cluster, deliveries);
+
+      // These were started by hand, so cluster.json has none of their pids.
+      TestCluster.succeed("down", "--dir", directory.toString());
+      assertThat(Processes.running(Roster.read(directory))).isEmpty();
+
+      // A partition that has lost every disk must stay missing, and not begin again as empty.
+      for (String node : cluster.nodes()) {
+        Directories.delete(directory.resolve(node).resolve("groups/partition-1"));
+      }
+      cluster.start("node-00", "node-01", "node-02");
+      cluster.awaitStatus(status -> assertThat(status.partitions().getFirst().state()).isEqualTo("healthy"));
+      assertThat(cluster.status().partitions().get(1).replicas()).allMatch(copy -> copy.phase().equals("waiting"));
+    }
+  }
+
+  private static void restartAndCheck(TestCluster cluster, Deliveries deliveries) throws IOException {
+    cluster.start("node-00", "node-01", "node-02");
+    cluster.awaitHealthy();
+    deliveries.saveRound();
+    deliveries.assertNothingIsLost();
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (Path path : walk(from)) {
+      Files.copy(path, to.resolve(from.relativize(path)));
+    }
+  }
+
+  private static void flipABitInEveryFile(Path root) throws IOException {
+    for (Path path : walk(root)) {
+      if (Files.isRegularFile(path) && Files.size(path) > 0) {
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[Math.min(bytes.length / 2, 100)] ^= 1;
+        Files.write(path, bytes);
+      }
+    }
+  }
+
+  private static List<Path> walk(Path root) throws IOException {
+    try (var paths = Files.walk(root)) {
+      return paths.toList();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package depot.cluster.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.Connection;
+import depot.client.Request;
+import depot.cluster.TestCluster;
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Saves batches in rounds, and checks that the cluster still has every one, and every plan.
+final class Deliveries {
+  private final TestCluster cluster;
+  private final int partitions;
+  private int rounds;
+  private long lastPlan;
+
+  Deliveries(TestCluster cluster, int partitions) {
+    this.cluster = cluster;
+    this.partitions = partitions;
+  }
+
+  /// One batch of two drops for each partition, which must get the very next version.
+  void saveRound() throws IOException {
+    rounds++;
+    try (Connection connection = cluster.connect()) {
+      for (int partition = 0; partition < partitions; partition++) {
+        String path = "/v1/partitions/%s/batches/round-%s".formatted(partition, rounds);
+        String csv = "lat,lon\n%1$s,%2$s\n-%1$s,%2$s\n".formatted(rounds, partition);
+        assertThat(send(connection, "PUT", path, "text/csv", csv).path("version").asInt()).isEqualTo(rounds);
+      }
+    }
+  }
+
+  /// A complete plan covers every round, and follows the earlier plans in the catalog's chain.
+  void assertNothingIsLost() throws IOException {
+    try (Connection connection = cluster.connect()) {
+      JsonNode plan = send(connection, "POST", "/v1/plans", "application/json", "{\"k\":1,\"seconds\":0}");
+      assertThat(plan.path("complete").asBoolean()).isTrue();
+      assertThat(plan.path("drops").asLong()).isEqualTo(2L * rounds * partitions);
+      assertThat(plan.path("id").asLong()).isGreaterThan(lastPlan);
+      lastPlan = plan.path("id").asLong();
+    }
+  }
+
+  private static JsonNode send(Connection connection, String method, String path, String type, String body) throws IOException {
+    return JsonMapper.shared().readTree(connection.send(Request.of(method, path, type, body.getBytes(UTF_8))).body());
+  }
+}
