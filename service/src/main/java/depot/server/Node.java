@@ -62,6 +62,7 @@ public final class Node implements AutoCloseable {
     services.addTo(router);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
+    open(new IdleHeap());
     assembled = true;
     log.info(
         "{} serves, from epoch {} of {}",

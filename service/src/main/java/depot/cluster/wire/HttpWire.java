@@ -22,6 +22,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 
 /// The wire as `POST /wire/{node}/{method}` on the port of the API. The server hands such requests
 /// to [#handler].
@@ -40,6 +42,13 @@ public final class HttpWire implements Wire, AutoCloseable {
     System.getProperties().putIfAbsent("jdk.httpclient.keepalive.timeout", "20");
   }
 
+  /// The default would load the TLS stack and every trusted certificate, for nothing.
+  private static final class NoTls extends SSLContext {
+    NoTls() {
+      super(null, null, "none");
+    }
+  }
+
   private final String cluster;
   private final String self;
   private final Optional<String> secret;
@@ -56,6 +65,8 @@ public final class HttpWire implements Wire, AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(Duration.ofSeconds(3))
+            .sslContext(new NoTls())
+            .sslParameters(new SSLParameters())
             .executor(threads)
             .build();
   }

@@ -51,12 +51,15 @@ class ComingBackIT {
         Directories.delete(directory.resolve(node).resolve("groups/partition-1"));
       }
       cluster.start("node-00", "node-01", "node-02");
-      cluster.awaitStatus(status -> assertThat(status.partitions().getFirst().state()).isEqualTo("healthy"));
-      assertThat(cluster.status().partitions().get(1).replicas()).allMatch(copy -> copy.phase().equals("waiting"));
+      cluster.awaitStatus(
+          status -> assertThat(status.partitions().getFirst().state()).isEqualTo("healthy"));
+      assertThat(cluster.status().partitions().get(1).replicas())
+          .allMatch(copy -> copy.phase().equals("waiting"));
     }
   }
 
-  private static void restartAndCheck(TestCluster cluster, Deliveries deliveries) throws IOException {
+  private static void restartAndCheck(TestCluster cluster, Deliveries deliveries)
+      throws IOException {
     cluster.start("node-00", "node-01", "node-02");
     cluster.awaitHealthy();
     deliveries.saveRound();

@@ -29,7 +29,8 @@ final class Deliveries {
       for (int partition = 0; partition < partitions; partition++) {
         String path = "/v1/partitions/%s/batches/round-%s".formatted(partition, rounds);
         String csv = "lat,lon\n%1$s,%2$s\n-%1$s,%2$s\n".formatted(rounds, partition);
-        assertThat(send(connection, "PUT", path, "text/csv", csv).path("version").asInt()).isEqualTo(rounds);
+        assertThat(send(connection, "PUT", path, "text/csv", csv).path("version").asInt())
+            .isEqualTo(rounds);
       }
     }
   }
@@ -37,7 +38,8 @@ final class Deliveries {
   /// A complete plan covers every round, and follows the earlier plans in the catalog's chain.
   void assertNothingIsLost() throws IOException {
     try (Connection connection = cluster.connect()) {
-      JsonNode plan = send(connection, "POST", "/v1/plans", "application/json", "{\"k\":1,\"seconds\":0}");
+      JsonNode plan =
+          send(connection, "POST", "/v1/plans", "application/json", "{\"k\":1,\"seconds\":0}");
       assertThat(plan.path("complete").asBoolean()).isTrue();
       assertThat(plan.path("drops").asLong()).isEqualTo(2L * rounds * partitions);
       assertThat(plan.path("id").asLong()).isGreaterThan(lastPlan);
@@ -45,7 +47,10 @@ final class Deliveries {
     }
   }
 
-  private static JsonNode send(Connection connection, String method, String path, String type, String body) throws IOException {
-    return JsonMapper.shared().readTree(connection.send(Request.of(method, path, type, body.getBytes(UTF_8))).body());
+  private static JsonNode send(
+      Connection connection, String method, String path, String type, String body)
+      throws IOException {
+    return JsonMapper.shared()
+        .readTree(connection.send(Request.of(method, path, type, body.getBytes(UTF_8))).body());
   }
 }

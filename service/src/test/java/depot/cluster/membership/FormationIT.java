@@ -53,16 +53,26 @@ class FormationIT {
 
     try (var trusted = new Connection(List.of(url), Optional.of(SECRET), Duration.ZERO);
         var stranger = Connection.to(url)) {
-      await().atMost(TestCluster.PATIENCE).ignoreExceptions().untilAsserted(
-          () -> {
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> {
             ClusterStatus status = ClusterStatus.fetch(trusted);
             assertThat(status.state()).isEqualTo("healthy");
             assertThat(status.partitions().get(1).leader()).contains("d");
-            assertThat(status.partitions().get(1).replicas()).extracting(ClusterStatus.Copy::node).containsOnly("d", "b", "c");
+            assertThat(status.partitions().get(1).replicas())
+                .extracting(ClusterStatus.Copy::node)
+                .containsOnly("d", "b", "c");
           });
       assertThatThrownBy(() -> ClusterStatus.fetch(stranger)).hasMessageContaining("401");
     }
-    assertThat(succeed("status", "--url", url.toString(), "--token-file", directory.resolve("secret").toString()))
+    assertThat(
+            succeed(
+                "status",
+                "--url",
+                url.toString(),
+                "--token-file",
+                directory.resolve("secret").toString()))
         .contains("healthy", "north", "catalog");
     assertRefused(depot(node(4, "--id b")), "already running");
     assertRefused(depot(node(5, "--id f --space euclidean:3")), "the cluster has");
@@ -83,11 +93,13 @@ class FormationIT {
       var deliveries = new Deliveries(cluster, 2);
       deliveries.saveRound();
       cluster.down();
-      assertRefused(depot("up", "--partitions", "3", "--dir", directory.toString()), "holds a cluster of");
+      assertRefused(
+          depot("up", "--partitions", "3", "--dir", directory.toString()), "holds a cluster of");
       cluster.upAgain();
       deliveries.assertNothingIsLost();
       assertThat(cluster.send("node-00", "GET", "/metrics", "").body())
-          .contains("depot_ready 1", "depot_replicas{phase=\"leading\"} 3", "depot_http_requests_total");
+          .contains(
+              "depot_ready 1", "depot_replicas{phase=\"leading\"} 3", "depot_http_requests_total");
     }
   }
 
@@ -103,7 +115,11 @@ class FormationIT {
 
   private void start(String... arguments) throws IOException {
     var log = Redirect.appendTo(directory.resolve("nodes.log").toFile());
-    processes.add(new ProcessBuilder(TestCluster.command(arguments)).redirectErrorStream(true).redirectOutput(log).start());
+    processes.add(
+        new ProcessBuilder(TestCluster.command(arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(log)
+            .start());
   }
 
   private static void assertRefused(Run run, String reason) {

@@ -38,19 +38,26 @@ class RepairIT {
       // Drained, so that it is given nothing anew, and whatever it keeps is stale.
       succeed("admin", "drain", "node-00", "--url", cluster.url().toString());
       cluster.start("node-00");
-      cluster.awaitStatus(status -> assertThat(status.nodes().getFirst()).returns("ready", ClusterStatus.Node::state).returns(0L, ClusterStatus.Node::replicas));
+      cluster.awaitStatus(status ->
+          assertThat(status.nodes().getFirst())
+              .returns("ready", ClusterStatus.Node::state)
+              .returns(0L, ClusterStatus.Node::replicas));
 
       succeed("admin", "activate", "node-00", "--url", cluster.url().toString());
-      cluster.awaitStatus(status -> assertThat(status.nodes()).allMatch(node -> node.replicas() == 3));
+      cluster.awaitStatus(
+          status -> assertThat(status.nodes()).allMatch(node -> node.replicas() == 3));
 
       succeed("admin", "remove", "node-01", "--url", cluster.url().toString());
       cluster.awaitStatus(status -> assertThreeCopiesWithout("node-01", status));
-      await().atMost(TestCluster.PATIENCE).until(() -> cluster.send("node-01", "GET", "/readyz", "").body().contains("removed"));
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> cluster.send("node-01", "GET", "/readyz", "").body().contains("removed"));
       cluster.kill("node-01");
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
-      TestCluster.Run noRoom = depot("admin", "drain", "node-02", "--url", cluster.url().toString());
+      TestCluster.Run noRoom =
+          depot("admin", "drain", "node-02", "--url", cluster.url().toString());
       assertThat(noRoom.exitCode()).isEqualTo(1);
       assertThat(noRoom.err()).contains("add a node first");
     }
@@ -62,17 +69,19 @@ class RepairIT {
       var deliveries = new Deliveries(cluster, PARTITIONS);
       deliveries.saveRound();
       String url = cluster.url().toString();
-      assertThat(depot("admin", "lost", "node-02", "--accept-risk", "--url", url).err()).contains("is answering");
+      assertThat(depot("admin", "lost", "node-02", "--accept-risk", "--url", url).err())
+          .contains("is answering");
 
       cluster.kill("node-01", "node-02");
       cluster.start("node-01");
-      cluster.awaitStatus(
-          status -> assertThat(status.catalog().replicas().get(1).detail().orElse("")).contains("node-02"));
+      cluster.awaitStatus(status ->
+          assertThat(status.catalog().replicas().get(1).detail().orElse("")).contains("node-02"));
       assertThat(cluster.send("node-01", "GET", "/readyz", "").statusCode()).isEqualTo(503);
       TestCluster.Run unconfirmed = depot("admin", "lost", "node-02", "--url", url);
       assertThat(unconfirmed.exitCode()).isEqualTo(1);
       assertThat(unconfirmed.err()).contains("lost without notice");
-      assertThat(cluster.send("node-00", "POST", "/v1/admin/nodes/node-02/lost", "").statusCode()).isEqualTo(400);
+      assertThat(cluster.send("node-00", "POST", "/v1/admin/nodes/node-02/lost", "").statusCode())
+          .isEqualTo(400);
 
       succeed("admin", "lost", "node-02", "--accept-risk", "--url", url);
       deliveries.saveRound();
@@ -84,7 +93,8 @@ class RepairIT {
   }
 
   private static void assertThreeCopiesWithout(String node, ClusterStatus status) {
-    List<Group> groups = Stream.concat(Stream.of(status.catalog()), status.partitions().stream()).toList();
+    List<Group> groups =
+        Stream.concat(Stream.of(status.catalog()), status.partitions().stream()).toList();
     for (Group group : groups) {
       assertThat(group.state()).as("%s", group).isEqualTo("healthy");
       assertThat(group.replicas()).extracting(Copy::node).hasSize(3).doesNotContain(node);
