@@ -71,7 +71,8 @@ final class DemoCommand implements Callable<Integer> {
       throws IOException {
     int threads = Runtime.getRuntime().availableProcessors();
     try (Connection connection =
-        Connection.to(roster.nodes().stream().map(Roster.Entry::url).toArray(URI[]::new))) {
+        Connection.to(
+            roster.nodes().stream().map(node -> URI.create(node.url())).toArray(URI[]::new))) {
       var cluster = new ClusterSource(connection, threads, terminal);
       terminal.note("2. Ingesting drops across the United States");
       Generator.ofAll(workload, threads, terminal).sendTo(connection);
