@@ -5,15 +5,17 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.summary.Net;
 import depot.summary.NetWalk;
+import depot.summary.Slice;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 
-/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells.
+/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells
+/// in a slice.
 ///
 /// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
 ///   then leave out the cells that they can tell it has.
-public record NetSurvey(Space space, int level, int budget, Coverage known) implements Survey<Net> {
-  /// The hard limit on any net, wherever it is held: 128 MB in four dimensions.
+public record NetSurvey(Space space, int level, int budget, Coverage known, Slice slice) implements Survey<Net> {
+  /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
   public static final int MOST_CELLS = 4_000_000;
 
   public NetSurvey {
@@ -23,14 +25,15 @@ public record NetSurvey(Space space, int level, int budget, Coverage known) impl
   }
 
   public NetSurvey(Space space, int level, int budget) {
-    this(space, level, budget, Coverage.NONE);
+    this(space, level, budget, Coverage.NONE, Slice.all(space));
   }
 
   @Override
   public Net answer(Holding holding) {
     long knownVersion = known.versionOf(holding.partition());
     Net young = netOf(holding, layer -> layer.version() > knownVersion);
-    return young.size() == 0 || knownVersion == 0
+    // A net that overflowed stays whole, as the guide to smaller slices.
+    return young.size() == 0 || knownVersion == 0 || young.level() < level
         ? young
         : young.without(netOf(holding, layer -> layer.version() <= knownVersion));
   }
@@ -39,7 +42,7 @@ public record NetSurvey(Space space, int level, int budget, Coverage known) impl
     Net net = nothing();
     for (Holding.Layer layer : holding.layers()) {
       if (wanted.test(layer)) {
-        net = combine(net, NetWalk.of(layer.segment(), net.level(), budget));
+        net = combine(net, NetWalk.of(layer.segment(), net.level(), budget, slice));
       }
     }
     return net;

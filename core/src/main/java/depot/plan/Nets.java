@@ -3,6 +3,7 @@ package depot.plan;
 import static java.util.Objects.requireNonNull;
 
 import depot.geometry.Grid;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.NetMemory.Known;
 import depot.search.Sampler;
@@ -20,6 +21,9 @@ import java.util.concurrent.locks.ReentrantLock;
 /// level, and each fetch goes only as deep as that predicts the budget to reach.
 public final class Nets implements Sampler {
   private static final int FIRST_CELLS = 256;
+
+  /// The most that any node but the planner holds of a net at once: 4 MB on a map.
+  private static final int SLICE_CELLS = 1 << 18;
 
   /// A remembered net that lacks less than this share of the drops serves as it is. The few that it
   /// misses and that matter are found by audits.
@@ -70,10 +74,8 @@ public final class Nets implements Sampler {
     Coverage coverage = source.coverage();
     double tolerated = net.exhaustive() ? 0 : NEGLIGIBLE_GROWTH * coverage.drops();
     if (cut.coverage().drops() - coverage.drops() > tolerated) {
-      net =
-          net.merge(
-              cut.ask(new NetSurvey(space, level, NetSurvey.MOST_CELLS, coverage)),
-              NetSurvey.MOST_CELLS);
+      var growth = new SlicedNet(cut, SLICE_CELLS, level, NetSurvey.MOST_CELLS, coverage);
+      net = net.merge(growth.fetch(net.points(), net.size()), NetSurvey.MOST_CELLS);
       coverage = cut.coverage();
     }
     if (source.net().level() != level || !coverage.equals(source.coverage())) {
@@ -86,12 +88,15 @@ public final class Nets implements Sampler {
     deepening.lock();
     try {
       if (known.isEmpty()) {
-        fetch(Grid.FINEST, FIRST_CELLS);
+        fetch(Grid.FINEST, FIRST_CELLS, Points.of(space), 0);
       }
       // Growth can stall and then resume, so the longest stride starts short and doubles.
       for (int stride = 12; levelsToGo(wanted, budget) > 0; stride *= 2) {
-        int level = finest().net().level() + Math.min(stride, levelsToGo(wanted, budget));
-        if (fetch(level, budget) < level) {
+        Net guide = finest().net();
+        int levels = Math.min(stride, levelsToGo(wanted, budget));
+        int level = guide.level() + levels;
+        double expected = guide.size() * Math.exp(levels * growthPerLevel(finest()));
+        if (fetch(level, budget, guide.points(), expected) < level) {
           return;
         }
       }
@@ -101,8 +106,8 @@ public final class Nets implements Sampler {
   }
 
   /// Returns the level that fitted.
-  private int fetch(int level, int budget) {
-    Net net = cut.ask(new NetSurvey(space, level, budget));
+  private int fetch(int level, int budget, Points guide, double expectedCells) {
+    Net net = new SlicedNet(cut, SLICE_CELLS, level, budget, Coverage.NONE).fetch(guide, expectedCells);
     keep(new Known(net, cut.coverage(), net.level() < level ? budget : 0));
     return net.level();
   }
@@ -123,9 +128,13 @@ public final class Nets implements Sampler {
     if (net.exhaustive() || net.size() >= budget || finest.overflows() >= budget) {
       return 0;
     }
-    int earlier = finest.cellsByLevel()[Math.max(0, net.level() - space.axes())];
-    double growthPerLevel = Math.log((double) net.size() / earlier) / space.axes();
     return (int)
-        Math.min(wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel);
+        Math.min(wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel(finest));
+  }
+
+  /// The logarithm of the factor by which the last few levels each multiplied the cells.
+  private double growthPerLevel(Known finest) {
+    int earlier = finest.cellsByLevel()[Math.max(0, finest.net().level() - space.axes())];
+    return Math.log((double) finest.net().size() / earlier) / space.axes();
   }
 }

@@ -8,11 +8,13 @@ import depot.index.DamagedSegmentException;
 import depot.index.Places;
 import depot.index.Segment;
 import depot.summary.Net;
+import depot.summary.Slice;
 import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -20,7 +22,8 @@ import java.util.function.Function;
 ///
 /// ```
 /// survey   = version:1 kind:1 space:1 (net | audit | rollCall)
-/// net      = level:4 budget:4 (partition:4 version:8 drops:8)*
+/// net      = level:4 budget:4 from to (partition:4 version:8 drops:8)*
+///   from, to = count:1 point?
 ///   result = level:4 exhaustive:1 segment
 /// audit    = beyond:8 points
 ///   result = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
@@ -39,10 +42,15 @@ final class SurveyFormat {
 
   static byte[] encode(NetSurvey survey) {
     List<Coverage.Entry> known = survey.known().entries();
+    Slice slice = survey.slice();
     ByteBuffer bytes =
-        header(NET, survey.space(), 8 + 20 * known.size())
+        header(NET, survey.space(), 10 + size(slice.from()) + size(slice.to()) + 20 * known.size())
             .putInt(survey.level())
             .putInt(survey.budget());
+    for (Points end : List.of(slice.from(), slice.to())) {
+      bytes.put((byte) end.size());
+      Arrays.stream(end.coordinates()).forEach(bytes::putDouble);
+    }
     known.forEach(
         entry -> bytes.putInt(entry.partition()).putLong(entry.version()).putLong(entry.drops()));
     return bytes.array();
@@ -72,7 +80,7 @@ final class SurveyFormat {
               spaceCode);
           Space space = Space.values()[spaceCode];
           return switch (kind) {
-            case NET -> new NetSurvey(space, bytes.getInt(), bytes.getInt(), coverage(bytes));
+            case NET -> netSurvey(bytes, space);
             case AUDIT -> {
               double beyond = bytes.getDouble();
               yield new AuditSurvey(new Audit(points(bytes, space, bytes.remaining()), beyond));
@@ -156,6 +164,15 @@ final class SurveyFormat {
       entries.add(new Coverage.Entry(bytes.getInt(), bytes.getLong(), bytes.getLong()));
     }
     return new Coverage(entries);
+  }
+
+  private static NetSurvey netSurvey(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    int budget = bytes.getInt();
+    int pointBytes = space.axes() * Double.BYTES;
+    Points from = points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
+    Points to = points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
+    return new NetSurvey(space, level, budget, coverage(bytes), new Slice(from, to));
   }
 
   private static Points points(ByteBuffer bytes, Space space, int length) {

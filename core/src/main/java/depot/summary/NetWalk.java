@@ -13,37 +13,43 @@ public final class NetWalk {
   private final SegmentReader reader;
   private final int axes;
   private final int budget;
+  private final Slice slice;
   private final Points.Builder kept;
   private int level;
   private boolean exhaustive = true;
 
-  private NetWalk(Segment segment, int level, int budget) {
+  private NetWalk(Segment segment, int level, int budget, Slice slice) {
     this.reader = segment.reader();
     this.axes = segment.space().axes();
     this.kept = new Points.Builder(segment.space());
     this.level = level;
     this.budget = budget;
+    this.slice = slice;
   }
 
   /// The segment's net at the finest level, up to `level`, that fits the budget.
   public static Net of(Segment segment, int level, int budget) {
-    var walk = new NetWalk(segment, level, budget);
-    walk.reader.root().ifPresent(walk::visit);
+    return of(segment, level, budget, Slice.all(segment.space()));
+  }
+
+  /// The points of the segment's net that lie in a slice. If they overflow the budget, the result
+  /// is coarser than `level`, and may lack the cell in which the slice starts.
+  public static Net of(Segment segment, int level, int budget, Slice slice) {
+    var walk = new NetWalk(segment, level, budget, slice);
+    walk.reader.root().ifPresent(root -> walk.visit(root, !slice.from().isEmpty(), !slice.to().isEmpty()));
     return walk.fitted();
   }
 
-  private void visit(Node node) {
+  /// @param early whether some of the node's places may come before the slice
+  /// @param late whether some may come after it
+  private void visit(Node node, boolean early, boolean late) {
     if (node.splitLevel() > level) {
       exhaustive &= node.splitLevel() == Grid.NEVER;
-      kept.add(reader.leastPlace(node), 0);
+      keep(reader.leastPlace(node), 0, early || late);
     } else if (node.isLeaf()) {
-      keepLeastOfEachCell(reader.places(node));
+      keepLeastOfEachCell(reader.places(node), early || late);
     } else {
-      visit(reader.left(node));
-      // The left half may have coarsened the level, and then the right half starts no new cell.
-      if (node.splitLevel() <= level) {
-        visit(reader.right(node));
-      }
+      visitHalves(node, early, late);
     }
     if (kept.size() > budget + budget / 2) {
       Net fitted = fitted();
@@ -54,12 +60,30 @@ public final class NetWalk {
     }
   }
 
-  private void keepLeastOfEachCell(Leaf leaf) {
+  private void visitHalves(Node node, boolean early, boolean late) {
+    boolean middleEarly = early && slice.startsAfter(reader.leastPlace(reader.right(node)), 0);
+    boolean middleLate = late && slice.endsBefore(reader.leastPlace(reader.right(node)), 0);
+    if (!middleEarly) {
+      visit(reader.left(node), early, middleLate);
+    }
+    // The left half may have coarsened the level, and then the right half starts no new cell.
+    if (!middleLate && node.splitLevel() <= level) {
+      visit(reader.right(node), middleEarly, late);
+    }
+  }
+
+  private void keep(double[] places, int offset, boolean nearAnEnd) {
+    if (!nearAnEnd || !(slice.startsAfter(places, offset) || slice.endsBefore(places, offset))) {
+      kept.add(places, offset);
+    }
+  }
+
+  private void keepLeastOfEachCell(Leaf leaf, boolean nearAnEnd) {
     double[] places = leaf.coordinates();
-    kept.add(places, 0);
+    keep(places, 0, nearAnEnd);
     for (int offset = axes; offset < leaf.size() * axes; offset += axes) {
       if (Grid.splitLevel(places, offset - axes, places, offset, axes) <= level) {
-        kept.add(places, offset);
+        keep(places, offset, nearAnEnd);
       } else {
         exhaustive = false;
       }
