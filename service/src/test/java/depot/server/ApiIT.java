@@ -1,0 +1,167 @@
+package depot.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.atlassian.oai.validator.OpenApiInteractionValidator;
+import com.atlassian.oai.validator.model.Request;
+import com.atlassian.oai.validator.model.SimpleResponse;
+import depot.cluster.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Calls every operation of `/openapi.json` on a real node, and holds each reply against it: the
+/// status, the media type, and a body with no field missing and none undescribed.
+class ApiIT {
+  private static final String NODE = "node-00";
+  private static final String DROPS = "lat,lon\n40.7,-74.0\n34.0,-118.2\n41.8,-87.6\n29.7,-95.3\n";
+
+  private final Set<String> uncalled = new TreeSet<>();
+  private TestCluster cluster;
+  private OpenApiInteractionValidator validator;
+
+  @Test
+  void repliesMatchTheDescription(@TempDir Path directory) throws IOException {
+    try (var started = TestCluster.up(directory, 1, 2, "--space", "geo", "--single-copy")) {
+      cluster = started;
+      describe(cluster.send(NODE, "GET", "/openapi.json", ""));
+      callWhileEmpty();
+      callDrops();
+      callPlans();
+      callArchive();
+      callRequests();
+      callOperations();
+    }
+    assertThat(uncalled).isEmpty();
+  }
+
+  private void describe(HttpResponse<String> description) {
+    validator =
+        OpenApiInteractionValidator.createForInlineApiSpecification(description.body()).build();
+    for (var path : json(description).get("paths").properties()) {
+      for (String method : path.getValue().propertyNames()) {
+        uncalled.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey());
+      }
+    }
+  }
+
+  private void callWhileEmpty() throws IOException {
+    get(404, "/v1/plans/latest");
+    get(409, "/v1/plans/latest?atLeast=1");
+    assertThat(json(get(200, "/v1/plans")).get("plans")).isEmpty();
+    ask(422, "{\"k\": 2}");
+  }
+
+  private void callDrops() throws IOException {
+    get(200, "/v1/partitions");
+    call(200, "PUT", "/v1/partitions/0/batches/a", DROPS, "Content-Type", "text/csv");
+    call(409, "PUT", "/v1/partitions/0/batches/a", "[[1, 2]]");
+    call(400, "PUT", "/v1/partitions/0/batches/b", DROPS + "91,0\n");
+    call(404, "PUT", "/v1/partitions/2/batches/a", DROPS);
+    get(200, "/v1/partitions/0/drops");
+  }
+
+  private void callPlans() throws IOException {
+    for (String absurd :
+        Set.of("{}", "[", "{\"k\": 0}", "{\"k\": 1e12}", "{\"k\": 2, \"seconds\": 1e9}")) {
+      ask(400, absurd);
+    }
+    String nightly = "{\"k\": 2, \"seconds\": 0, \"name\": \"nightly\"}";
+    assertThat(ask(201, nightly).headers().firstValue("Location")).hasValue("/v1/plans/1");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(id(ask(201, nightly, "Idempotency-Key", "once"))).isEqualTo(2);
+    }
+    assertThat(id(ask(201, "{\"k\": 9, \"oneRound\": true}", "Idempotency-Key", "once")))
+        .isEqualTo(3);
+  }
+
+  private void callArchive() throws IOException {
+    assertThat(id(get(200, "/v1/plans/latest?atLeast=3"))).isEqualTo(3);
+    assertThat(id(get(200, "/v1/plans/latest?name=nightly"))).isEqualTo(2);
+    get(409, "/v1/plans/latest?name=nightly&atLeast=3");
+    get(400, "/v1/plans/latest?atLeast=soon");
+    assertThat(json(get(200, "/v1/plans/1")).get("superseded").asBoolean()).isTrue();
+    assertThat(json(get(200, "/v1/plans/2")).get("superseded").asBoolean()).isFalse();
+    get(404, "/v1/plans/4");
+    JsonNode lastPage = json(get(200, json(get(200, "/v1/plans?limit=2")).get("next").asString()));
+    assertThat(lastPage.get("plans").findValuesAsString("id")).containsExactly("1");
+    assertThat(get(200, "/v1/plans/1/certificate.csv").body()).startsWith("lat,lon,weight\n");
+    assertThat(get(200, "/v1/plans/1/sites.csv").body().lines()).hasSize(3);
+    assertThat(json(get(200, "/v1/plans/1/sites.geojson")).get("features")).hasSize(2);
+  }
+
+  private void callRequests() throws IOException {
+    String request = start("{\"k\": 1, \"seconds\": 0}");
+    HttpResponse<String> reply;
+    do {
+      reply = cluster.send(NODE, "GET", request, "");
+    } while (reply.statusCode() == 200);
+    assertThat(get(303, request).headers().firstValue("Location")).hasValue("/v1/plans/4");
+
+    String endless = start("{\"k\": 1, \"seconds\": 86400, \"threads\": 1, \"fresh\": true}");
+    get(200, endless);
+    call(204, "DELETE", endless, "");
+    do {
+      reply = cluster.send(NODE, "GET", endless, "");
+    } while (reply.statusCode() == 200);
+    get(410, endless);
+    get(404, "/v1/requests/unknown");
+  }
+
+  private void callOperations() throws IOException {
+    for (String path : Set.of("/v1/status", "/healthz", "/readyz", "/metrics", "/openapi.json")) {
+      get(200, path);
+    }
+    String node = "/v1/admin/nodes/" + NODE;
+    call(200, "POST", node + "/activate", "");
+    call(409, "POST", node + "/drain", "");
+    call(400, "POST", node + "/lost", "");
+    call(404, "POST", "/v1/admin/nodes/nobody/remove", "");
+  }
+
+  private String start(String question) throws IOException {
+    return ask(202, question, "Prefer", "respond-async")
+        .headers()
+        .firstValue("Location")
+        .orElseThrow();
+  }
+
+  private HttpResponse<String> ask(int status, String question, String... headers)
+      throws IOException {
+    return call(status, "POST", "/v1/plans", question, headers);
+  }
+
+  private HttpResponse<String> get(int status, String path) throws IOException {
+    return call(status, "GET", path, "");
+  }
+
+  private HttpResponse<String> call(
+      int status, String method, String target, String body, String... headers) throws IOException {
+    HttpResponse<String> reply = cluster.send(NODE, method, target, body, headers);
+    assertThat(reply.statusCode()).as("%s %s: %s", method, target, reply.body()).isEqualTo(status);
+    var seen = SimpleResponse.Builder.status(status).withBody(reply.body());
+    reply.headers().map().forEach(seen::withHeader);
+    String path = target.replaceAll("\\?.*", "");
+    assertThat(validator.validateResponse(path, Request.Method.valueOf(method), seen.build()).getMessages())
+        .as("%s %s", method, target)
+        .isEmpty();
+    uncalled.removeIf(
+        operation -> (method + " " + path).matches(operation.replaceAll("\\{\\w+}", "[^/]+")));
+    return reply;
+  }
+
+  private static long id(HttpResponse<String> plan) {
+    return json(plan).get("id").asLong();
+  }
+
+  private static JsonNode json(HttpResponse<String> response) {
+    return JsonMapper.shared().readTree(response.body());
+  }
+}
