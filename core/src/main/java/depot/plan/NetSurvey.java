@@ -9,12 +9,12 @@ import depot.summary.Slice;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 
-/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells
-/// in a slice.
+/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells in a slice.
 ///
 /// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
 ///   then leave out the cells that they can tell it has.
-public record NetSurvey(Space space, int level, int budget, Coverage known, Slice slice) implements Survey<Net> {
+public record NetSurvey(Space space, int level, int budget, Coverage known, Slice slice)
+    implements Survey<Net> {
   /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
   public static final int MOST_CELLS = 4_000_000;
 

@@ -107,7 +107,8 @@ public final class Nets implements Sampler {
 
   /// Returns the level that fitted.
   private int fetch(int level, int budget, Points guide, double expectedCells) {
-    Net net = new SlicedNet(cut, SLICE_CELLS, level, budget, Coverage.NONE).fetch(guide, expectedCells);
+    Net net =
+        new SlicedNet(cut, SLICE_CELLS, level, budget, Coverage.NONE).fetch(guide, expectedCells);
     keep(new Known(net, cut.coverage(), net.level() < level ? budget : 0));
     return net.level();
   }
@@ -129,7 +130,8 @@ public final class Nets implements Sampler {
       return 0;
     }
     return (int)
-        Math.min(wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel(finest));
+        Math.min(
+            wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel(finest));
   }
 
   /// The logarithm of the factor by which the last few levels each multiplied the cells.

@@ -50,18 +50,18 @@ final class SlicedNet {
   private void gather(List<Slice> slices) {
     slices.stream()
         .gather(Gatherers.mapConcurrent(AT_ONCE, this::ask))
-        .forEachOrdered(
-            part -> {
-              if (part.net().level() < level) {
-                gather(part.slice().split(part.net().points(), AT_ONCE));
-              } else {
-                append(part.net());
-              }
-            });
+        .forEachOrdered(part -> {
+          if (part.net().level() < level) {
+            gather(part.slice().split(part.net().points(), AT_ONCE));
+          } else {
+            append(part.net());
+          }
+        });
   }
 
   private Part ask(Slice slice) {
-    return new Part(slice, cut.ask(new NetSurvey(cut.drops().space(), level, sliceCells, known, slice)));
+    return new Part(
+        slice, cut.ask(new NetSurvey(cut.drops().space(), level, sliceCells, known, slice)));
   }
 
   private void append(Net part) {

@@ -36,7 +36,9 @@ public final class NetWalk {
   /// is coarser than `level`, and may lack the cell in which the slice starts.
   public static Net of(Segment segment, int level, int budget, Slice slice) {
     var walk = new NetWalk(segment, level, budget, slice);
-    walk.reader.root().ifPresent(root -> walk.visit(root, !slice.from().isEmpty(), !slice.to().isEmpty()));
+    walk.reader
+        .root()
+        .ifPresent(root -> walk.visit(root, !slice.from().isEmpty(), !slice.to().isEmpty()));
     return walk.fitted();
   }
 

@@ -29,7 +29,9 @@ class SlicedNetTest {
         cutOf(Plans.drops(parts.subList(0, 2)))
             .ask(new NetSurvey(space, level, random.nextInt(1, 100)));
 
-    Net sliced = new SlicedNet(cut, 32, level, budget, Coverage.NONE).fetch(guide.points(), random.nextInt(2_000));
+    Net sliced =
+        new SlicedNet(cut, 32, level, budget, Coverage.NONE)
+            .fetch(guide.points(), random.nextInt(2_000));
 
     assertThat(sliced).isEqualTo(cut.ask(new NetSurvey(space, level, budget)));
   }
@@ -38,7 +40,8 @@ class SlicedNetTest {
   void aSliceCrossesTheWire() {
     Points guide = Points.of(Space.GEO, 1, 1, 2, 2, 3, 3);
     for (Slice slice : Slice.all(Space.GEO).split(guide, 3)) {
-      var survey = new NetSurvey(Space.GEO, 100, 10, Coverage.of(new Coverage.Entry(1, 2, 3)), slice);
+      var survey =
+          new NetSurvey(Space.GEO, 100, 10, Coverage.of(new Coverage.Entry(1, 2, 3)), slice);
       assertThat(Survey.decode(ByteBuffer.wrap(survey.encode()))).isEqualTo(survey);
     }
   }

@@ -149,7 +149,10 @@ class ApiIT {
     var seen = SimpleResponse.Builder.status(status).withBody(reply.body());
     reply.headers().map().forEach(seen::withHeader);
     String path = target.replaceAll("\\?.*", "");
-    assertThat(validator.validateResponse(path, Request.Method.valueOf(method), seen.build()).getMessages())
+    assertThat(
+            validator
+                .validateResponse(path, Request.Method.valueOf(method), seen.build())
+                .getMessages())
         .as("%s %s", method, target)
         .isEmpty();
     uncalled.removeIf(

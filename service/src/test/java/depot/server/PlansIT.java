@@ -162,10 +162,9 @@ class PlansIT {
     assertThatExceptionOfType(ClusterException.class)
         .isThrownBy(() -> strict.await(_ -> {}))
         .satisfies(refusal -> assertThat(refusal.status()).isEqualTo(503))
-        .satisfies(
-            refusal ->
-                assertThat(refusal.problem().get("missing").valueStream().map(JsonNode::asInt))
-                    .isEqualTo(lost));
+        .satisfies(refusal ->
+            assertThat(refusal.problem().get("missing").valueStream().map(JsonNode::asInt))
+                .isEqualTo(lost));
 
     assertEveryNodeServesAsLatest(complete, List.of("node-00", "node-01", "node-04"));
     assertThatExceptionOfType(ClusterException.class)
