@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -27,22 +29,10 @@ class ApiIT {
   private TestCluster cluster;
   private OpenApiInteractionValidator validator;
 
-  @Test
-  void repliesMatchTheDescription(@TempDir Path directory) throws IOException {
-    try (var started = TestCluster.up(directory, 1, 2, "--space", "geo", "--single-copy")) {
-      cluster = started;
-      describe(cluster.send(NODE, "GET", "/openapi.json", ""));
-      callWhileEmpty();
-      callDrops();
-      callPlans();
-      callArchive();
-      callRequests();
-      callOperations();
-    }
-    assertThat(uncalled).isEmpty();
-  }
-
-  private void describe(HttpResponse<String> description) {
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.up(directory, 1, 2, "--space", "geo", "--single-copy");
+    HttpResponse<String> description = cluster.send(NODE, "GET", "/openapi.json", "");
     validator =
         OpenApiInteractionValidator.createForInlineApiSpecification(description.body()).build();
     for (var path : json(description).get("paths").properties()) {
@@ -50,6 +40,22 @@ class ApiIT {
         uncalled.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey());
       }
     }
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void repliesMatchTheDescription() throws IOException {
+    callWhileEmpty();
+    callDrops();
+    callPlans();
+    callArchive();
+    callRequests();
+    callOperations();
+    assertThat(uncalled).isEmpty();
   }
 
   private void callWhileEmpty() throws IOException {
@@ -98,14 +104,14 @@ class ApiIT {
   }
 
   private void callRequests() throws IOException {
-    String request = start("{\"k\": 1, \"seconds\": 0}");
+    String request = leaveToRun("{\"k\": 1, \"seconds\": 0}");
     HttpResponse<String> reply;
     do {
       reply = cluster.send(NODE, "GET", request, "");
     } while (reply.statusCode() == 200);
     assertThat(get(303, request).headers().firstValue("Location")).hasValue("/v1/plans/4");
 
-    String endless = start("{\"k\": 1, \"seconds\": 86400, \"threads\": 1, \"fresh\": true}");
+    String endless = leaveToRun("{\"k\": 1, \"seconds\": 86400, \"threads\": 1, \"fresh\": true}");
     get(200, endless);
     call(204, "DELETE", endless, "");
     do {
@@ -126,7 +132,7 @@ class ApiIT {
     call(404, "POST", "/v1/admin/nodes/nobody/remove", "");
   }
 
-  private String start(String question) throws IOException {
+  private String leaveToRun(String question) throws IOException {
     return ask(202, question, "Prefer", "respond-async")
         .headers()
         .firstValue("Location")
