@@ -5,6 +5,7 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
 import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.membership.Membership;
@@ -62,7 +63,7 @@ public final class Node implements AutoCloseable {
     services.addTo(router);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
-    open(new IdleHeap());
+    open(new HeapTrimmer(!self.has(Role.PLANNER)));
     assembled = true;
     log.info(
         "{} serves, from epoch {} of {}",
