@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ record Trial(
       nemesis = new Nemesis(rig, load, tally, seed);
       load.start();
       violations.addAll(nemesis.play(rounds));
-      violations.addAll(load.finish(Recovery.LIMIT));
+      violations.addAll(load.finish(nemesis.recovered() ? Recovery.LIMIT : Duration.ofSeconds(5)));
       history = load.history();
     }
     HistoryFile.write(history, home.resolve("history.json.gz"));

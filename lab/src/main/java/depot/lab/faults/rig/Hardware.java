@@ -8,6 +8,13 @@ import java.util.Objects;
 final class Hardware {
   private Hardware() {}
 
+  /// Makes a process run on it.
+  static void plugIn(ProcessBuilder launcher, Path library, Path disk, Path hardware) {
+    launcher.environment().put("LD_PRELOAD", library.toString());
+    launcher.environment().put("DEPOT_DISK", disk.toString());
+    launcher.environment().put("DEPOT_HARDWARE", hardware.toString());
+  }
+
   /// The library to preload.
   static Path compile(Path directory) throws IOException, InterruptedException {
     Path library = directory.resolve("hardware.so");

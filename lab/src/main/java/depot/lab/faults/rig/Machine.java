@@ -33,9 +33,7 @@ public final class Machine {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(new File(node.log())));
-    launcher.environment().put("LD_PRELOAD", library.toString());
-    launcher.environment().put("DEPOT_DISK", node.dir());
-    launcher.environment().put("DEPOT_HARDWARE", hardware.toString());
+    Hardware.plugIn(launcher, library, Path.of(node.dir()), hardware);
   }
 
   public String id() {

@@ -7,6 +7,7 @@
 // Every change to the disk first notes in `unsynced/` how to undo it, and a sync deletes the notes
 // that it covers. The suite cuts the power by killing the process and undoing what is left.
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -29,6 +30,7 @@
 
 #define REAL(name) \
   ({ static typeof(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
+#define fail() (dprintf(2, "hardware.c:%d: %m\n", __LINE__), abort())
 #define MOST_FILES 65536
 
 static volatile struct {
@@ -45,11 +47,11 @@ static char names_unsynced = 1;
 
 __attribute__((constructor)) static void plug_in(void) {
   char path[PATH_MAX];
-  if (!(disk = getenv("DEPOT_DISK")) || !(hardware = getenv("DEPOT_HARDWARE"))) abort();
+  if (!(disk = getenv("DEPOT_DISK")) || !(hardware = getenv("DEPOT_HARDWARE"))) fail();
   snprintf(path, sizeof path, "%s/dials", hardware);
   int fd = REAL(open64)(path, O_RDWR);
   dials = mmap(0, sizeof *dials, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
-  if (dials == MAP_FAILED) abort();
+  if (dials == MAP_FAILED) fail();
   REAL(close)(fd);
 }
 
@@ -94,7 +96,7 @@ static char *spare_path(char *path, long number) {
 static void append_note(const char *kind, long number, struct iovec *parts, int count) {
   char path[PATH_MAX];
   int fd = REAL(open64)(note_path(path, kind, number), O_WRONLY | O_CREAT | O_APPEND, 0600);
-  if (fd < 0 || REAL(writev)(fd, parts, count) < 0) abort();
+  if (fd < 0 || REAL(writev)(fd, parts, count) < 0) fail();
   REAL(close)(fd);
 }
 
@@ -103,7 +105,7 @@ static void note_bytes(int fd, struct stat *file, int64_t offset, int64_t length
   int64_t kept = offset >= file->st_size ? 0 : file->st_size - offset;
   int64_t header[] = {file->st_size, offset, kept < length ? kept : length};
   char *old = malloc(header[2] + 1);
-  if (pread(fd, old, header[2], offset) != header[2]) abort();
+  if (pread(fd, old, header[2], offset) != header[2]) fail();
   append_note("inode-", file->st_ino, (struct iovec[]){{header, 24}, {old, header[2]}}, 2);
   free(old);
 }
@@ -225,7 +227,7 @@ static int open_on_disk(const char *path, int flags, int mode) {
   if (is_new) note_creation(path);
   int fd = REAL(open64)(path, writes ? (flags & ~O_ACCMODE & ~O_TRUNC) | O_RDWR : flags, mode);
   if (fd < 0) return fd;
-  if (fd >= MOST_FILES) abort();
+  if (fd >= MOST_FILES) fail();
   files[fd] = (typeof(*files)){1, !!(flags & O_DSYNC), 1, is_trapped(path)};
   if (is_new) forget_notes(fd, 0);  // They would be of an earlier file with this inode.
   if (writes && (flags & O_TRUNC)) resize(fd, 0);
@@ -240,10 +242,13 @@ int open64(const char *path, int flags, ...) {
   return on_disk(path) ? LOCKED(open_on_disk(path, flags, mode)) : REAL(open64)(path, flags, mode);
 }
 
-int close(int fd) {
+static void release(int fd) {
   if (is_disk_file(fd)) files[fd].on_disk = 0;
-  return REAL(close)(fd);
 }
+
+int close(int fd) { return release(fd), REAL(close)(fd); }
+
+int closedir(DIR *directory) { return release(dirfd(directory)), REAL(closedir)(directory); }
 
 // The real disk is not synced: only the suite cuts its power.
 static int sync_file(int fd, int with_names) {

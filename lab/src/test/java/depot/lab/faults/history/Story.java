@@ -1,0 +1,112 @@
+package depot.lab.faults.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.bound.Certificate;
+import depot.client.format.CertificateCsv;
+import depot.client.format.PlanJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/// A made-up history of two partitions, one exchange a second. Each batch is one drop on the x
+/// axis, and each plan has one site, at the origin.
+final class Story {
+  private static final Space PLANE = Space.EUCLIDEAN_2;
+  private static final long SECOND = 1_000_000;
+
+  final List<History.Span> wrongClocks = new ArrayList<>();
+  private final List<Exchange> exchanges = new ArrayList<>();
+
+  /// Partition 0 has a drop at -1, and partition 1 drops at 2 and 10.
+  Story() {
+    save(0, "a", -1, 1).save(1, "b", 2, 1).save(1, "c", 10, 2);
+  }
+
+  Story save(int partition, String id, double x, long version) {
+    String receipt = "{\"partition\":%d,\"version\":%d,\"drops\":1}".formatted(partition, version);
+    return put(partition, id, x, 200, receipt);
+  }
+
+  Story put(int partition, String id, double x, int status, String response) {
+    String target = "/v1/partitions/%d/batches/%s".formatted(partition, id);
+    return add("PUT", target, "x,y\n" + x + ",0\n", status, response);
+  }
+
+  /// The plan that is true if partition 1 is at this version and its farthest drop at `x`.
+  Plan plan(long id, long version, double x) {
+    return new Plan(
+        id,
+        Instant.EPOCH.plusSeconds(exchanges.size()),
+        Question.of(1, 0),
+        Coverage.of(new Coverage.Entry(0, 1, 1), new Coverage.Entry(1, version, version)),
+        List.of(),
+        Points.of(PLANE, 0, 0),
+        x * (1 + 1e-9),
+        new Certificate(Points.of(PLANE, -1, 0, x, 0), new long[] {1, 1}, (x + 1) / 2 - 1e-6),
+        new Plan.Service(
+            new double[] {x, 0}, 1, new long[] {1 + version}, new double[] {x * (1 + 1e-9)}),
+        null,
+        List.of());
+  }
+
+  Story ask(Plan plan) {
+    return ask(PlanJson.toTree(plan)).certificate(plan.id(), plan.certificate());
+  }
+
+  Story ask(ObjectNode plan) {
+    return add("POST", "/v1/plans", "{\"k\":1}", 201, plan.toString());
+  }
+
+  Story certificate(long id, Certificate certificate) {
+    return get(id + "/certificate.csv", 200, new String(CertificateCsv.write(certificate), UTF_8));
+  }
+
+  Story get(String what, Plan plan) {
+    return get(what, 200, PlanJson.toTree(plan).toString());
+  }
+
+  Story get(String what, int status, String response) {
+    return add("GET", "/v1/plans/" + what, "", status, response);
+  }
+
+  /// Makes the last exchange begin before all others.
+  Story askedLongAgo() {
+    Exchange last = exchanges.removeLast();
+    exchanges.add(
+        new Exchange(
+            "node",
+            last.method(),
+            last.target(),
+            last.request(),
+            0,
+            last.endedMicros(),
+            last.status(),
+            last.response()));
+    return this;
+  }
+
+  History history() {
+    return new History(PLANE, 2, Instant.EPOCH, wrongClocks, exchanges);
+  }
+
+  List<Promise> broken() {
+    return Checker.check(history()).violations().stream()
+        .map(Violation::promise)
+        .distinct()
+        .toList();
+  }
+
+  private Story add(String method, String target, String request, int status, String response) {
+    long sent = exchanges.size() * SECOND;
+    exchanges.add(
+        new Exchange("node", method, target, request, sent, sent + SECOND / 2, status, response));
+    return this;
+  }
+}
