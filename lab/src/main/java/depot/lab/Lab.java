@@ -10,6 +10,8 @@ import depot.lab.files.FilesBench;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.store.StoreBench;
+import depot.lab.store.RunCountBench;
+import depot.lab.store.TrafficBench;
 import depot.lab.summaries.MergeFootprint;
 import depot.lab.summaries.SummaryRace;
 import depot.lab.tree.TreeShapes;
@@ -33,6 +35,8 @@ import picocli.CommandLine.Command;
       CheckHistoryCommand.class,
       StoreBench.class,
       ReplicationBench.class,
+      RunCountBench.class,
+      TrafficBench.class,
       TreeShapes.class,
       SummaryRace.class,
       MergeFootprint.class,
