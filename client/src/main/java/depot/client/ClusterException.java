@@ -22,7 +22,8 @@ public final class ClusterException extends IOException {
     this.problem = problem;
   }
 
-  static ClusterException of(HttpResponse<?> response, byte[] body) {
+  static ClusterException of(HttpResponse<byte[]> response) {
+    byte[] body = response.body();
     JsonNode problem;
     try {
       problem = JsonMapper.shared().readTree(body);

@@ -3,18 +3,17 @@ package depot.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -29,7 +28,6 @@ public final class Connection implements AutoCloseable {
 
   private static final long FIRST_PAUSE_MILLIS = 25;
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
-  private static final int LARGEST_PROBLEM_BYTES = 1 << 20;
 
   /// A cluster that has never answered is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_PATIENCE = Duration.ofSeconds(5);
@@ -37,6 +35,8 @@ public final class Connection implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
+          // Nothing that it runs blocks, and handing each step to a pool costs more than the step.
+          .executor(Runnable::run)
           .connectTimeout(Duration.ofSeconds(3))
           .build();
   private final Nodes nodes;
@@ -58,7 +58,7 @@ public final class Connection implements AutoCloseable {
             "'%s' is not a URL like http://127.0.0.1:7400".formatted(url));
       }
     }
-    this.nodes = new Nodes(urls, System::nanoTime);
+    this.nodes = new Nodes(urls, System::nanoTime, new SplittableRandom());
     this.token = token;
     this.patience = patience;
   }
@@ -72,12 +72,38 @@ public final class Connection implements AutoCloseable {
   /// @throws ClusterException for a problem that is not worth retrying, or that outlasted patience
   /// @throws IOException if no node answered; the request may or may not have taken effect
   public HttpResponse<byte[]> send(Request request) throws IOException {
-    return retry(request, BodyHandlers.ofByteArray(), body -> body);
-  }
-
-  /// Like [#send], for a reply too long to hold. Only its start is retried and timed.
-  public InputStream stream(Request request) throws IOException {
-    return retry(request, BodyHandlers.ofInputStream(), Connection::readProblem).body();
+    long startNanos = System.nanoTime();
+    Duration timeout = request.timeout();
+    for (long pauseMillis = FIRST_PAUSE_MILLIS;
+        ;
+        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS)) {
+      URI node = nodes.choose(request.preferredNode());
+      long askedMillis = 0;
+      IOException failure;
+      try {
+        HttpResponse<byte[]> response = attempt(node, request, timeout);
+        everAnswered = true;
+        if (response.statusCode() < 400) {
+          return response;
+        }
+        askedMillis = retryAfterMillis(response);
+        failure = ClusterException.of(response);
+      } catch (InterruptedIOException interrupted) {
+        throw interrupted;
+      } catch (IOException noReply) {
+        failure = new IOException("no reply from %s: %s".formatted(node, noReply), noReply);
+        // If the whole cluster is slow, giving up as soon again would only add to its load.
+        timeout = noReply instanceof HttpTimeoutException ? timeout.multipliedBy(2) : timeout;
+      }
+      if (!mayRetry(request, failure, Duration.ofNanos(System.nanoTime() - startNanos))) {
+        throw failure;
+      }
+      // A busy node is still the right one; any other trouble may be this node's alone.
+      if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
+        nodes.shun(node);
+      }
+      pause(Math.max(askedMillis, pauseMillis));
+    }
   }
 
   public JsonNode getJson(String path) throws IOException {
@@ -89,64 +115,27 @@ public final class Connection implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private interface ProblemReader<B> {
-    byte[] read(B body) throws IOException;
-  }
-
-  private <B> HttpResponse<B> retry(
-      Request request, BodyHandler<B> handler, ProblemReader<B> problems) throws IOException {
-    long startNanos = System.nanoTime();
-    long pauseMillis = FIRST_PAUSE_MILLIS;
-    while (true) {
-      URI node = nodes.choose(request.preferredNode());
-      long askedMillis = 0;
-      IOException failure;
-      try {
-        HttpResponse<B> response = attempt(node, request, handler);
-        everAnswered = true;
-        if (response.statusCode() < 400) {
-          return response;
-        }
-        askedMillis = retryAfterMillis(response);
-        failure = ClusterException.of(response, problems.read(response.body()));
-      } catch (InterruptedIOException interrupted) {
-        throw interrupted;
-      } catch (IOException noReply) {
-        failure = new IOException("no reply from %s: %s".formatted(node, noReply), noReply);
-      }
-      if (!mayRetry(request, failure, Duration.ofNanos(System.nanoTime() - startNanos))) {
-        throw failure;
-      }
-      // A busy node is still the right one; any other trouble may be this node's alone.
-      if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
-        nodes.shun(node);
-      }
-      pause(Math.max(askedMillis, pauseMillis));
-      pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
-    }
-  }
-
   private boolean mayRetry(Request request, IOException failure, Duration spent) {
     return spent.compareTo(patience) < 0
         && (everAnswered || spent.compareTo(FIRST_CONTACT_PATIENCE) < 0)
         && !(failure instanceof ClusterException problem && !request.worthRetrying().test(problem));
   }
 
-  private <B> HttpResponse<B> attempt(URI node, Request request, BodyHandler<B> handler)
+  private HttpResponse<byte[]> attempt(URI node, Request request, Duration timeout)
       throws IOException {
     var builder =
-        HttpRequest.newBuilder(URI.create(node.toString().replaceAll("/+$", "") + request.path()))
+        HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + request.path()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
     // The request's own timeout would end with the headers, and a node may pause after them.
-    var reply = http.sendAsync(builder.build(), handler);
+    var reply = http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
     try {
-      return reply.get(request.timeout().toNanos(), NANOSECONDS);
+      return reply.get(timeout.toNanos(), NANOSECONDS);
     } catch (ExecutionException failure) {
       throw new IOException(failure.getCause());
     } catch (TimeoutException late) {
-      throw new HttpTimeoutException("waited " + request.timeout().toSeconds() + " s");
+      throw new HttpTimeoutException("waited " + timeout.toSeconds() + " s");
     } catch (InterruptedException interruption) {
       throw interrupted();
     } finally {
@@ -156,6 +145,11 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  private static String withoutFinalSlash(URI node) {
+    String url = node.toString();
+    return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
+  }
+
   private static long retryAfterMillis(HttpResponse<?> response) {
     return response
         .headers()
@@ -163,12 +157,6 @@ public final class Connection implements AutoCloseable {
         .filter(seconds -> seconds.matches("\\d{1,3}"))
         .map(seconds -> 1000 * Long.parseLong(seconds))
         .orElse(0L);
-  }
-
-  private static byte[] readProblem(InputStream body) throws IOException {
-    try (body) {
-      return body.readNBytes(LARGEST_PROBLEM_BYTES);
-    }
   }
 
   /// Waits up to half as long again, so that clients refused together do not return together.

@@ -2,12 +2,14 @@ package depot.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /// The nodes that a client knows of, and which to ask next.
 final class Nodes {
@@ -15,11 +17,13 @@ final class Nodes {
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final LongSupplier nanoClock;
+  private final RandomGenerator random;
 
   /// Those that the user gave come first. Each maps to when it may be trusted again.
   private final Map<URI, Long> trustedFromNanos = new LinkedHashMap<>();
 
-  Nodes(List<URI> given, LongSupplier nanoClock) {
+  Nodes(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
+    this.random = random;
     this.nanoClock = nanoClock;
     given.forEach(this::learn);
   }
@@ -34,17 +38,24 @@ final class Nodes {
     trustedFromNanos.replace(node, nanoClock.getAsLong() + SHUN_NANOS);
   }
 
-  /// The preferred node if it has not lately failed, else the first known one that has not, else
-  /// the one that failed longest ago.
+  /// The preferred node, or without one the first known, unless it has lately failed. Then any that
+  /// has not, so that no one node takes over all its load; or else the one that failed longest ago.
   synchronized URI choose(Optional<URI> preferred) {
     preferred.ifPresent(this::learn);
     long now = nanoClock.getAsLong();
-    return preferred
-        .filter(node -> trustedFromNanos.getOrDefault(node, now) - now <= 0)
-        .orElseGet(() ->
-            trustedFromNanos.entrySet().stream()
-                .min(Comparator.comparingLong(node -> Math.max(0, node.getValue() - now)))
-                .orElseThrow()
-                .getKey());
+    if (preferred.isPresent() && trustedFromNanos.getOrDefault(preferred.get(), now) - now <= 0) {
+      return preferred.get();
+    }
+    List<URI> trusted =
+        trustedFromNanos.entrySet().stream()
+            .filter(node -> node.getValue() - now <= 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (trusted.isEmpty()) {
+      return Collections.min(
+              trustedFromNanos.entrySet(), Comparator.comparingLong(node -> node.getValue() - now))
+          .getKey();
+    }
+    return trusted.get(preferred.isPresent() ? random.nextInt(trusted.size()) : 0);
   }
 }

@@ -59,7 +59,7 @@ final class BatchBody {
 
   /// Tools such as curl send no type, or one that says nothing; the first bytes then decide.
   private static String mediaType(String contentType, byte[] body) {
-    String type = contentType.replaceAll(";.*", "").strip().toLowerCase(Locale.ROOT);
+    String type = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     return switch (type) {
       case "", "text/plain", "application/octet-stream", "application/x-www-form-urlencoded" -> {
         if (body.length > 3 && body[3] == 1) {

@@ -11,6 +11,7 @@ import depot.index.Segment;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
 final class PartitionRoutes {
@@ -18,6 +19,7 @@ final class PartitionRoutes {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private static final int LONGEST_ID = 256;
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   private final Topology topology;
   private final PartitionHost host;
@@ -121,7 +123,7 @@ final class PartitionRoutes {
   private int partition(Call call) {
     String name = call.path("p");
     int partitions = topology.map().partitions();
-    if (!name.matches("\\d{1,9}") || Integer.parseInt(name) >= partitions) {
+    if (!NUMBER.matcher(name).matches() || Integer.parseInt(name) >= partitions) {
       throw new ProblemException(
           404, "there is no partition '%s'; they go from 0 to %s".formatted(name, partitions - 1));
     }

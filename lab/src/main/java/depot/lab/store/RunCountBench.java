@@ -39,7 +39,10 @@ public final class RunCountBench implements Runnable {
     try (var pool = new ForkJoinPool(1)) {
       for (int runs : runCounts) {
         List<Holding> holdings =
-            IntStream.range(0, partitions).parallel().mapToObj(p -> hold(workload, p, runs)).toList();
+            IntStream.range(0, partitions)
+                .parallel()
+                .mapToObj(p -> hold(workload, p, runs))
+                .toList();
         var drops = new LocalDrops(workload.space(), holdings, pool);
         System.out.printf("%3d runs, seconds with surveys on one thread:", runs);
         for (int seed = 0; seed < REPEATS; seed++) {

@@ -17,8 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// Small batches on a schedule. A wait counts from when the batch was due, not from when it left, so
-/// a stall shows in every batch that it held up.
+/// Small batches on a schedule. A wait counts from when the batch was due, not from when it left,
+/// so a stall shows in every batch that it held up.
 @Command(
     name = "traffic",
     description = "Sends small, skewed batches to a running geo cluster, and prints their waits.",
@@ -61,11 +61,10 @@ public final class TrafficBench implements Callable<Integer> {
         }
         LockSupport.parkNanos(startNanos + batch.dueNanos() - System.nanoTime());
         places.acquire();
-        senders.execute(
-            () -> {
-              send(client, batch, startNanos);
-              places.release();
-            });
+        senders.execute(() -> {
+          send(client, batch, startNanos);
+          places.release();
+        });
       }
     }
     report();

@@ -17,8 +17,6 @@ import java.util.function.LongSupplier;
 
 /// This node's replica of one partition.
 record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes) {
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
-
   /// A follower hears of a commit a little after the leader has answered.
   private static final Duration CATCH_UP = Duration.ofMillis(200);
 
@@ -29,7 +27,7 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes)
     return replica.status().leader().map(Peer::id);
   }
 
-  Answer submit(Command command, byte[] encoded) throws InterruptedException, ExecutionException {
+  Answer submit(Command command, byte[] encoded, Duration timeout) throws InterruptedException {
     if (command instanceof Command.Save && replica.status().phase() == Phase.LEADING) {
       if (roomBytes.getAsLong() < 0) {
         return Answer.of(Kind.REFUSED, "the disk of its leader is nearly full");
@@ -38,7 +36,15 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes)
         return Answer.of(Kind.BUSY, "its leader must compact first");
       }
     }
-    return switch (replica.submit(encoded, COMMIT_TIMEOUT).get()) {
+    try {
+      return answer(replica.submit(encoded, timeout).get());
+    } catch (ExecutionException impossible) {
+      throw new IllegalStateException(impossible.getCause());
+    }
+  }
+
+  private static Answer answer(Reply reply) {
+    return switch (reply) {
       case Reply.Done(byte[] value) -> Answer.decode(value);
       case Reply.NotLeader(Optional<Peer> leader) ->
           Answer.of(Kind.ELSEWHERE, leader.map(Peer::id).orElse(""));

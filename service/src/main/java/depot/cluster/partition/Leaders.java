@@ -30,19 +30,24 @@ final class Leaders {
   /// Answers with the id of the node that the replica follows, or its own, or nothing.
   static final String WHO_LEADS = "partition.leader";
 
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration SUSPICION = Duration.ofMillis(300);
 
   private final Topology topology;
   private final Wire wire;
-  private final IntFunction<Optional<String>> localBelief;
+  private final IntFunction<Optional<Hosted>> local;
   private final Map<Integer, String> lastLeader = new ConcurrentHashMap<>();
 
-  /// @param localBelief who leads a partition, according to this node's own replica of it
-  Leaders(Topology topology, Wire wire, IntFunction<Optional<String>> localBelief) {
+  /// @param local this node's own replica of a partition
+  Leaders(Topology topology, Wire wire, IntFunction<Optional<Hosted>> local) {
     this.topology = topology;
     this.wire = wire;
-    this.localBelief = localBelief;
+    this.local = local;
+    wire.handle(SUBMIT, command -> submitHere(command, COMMIT_TIMEOUT).encode());
+    wire.handle(
+        WHO_LEADS,
+        request -> believedLeader(ByteBuffer.wrap(request).getInt()).orElse("").getBytes(UTF_8));
   }
 
   /// Returns a leader's answer, or [Kind#UNKNOWN] once the deadline has passed.
@@ -61,7 +66,7 @@ final class Leaders {
   private Answer tryEach(int partition, byte[] command, Deadline deadline)
       throws InterruptedException {
     var untried = new ArrayDeque<String>();
-    localBelief.apply(partition).ifPresent(untried::add);
+    believedLeader(partition).ifPresent(untried::add);
     Optional.ofNullable(lastLeader.get(partition)).ifPresent(untried::add);
     topology.map().replicas(partition).forEach(replica -> untried.add(replica.id()));
     var tried = new HashSet<String>();
@@ -71,7 +76,10 @@ final class Leaders {
       if (node.isEmpty() || !tried.add(node.get().id())) {
         continue;
       }
-      Answer answer = attempt(partition, node.get(), command, deadline);
+      Answer answer =
+          node.get().id().equals(topology.self().id())
+              ? submitHere(command, deadline.timeLeft())
+              : forward(partition, node.get(), command, deadline);
       switch (answer.kind()) {
         case ELSEWHERE -> answer.leader().ifPresent(untried::addFirst);
         case UNKNOWN -> trouble = answer.text();
@@ -84,9 +92,21 @@ final class Leaders {
     return Answer.of(Kind.UNKNOWN, trouble);
   }
 
+  private Answer submitHere(byte[] encoded, Duration timeout) throws InterruptedException {
+    Command command = Command.decode(encoded);
+    Optional<Hosted> here = local.apply(command.partition());
+    return here.isEmpty()
+        ? Answer.of(Kind.ELSEWHERE, "")
+        : here.get().submit(command, encoded, timeout);
+  }
+
+  private Optional<String> believedLeader(int partition) {
+    return local.apply(partition).flatMap(Hosted::leader);
+  }
+
   /// A slow leader and a paused one look alike. Sending again would only add to a slow one's load,
   /// so this waits for as long as the other replicas have elected nobody else.
-  private Answer attempt(int partition, Member node, byte[] command, Deadline deadline)
+  private Answer forward(int partition, Member node, byte[] command, Deadline deadline)
       throws InterruptedException {
     var call = new FutureTask<>(() -> call(node, command, deadline));
     Thread.startVirtualThread(call);

@@ -1,7 +1,5 @@
 package depot.cluster.partition;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Answer.Kind;
 import depot.cluster.replication.Replica;
@@ -24,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -54,12 +51,8 @@ public final class PartitionHost implements Partitions, AutoCloseable {
     this.scratch = scratch;
     this.clock = clock;
     this.roomBytes = roomBytes;
-    this.leaders = new Leaders(topology, wire, this::believedLeader);
+    this.leaders = new Leaders(topology, wire, this::find);
     this.upkeep = new Upkeep(hosted.values());
-    wire.handle(Leaders.SUBMIT, command -> submitHere(command).encode());
-    wire.handle(
-        Leaders.WHO_LEADS,
-        request -> believedLeader(ByteBuffer.wrap(request).getInt()).orElse("").getBytes(UTF_8));
   }
 
   /// Takes on a replica.
@@ -142,16 +135,6 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   boolean hasLetGo(int partition, long version) {
     return find(partition).filter(here -> here.replica().status().phase().running()).isPresent()
         && statistics(partition).filter(held -> held.version() > version).isPresent();
-  }
-
-  private Answer submitHere(byte[] encoded) throws InterruptedException, ExecutionException {
-    Command command = Command.decode(encoded);
-    Hosted here = hosted.get(command.partition());
-    return here == null ? Answer.of(Kind.ELSEWHERE, "") : here.submit(command, encoded);
-  }
-
-  private Optional<String> believedLeader(int partition) {
-    return find(partition).flatMap(Hosted::leader);
   }
 
   private Optional<Hosted> find(int partition) {
