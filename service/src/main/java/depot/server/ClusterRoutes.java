@@ -14,10 +14,12 @@ final class ClusterRoutes {
 
   private final Topology topology;
   private final Membership membership;
+  private final Services services;
 
-  ClusterRoutes(Topology topology, Membership membership) {
+  ClusterRoutes(Topology topology, Membership membership, Services services) {
     this.topology = topology;
     this.membership = membership;
+    this.services = services;
   }
 
   void addTo(Router router) {
@@ -39,6 +41,9 @@ final class ClusterRoutes {
     if (standing == Standing.LOST && !call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(
           400, Administration.riskOfLosing(id) + " To go on, add ?acceptRisk=true.");
+    }
+    if (standing == Standing.REMOVED) {
+      services.requireDispensable(id);
     }
     return switch (membership.administration().rule(node, standing)) {
       case Outcome.Accepted _ -> Reply.json(200, new Ruling(id, standing.toString()));

@@ -87,6 +87,6 @@ final class Dispatcher extends Handler.Abstract {
     if (reply.status() == 401) {
       response.getHeaders().put("WWW-Authenticate", "Bearer");
     }
-    response.write(true, ByteBuffer.wrap(reply.body()), callback);
+    response.write(true, ByteBuffer.wrap(reply.body()), Callback.from(callback, reply.whenSent()));
   }
 }

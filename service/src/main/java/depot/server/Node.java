@@ -59,7 +59,7 @@ public final class Node implements AutoCloseable {
         open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
     Membership membership =
         open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
-    new ClusterRoutes(parts.cache(), membership).addTo(router);
+    new ClusterRoutes(parts.cache(), membership, services).addTo(router);
     services.addTo(router);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;

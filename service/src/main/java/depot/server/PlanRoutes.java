@@ -13,8 +13,7 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -22,12 +21,15 @@ import tools.jackson.databind.node.ObjectNode;
 final class PlanRoutes {
   private static final int USUAL_PAGE = 100;
   private static final int LARGEST_PAGE = 1_000;
-  private static final long CERTIFICATE_QUEUE_SECONDS = 10;
+
+  /// About the most heap that a site takes while its plan is read and written.
+  private static final long BYTES_FOR_A_SITE = 1_000;
+
+  /// The same for a certificate, as a multiple of its size in the archive.
+  private static final long CERTIFICATE_SWELL = 8;
 
   private final Archive archive;
-
-  /// A certificate can take a good part of a data node's heap.
-  private final Semaphore certificateAtHand = new Semaphore(1, true);
+  private final ReplyBudget budget = new ReplyBudget();
 
   PlanRoutes(Archive archive) {
     this.archive = archive;
@@ -37,10 +39,14 @@ final class PlanRoutes {
     router
         .get("/v1/plans", orUnavailable(this::list))
         .get("/v1/plans/latest", orUnavailable(this::latest))
-        .get("/v1/plans/{id}", orUnavailable(call -> show(200, find(call))))
+        .get("/v1/plans/{id}", orUnavailable(call -> show(find(call))))
         .get("/v1/plans/{id}/certificate.csv", orUnavailable(this::certificate))
-        .get("/v1/plans/{id}/sites.csv", orUnavailable(this::sites))
-        .get("/v1/plans/{id}/sites.geojson", orUnavailable(this::geoJson));
+        .get(
+            "/v1/plans/{id}/sites.csv",
+            orUnavailable(call -> render(find(call), PlanRoutes::sites)))
+        .get(
+            "/v1/plans/{id}/sites.geojson",
+            orUnavailable(call -> render(find(call), PlanRoutes::geoJson)));
   }
 
   static Router.Route orUnavailable(Router.Route route) {
@@ -57,11 +63,13 @@ final class PlanRoutes {
     return "/v1/plans/" + id;
   }
 
-  Reply created(long id) throws ArchiveUnavailableException {
-    return show(201, find(id)).withHeader("Location", pathOf(id));
+  /// Outside the budget: the planners bound how many are made, and the work is done.
+  Reply created(Listing listing) throws ArchiveUnavailableException {
+    return json(201, listing, archive.readWithoutRows(listing))
+        .withHeader("Location", pathOf(listing.id()));
   }
 
-  private Reply latest(Call call) throws ArchiveUnavailableException {
+  private Reply latest(Call call) throws Exception {
     long atLeast = number(call, "atLeast", 0, Long.MAX_VALUE).orElse(0L);
     Optional<String> name = call.query("name");
     Optional<Listing> latest = archive.latest(name.orElse(null));
@@ -69,7 +77,7 @@ final class PlanRoutes {
     if (latest.map(Listing::id).orElse(0L) < atLeast) {
       throw new ProblemException(409, "no %s is as new as plan %s".formatted(plan, atLeast));
     }
-    return show(200, latest.orElseThrow(() -> new ProblemException(404, "there is no " + plan)));
+    return show(latest.orElseThrow(() -> new ProblemException(404, "there is no " + plan)));
   }
 
   private Reply list(Call call) throws ArchiveUnavailableException {
@@ -88,48 +96,50 @@ final class PlanRoutes {
     return Reply.json(200, page).withHeader("Cache-Control", "no-store");
   }
 
-  private Reply certificate(Call call) throws ArchiveUnavailableException, InterruptedException {
+  private Reply certificate(Call call) throws Exception {
     Listing listing = find(call);
-    if (!certificateAtHand.tryAcquire(CERTIFICATE_QUEUE_SECONDS, TimeUnit.SECONDS)) {
-      throw new ProblemException(429, "this node is busy with other certificates");
-    }
-    try {
-      return Reply.of(200, "text/csv", CertificateCsv.write(archive.read(listing).certificate()));
-    } finally {
-      certificateAtHand.release();
-    }
+    return budget.spend(
+        CERTIFICATE_SWELL * listing.header().bodyBytes(),
+        () -> Reply.of(200, "text/csv", CertificateCsv.write(archive.read(listing).certificate())));
   }
 
-  private Reply sites(Call call) throws ArchiveUnavailableException {
-    return Reply.of(200, "text/csv", SiteFormats.csv(archive.readWithoutRows(find(call))));
+  /// Answers from a plan's sites, within the budget.
+  private Reply render(Listing listing, Function<Plan, Reply> form) throws Exception {
+    return budget.spend(
+        BYTES_FOR_A_SITE * listing.header().k(),
+        () -> form.apply(archive.readWithoutRows(listing)));
   }
 
-  private Reply geoJson(Call call) throws ArchiveUnavailableException {
-    Plan plan = archive.readWithoutRows(find(call));
+  private static Reply sites(Plan plan) {
+    return Reply.of(200, "text/csv", SiteFormats.csv(plan));
+  }
+
+  private static Reply geoJson(Plan plan) {
     if (plan.space() != Space.GEO) {
       throw new ProblemException(404, "a plan in %s has no GeoJSON".formatted(plan.space()));
     }
     return Reply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
   }
 
+  private Reply show(Listing listing) throws Exception {
+    return render(listing, plan -> json(200, listing, plan));
+  }
+
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
-  private Reply show(int status, Listing listing) throws ArchiveUnavailableException {
+  private static Reply json(int status, Listing listing, Plan plan) {
     ObjectNode tree = JsonMapper.shared().createObjectNode();
     tree.put("id", listing.id()).put("superseded", listing.superseded());
-    tree.setAll(PlanJson.toTree(archive.readWithoutRows(listing)));
+    tree.setAll(PlanJson.toTree(plan));
     return Reply.of(status, "application/json", PlanJson.write(tree))
         .withHeader("Cache-Control", "no-store");
   }
 
   private Listing find(Call call) throws ArchiveUnavailableException {
-    String id = call.path("id");
-    if (!id.matches("[1-9][0-9]{0,17}")) {
-      throw new ProblemException(404, "'%s' is not the id of a plan".formatted(id));
+    String text = call.path("id");
+    if (!text.matches("[1-9][0-9]{0,17}")) {
+      throw new ProblemException(404, "'%s' is not the id of a plan".formatted(text));
     }
-    return find(Long.parseLong(id));
-  }
-
-  private Listing find(long id) throws ArchiveUnavailableException {
+    long id = Long.parseLong(text);
     Findings findings = archive.before(id + 1, null, 1);
     if (id > findings.newestId()) {
       throw new ProblemException(404, "there is no plan " + id);

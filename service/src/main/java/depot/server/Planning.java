@@ -1,12 +1,15 @@
 package depot.server;
 
 import depot.cluster.archive.Archive;
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.Publication;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Partitions;
 import depot.cluster.planning.Capacity;
 import depot.cluster.planning.Desk;
+import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
 import depot.cluster.tree.Suspects;
 import depot.cluster.tree.Tree;
@@ -21,6 +24,7 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -75,30 +79,46 @@ final class Planning implements AutoCloseable {
     new RequestRoutes(requests, plans, UUID::randomUUID).addTo(router);
   }
 
+  /// @throws ProblemException 503 if the archive cannot yet do without the node
+  void requireDispensable(String node) {
+    try {
+      List<Long> plans = archive.plansThatNeed(node);
+      if (!plans.isEmpty()) {
+        throw new ProblemException(
+            503,
+            "%s plans, such as %s, still need their copy on %s: drain it, and wait for them to move"
+                .formatted(plans.size(), plans.getFirst(), node));
+      }
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+  }
+
   @Override
   public void close() {
     tending.shutdown();
     surveyors.shutdown();
   }
 
-  private Outcome answer(
+  private RequestState answer(
       String request, Question question, Deadline deadline, Consumer<Progress> progress) {
     Plan earlier =
         question.fresh() || question.oneRound() ? null : archive.earlier(question).orElse(null);
+    Publication publication = archive.publisherFor(request);
     var planner =
-        new Planner(
-            tree.drops(),
-            archive.publisherFor(request),
-            nets,
-            InstantSource.system(),
-            request.hashCode());
+        new Planner(tree.drops(), publication, nets, InstantSource.system(), request.hashCode());
     Outcome outcome = planner.answer(question, deadline, earlier, progress);
     if (outcome instanceof Outcome.Issued(Plan plan)) {
-      log.info("Published plan {} with factor {}: {}", plan.id(), plan.factor(), plan.steps());
+      log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
     } else {
       log.warn("Refused {}: {}", question, outcome);
     }
-    return outcome;
+    return switch (outcome) {
+      case Outcome.Issued _ -> new RequestState.Published(publication.listing().orElseThrow());
+      case Outcome.Unavailable(String reason, List<Integer> missing) ->
+          new RequestState.Unavailable(reason, missing);
+      case Outcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);
+    };
   }
 
   private void tend() {

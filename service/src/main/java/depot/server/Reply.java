@@ -5,9 +5,11 @@ import java.util.TreeMap;
 import tools.jackson.databind.json.JsonMapper;
 
 /// One HTTP response.
-public record Reply(int status, Map<String, String> headers, byte[] body) {
+///
+/// @param whenSent runs once the body has left, or never will
+public record Reply(int status, Map<String, String> headers, byte[] body, Runnable whenSent) {
   public static Reply of(int status, String contentType, byte[] body) {
-    return new Reply(status, Map.of("Content-Type", contentType), body);
+    return new Reply(status, Map.of("Content-Type", contentType), body, () -> {});
   }
 
   /// Anything that Jackson can write, such as a record or a map.
@@ -18,6 +20,10 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
   public Reply withHeader(String name, String value) {
     var more = new TreeMap<>(headers);
     more.put(name, value);
-    return new Reply(status, more, body);
+    return new Reply(status, more, body, whenSent);
+  }
+
+  public Reply whenSent(Runnable action) {
+    return new Reply(status, headers, body, action);
   }
 }

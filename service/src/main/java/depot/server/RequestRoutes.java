@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.format.QuestionJson;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.Listing;
 import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
 import depot.plan.Progress;
@@ -35,7 +36,7 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
           .withHeader("Preference-Applied", "respond-async");
     }
     RequestState end = requests.answer(request, question);
-    if (end instanceof RequestState.Published(long plan)) {
+    if (end instanceof RequestState.Published(Listing plan)) {
       return plans.created(plan);
     }
     throw refusal(end);
@@ -45,8 +46,8 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
     String request = call.path("id");
     RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
     ObjectNode description = describe(request, state);
-    return state instanceof RequestState.Published(long plan)
-        ? Reply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan))
+    return state instanceof RequestState.Published(Listing plan)
+        ? Reply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan.id()))
         : Reply.json(200, description).withHeader("Cache-Control", "no-store");
   }
 
@@ -77,7 +78,8 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
   private static ObjectNode describe(String request, RequestState state) {
     ObjectNode tree = JsonMapper.shared().createObjectNode().put("request", request);
     switch (state) {
-      case RequestState.Published(long plan) -> tree.put("state", "published").put("plan", plan);
+      case RequestState.Published(Listing plan) ->
+          tree.put("state", "published").put("plan", plan.id());
       case RequestState.Working(String planner, Progress progress) -> {
         tree.put("state", "working").put("planner", planner);
         if (progress != null && Double.isFinite(progress.factor())) {

@@ -46,6 +46,11 @@ final class Services implements Tenant, AutoCloseable {
     ApiDescription.addTo(router);
   }
 
+  /// @throws ProblemException if something besides its replicas would be lost with a node
+  void requireDispensable(String node) {
+    planning.requireDispensable(node);
+  }
+
   @Override
   public void host(int partition, Function<StateMachine, Replica> replicate) {
     partitions.host(partition, replicate);

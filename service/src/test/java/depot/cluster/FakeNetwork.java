@@ -30,6 +30,7 @@ public final class FakeNetwork implements ClusterMap {
 
   public final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
   public final Set<String> dead = ConcurrentHashMap.newKeySet();
+  public final Set<String> draining = ConcurrentHashMap.newKeySet();
 
   /// Calls to these wait, and are answered if the node wakes in time.
   public final Set<String> paused = ConcurrentHashMap.newKeySet();
@@ -144,7 +145,9 @@ public final class FakeNetwork implements ClusterMap {
 
   @Override
   public List<Member> membersWith(Role role) {
-    return members.stream().filter(member -> member.has(role)).toList();
+    return members.stream()
+        .filter(member -> member.has(role) && !draining.contains(member.id()))
+        .toList();
   }
 
   @Override

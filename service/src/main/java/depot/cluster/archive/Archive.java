@@ -5,11 +5,11 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.tree.Suspects;
 import depot.cluster.wire.Wire;
 import depot.plan.Plan;
-import depot.plan.Publisher;
 import depot.plan.Question;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public final class Archive {
   }
 
   /// Publishes at most one plan for a request, however many planners work on it.
-  public Publisher publisherFor(String request) {
+  public Publication publisherFor(String request) {
     String ticket = request + "@" + topology.self().id();
     return new Publication(this, chain, shelves, request, ticket, unnamedLimitBytes);
   }
@@ -99,6 +99,18 @@ public final class Archive {
     } catch (ArchiveUnavailableException _) {
       return Optional.empty();
     }
+  }
+
+  /// The plans that would be on too few machines without a node. Others that are leaving too do not
+  /// count.
+  public List<Long> plansThatNeed(String node) throws ArchiveUnavailableException {
+    var others = new HashSet<>(keeper.usableNodes());
+    others.remove(node);
+    int needed = topology.map().copiesToSave();
+    return chain.submit(new Command.HeldBy(node), PATIENCE).listings().stream()
+        .filter(plan -> plan.holders().stream().filter(others::contains).count() < needed)
+        .map(Listing::id)
+        .toList();
   }
 
   /// One round of scrubbing, repair and sweeping. Call it every few seconds, from one thread.

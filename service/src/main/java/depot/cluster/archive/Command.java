@@ -1,7 +1,6 @@
 package depot.cluster.archive;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import depot.plan.Coverage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,18 +11,15 @@ import org.jspecify.annotations.Nullable;
 sealed interface Command {
   /// Appends a plan, unless it is stale or its request has been answered; finds the answer.
   ///
+  /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#LONGEST_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   record Publish(
-      Header header,
-      Coverage coverage,
-      List<String> holders,
-      long newestSeen,
-      long unnamedLimitBytes)
+      Header header, long[] versions, List<String> holders, long newestSeen, long unnamedLimitBytes)
       implements Command {
     public Publish {
       Objects.requireNonNull(header, "header");
-      Objects.requireNonNull(coverage, "coverage");
+      Objects.requireNonNull(versions, "versions");
       holders = List.copyOf(holders);
     }
   }

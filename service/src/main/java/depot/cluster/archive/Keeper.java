@@ -57,9 +57,10 @@ final class Keeper {
         held.listings().stream().map(one -> one.header().body()).collect(Collectors.toSet()),
         held.newestId());
     Map<String, Set<String>> stock = takeStock(held.listings());
+    Set<String> usable = usableNodes();
     long bytes = 0;
     for (Listing listing : held.listings().reversed()) {
-      if (bytes < MOST_BYTES_A_ROUND && mend(listing, stock)) {
+      if (bytes < MOST_BYTES_A_ROUND && mend(listing, stock, usable)) {
         bytes += listing.header().bodyBytes();
       }
     }
@@ -89,7 +90,8 @@ final class Keeper {
   }
 
   /// Returns whether anything was copied.
-  private boolean mend(Listing listing, Map<String, Set<String>> stock) throws IOException {
+  private boolean mend(Listing listing, Map<String, Set<String>> stock, Set<String> usable)
+      throws IOException {
     String key = listing.header().body();
     List<String> sound =
         listing.holders().stream()
@@ -101,7 +103,7 @@ final class Keeper {
     var holders = new ArrayList<>(listing.holders());
 
     boolean atRisk = sound.size() < topology.map().copiesToSave();
-    holders.removeIf(node -> isLeaving(node) || awayTooLong(node, atRisk));
+    holders.removeIf(node -> !usable.contains(node) || awayTooLong(node, atRisk));
     List<String> lacking =
         holders.stream().filter(node -> stock.containsKey(node) && !sound.contains(node)).toList();
     List<Member> spares = holders.size() < Shelves.COPIES ? shelves.candidates(holders) : List.of();
@@ -141,10 +143,12 @@ final class Keeper {
     return roundsAway.getOrDefault(node, 0) >= (atRisk ? 1 : ROUNDS_BEFORE_REPLACING);
   }
 
-  private boolean isLeaving(String node) {
+  /// The nodes that are neither draining, removed nor known to be away.
+  Set<String> usableNodes() {
     ClusterMap map = topology.map();
     return Arrays.stream(Role.values())
         .flatMap(role -> map.membersWith(role).stream())
-        .noneMatch(member -> member.id().equals(node));
+        .map(Member::id)
+        .collect(Collectors.toSet());
   }
 }

@@ -1,7 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Ledger;
-import depot.plan.Coverage;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,9 +10,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -33,7 +33,7 @@ public final class PlanChain implements Ledger {
   private record Saved(
       int format,
       Collection<Listing> listings,
-      Map<Integer, Long> floors,
+      long[] floors,
       Map<String, String> notes,
       List<Turns.Place> turns) {}
 
@@ -41,7 +41,7 @@ public final class PlanChain implements Ledger {
   private NavigableMap<Long, Listing> listings = new TreeMap<>();
 
   /// Each partition's greatest version in any plan so far, whether partial or expired.
-  private SortedMap<Integer, Long> floors = new TreeMap<>();
+  private long[] floors = {};
 
   private SequencedMap<String, String> notes = new LinkedHashMap<>();
   private Turns turns = new Turns(List.of());
@@ -77,11 +77,11 @@ public final class PlanChain implements Ledger {
     Header header = publish.header();
     Optional<Listing> answer = answerTo(header.request());
     if (answer.isPresent()
-        || goesBack(publish.coverage())
+        || goesBack(publish.versions())
         || newestId() - publish.newestSeen() >= LONGEST_LAG) {
       return answer;
     }
-    publish.coverage().entries().forEach(entry -> floors.put(entry.partition(), entry.version()));
+    raiseFloors(publish.versions());
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(new Listing(old.id(), old.header(), old.holders(), true)));
     Listing listing = put(new Listing(newestId() + 1, header, publish.holders(), false));
@@ -89,9 +89,16 @@ public final class PlanChain implements Ledger {
     return Optional.of(listing);
   }
 
-  private boolean goesBack(Coverage coverage) {
-    return coverage.entries().stream()
-        .anyMatch(entry -> entry.version() < floors.getOrDefault(entry.partition(), 0L));
+  private boolean goesBack(long[] versions) {
+    return IntStream.range(0, Math.min(versions.length, floors.length))
+        .anyMatch(partition -> versions[partition] >= 0 && versions[partition] < floors[partition]);
+  }
+
+  private void raiseFloors(long[] versions) {
+    floors = Arrays.copyOf(floors, Math.max(floors.length, versions.length));
+    for (int partition = 0; partition < versions.length; partition++) {
+      floors[partition] = Math.max(floors[partition], versions[partition]);
+    }
   }
 
   /// Keeps the newest unnamed plans that fit the limit, and whatever `latest` returns.
@@ -182,7 +189,7 @@ public final class PlanChain implements Ledger {
     }
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
-    floors = new TreeMap<>(saved.floors());
+    floors = saved.floors();
     notes = new LinkedHashMap<>(saved.notes());
     turns = new Turns(saved.turns());
   }

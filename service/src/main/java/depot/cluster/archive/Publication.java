@@ -4,6 +4,7 @@ import depot.plan.Plan;
 import depot.plan.Publisher;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /// Publishes the plan for one request: first the body goes to two machines, then its header to the
 /// chain. So whatever the chain lists can be read.
-final class Publication implements Publisher {
+public final class Publication implements Publisher {
   private static final Logger log = LoggerFactory.getLogger(Publication.class);
 
   /// Outlasts an election in the catalog.
@@ -25,6 +26,7 @@ final class Publication implements Publisher {
   private final String ticketPrefix;
   private final long unnamedLimitBytes;
   private int turnsTaken;
+  private Optional<Listing> listing = Optional.empty();
 
   Publication(
       Archive archive,
@@ -54,6 +56,18 @@ final class Publication implements Publisher {
     }
     ticket.close();
     return Optional.empty();
+  }
+
+  /// Where the plan stands in the chain, once it is published.
+  public Optional<Listing> listing() {
+    return listing;
+  }
+
+  private static long[] versionsOf(Plan plan) {
+    var versions = new long[plan.coverage().entries().getLast().partition() + 1];
+    Arrays.fill(versions, -1);
+    plan.coverage().entries().forEach(entry -> versions[entry.partition()] = entry.version());
+    return versions;
   }
 
   private final class HeldTurn implements Turn {
@@ -88,15 +102,15 @@ final class Publication implements Publisher {
         throws ArchiveUnavailableException {
       Findings findings =
           chain.submit(
-              new Command.Publish(header, plan.coverage(), holders, newestSeen, unnamedLimitBytes),
+              new Command.Publish(header, versionsOf(plan), holders, newestSeen, unnamedLimitBytes),
               TIMEOUT);
       newestSeen = findings.newestId();
-      if (findings.first().isEmpty()) {
+      listing = findings.first();
+      if (listing.isEmpty()) {
         return Optional.empty();
       }
-      Listing listing = findings.first().orElseThrow();
-      boolean ours = listing.header().body().equals(header.body());
-      return Optional.of(ours ? plan.withId(listing.id()) : archive.read(listing));
+      boolean ours = listing.get().header().body().equals(header.body());
+      return Optional.of(ours ? plan.withId(listing.get().id()) : archive.read(listing.get()));
     }
 
     @Override

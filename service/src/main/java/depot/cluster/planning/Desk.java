@@ -2,7 +2,6 @@ package depot.cluster.planning;
 
 import depot.client.format.QuestionJson;
 import depot.cluster.wire.Wire;
-import depot.plan.Outcome;
 import depot.plan.Progress;
 import depot.plan.Question;
 import depot.search.Deadline;
@@ -30,16 +29,16 @@ public final class Desk {
   private static final int MOST_REMEMBERED = 1_000;
   private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
 
-  /// A plan that starts late, in a queue or after its first planner died, is better a little later
-  /// still than with no search at all. It gets this share of its seconds, up to the limit.
+  /// A plan that starts late, after a wait for a seat, is better a little later still than with no
+  /// search at all. It gets this share of its seconds, up to the limit.
   private static final double LATE_SHARE = 0.75;
 
   private static final double LATE_LIMIT_SECONDS = 1.5;
 
-  /// Answers a question, and publishes the plan under the request's id.
+  /// Answers a question, and publishes the plan under the request's id. Returns a final state.
   @FunctionalInterface
   public interface Work {
-    Outcome answer(
+    RequestState answer(
         String request, Question question, Deadline deadline, Consumer<Progress> progress);
   }
 
@@ -124,12 +123,11 @@ public final class Desk {
       }
       try (Capacity.Seat seat = granted.get()) {
         double least = Math.min(LATE_SHARE * question.seconds(), LATE_LIMIT_SECONDS);
-        return RequestState.of(
-            work.answer(
-                request,
-                question.withThreads(seat.threads()),
-                deadline.secondsLeft() >= least ? deadline : endingIn(deadline, least),
-                progress -> bulletin.post(new RequestState.Working(node, progress))));
+        return work.answer(
+            request,
+            question.withThreads(seat.threads()),
+            deadline.secondsLeft() >= least ? deadline : endingIn(deadline, least),
+            progress -> bulletin.post(new RequestState.Working(node, progress)));
       }
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed: {}", request, question, e);

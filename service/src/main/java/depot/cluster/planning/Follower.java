@@ -15,24 +15,32 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Sees one request through: finds it a planner, and another whenever that one stops answering. Two
 /// planners may then work on it at once, but the chain takes only one plan for a request.
+///
+/// @param forgivenSeconds of those elapsed, how many a planner that starts now is not told of
 record Follower(
     Topology topology,
     Wire wire,
     Suspects suspects,
     String request,
     Question question,
-    Deadline deadline) {
+    Deadline deadline,
+    double forgivenSeconds) {
   private static final Logger log = LoggerFactory.getLogger(Follower.class);
   private static final Duration TIMEOUT = Desk.HOLD.plusMillis(1_500);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final double SECONDS_PAST_DEADLINE = 10;
   private static final int MOST_PLANNERS_ASKED = 8;
+
+  /// A successor gets back this much of the time that was lost. It must usually sit out an election
+  /// first, and the plan should still be less than five seconds late.
+  private static final double SECONDS_FOR_A_TAKEOVER = 3.5;
 
   /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
   /// failing that any with room.
@@ -63,14 +71,16 @@ record Follower(
 
   /// Posts each state until one is final. That one it returns.
   RequestState follow(Bulletin bulletin) throws InterruptedException {
+    var resuming =
+        new Follower(topology, wire, suspects, request, question, deadline, SECONDS_FOR_A_TAKEOVER);
     RequestState state = bulletin.read();
     while (state instanceof RequestState.Working working) {
       bulletin.post(working);
-      Optional<RequestState> news = enquire(working.planner(), Desk.Wish.START);
+      Optional<RequestState> news = resuming.enquire(working.planner(), Desk.Wish.START);
       if (news.isEmpty()) {
         log.info("{} does not answer for request {}; seeking another", working.planner(), request);
       }
-      state = news.isPresent() ? news.get() : place();
+      state = news.isPresent() ? news.get() : resuming.place();
     }
     return state;
   }
@@ -93,19 +103,16 @@ record Follower(
     return refusal;
   }
 
+  /// Those that are draining or thought to be away come last.
   private List<String> planners() {
+    var staying = Set.copyOf(topology.map().membersWith(Role.PLANNER));
     return topology.map().members().stream()
         .filter(member -> member.has(Role.PLANNER))
+        .sorted(Comparator.comparing(planner -> !staying.contains(planner)))
         .map(Member::id)
         .filter(planner -> !suspects.contains(planner))
-        .sorted(Comparator.comparing(this::isLeaving))
         .limit(MOST_PLANNERS_ASKED)
         .toList();
-  }
-
-  private boolean isLeaving(String planner) {
-    return topology.map().membersWith(Role.PLANNER).stream()
-        .noneMatch(member -> member.id().equals(planner));
   }
 
   private Optional<RequestState> enquire(String planner, Desk.Wish wish) {
@@ -115,7 +122,11 @@ record Follower(
     }
     JsonMapper json = JsonMapper.shared();
     var enquiry =
-        new Desk.Enquiry(request, QuestionJson.write(question), deadline.secondsElapsed(), wish);
+        new Desk.Enquiry(
+            request,
+            QuestionJson.write(question),
+            Math.max(0, deadline.secondsElapsed() - forgivenSeconds),
+            wish);
     // The ping runs beside the call, so a paused planner is a suspect by the time that it fails.
     suspects.check(planner);
     try {

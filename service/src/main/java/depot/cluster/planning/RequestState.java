@@ -1,7 +1,7 @@
 package depot.cluster.planning;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import depot.plan.Outcome;
+import depot.cluster.archive.Listing;
 import depot.plan.Progress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ public sealed interface RequestState {
   /// @param progress absent until there is a first plan to improve on
   record Working(String planner, @Nullable Progress progress) implements RequestState {}
 
-  record Published(long plan) implements RequestState {}
+  record Published(Listing plan) implements RequestState {}
 
   /// The request has ended without a plan.
   sealed interface Refusal extends RequestState {}
@@ -29,13 +29,4 @@ public sealed interface RequestState {
 
   /// The planner broke: a bug, or too little memory.
   record Failed(String reason) implements Refusal {}
-
-  static RequestState of(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Issued issued -> new Published(issued.plan().id());
-      case Outcome.Unavailable(String reason, List<Integer> missing) ->
-          new Unavailable(reason, missing);
-      case Outcome.Unanswerable(String reason) -> new Unanswerable(reason);
-    };
-  }
 }

@@ -93,7 +93,7 @@ public final class Requests {
     if (bulletin == null) {
       Findings trace = archive.trace(request, null);
       if (trace.first().isPresent() || trace.note() == null) {
-        return trace.first().map(listing -> new RequestState.Published(listing.id()));
+        return trace.first().map(RequestState.Published::new);
       }
       Note note = JsonMapper.shared().readValue(trace.note(), Note.class);
       if (!(note.state() instanceof RequestState.Working)) {
@@ -150,11 +150,12 @@ public final class Requests {
   private Follower follower(String request, Note note) {
     Question question = QuestionJson.read(note.question());
     Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
-    return follower(request, question, Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds()));
+    return follower(
+        request, question, Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1));
   }
 
   private Follower follower(String request, Question question, double secondsElapsed) {
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(secondsElapsed);
-    return new Follower(topology, wire, suspects, request, question, deadline);
+    return new Follower(topology, wire, suspects, request, question, deadline, 0);
   }
 }

@@ -145,6 +145,18 @@ class ArchiveTest {
     assertThat(copies(latest())).containsAll(latest().holders());
   }
 
+  @Test
+  void drainingEveryHolderAtOnceMovesThePlanBeforeAnyMayGo() throws IOException {
+    publish(at("nightly", 1, 1));
+    await().until(() -> copies(latest()).size() == 3);
+    network.draining.addAll(List.of("n0", "n1", "n2"));
+    assertThat(archives.get(4).plansThatNeed("n1")).containsExactly(1L);
+
+    archives.getFirst().tend();
+    assertThat(archives.get(4).plansThatNeed("n0")).isEmpty();
+    assertThat(latest().holders()).contains("n3", "n4").isSubsetOf(copies(latest()));
+  }
+
   /// Each planner takes its cut during its turn, so none is ever overtaken and has to try again.
   @Test
   void concurrentPlannersAllPublishInOrder() throws Exception {

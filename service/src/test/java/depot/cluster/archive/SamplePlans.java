@@ -22,7 +22,12 @@ public final class SamplePlans {
 
   private SamplePlans() {}
 
-  public static Plan at(@Nullable String name, long... versions) {
+  public static Listing listed(long id) {
+    Plan plan = at(null, 1);
+    return new Listing(id, Header.of("request", plan, Body.of(plan)), List.of("n0"), false);
+  }
+
+  static Plan at(@Nullable String name, long... versions) {
     List<Coverage.Entry> covered =
         IntStream.range(0, versions.length)
             .filter(partition -> versions[partition] != MISSING)
