@@ -20,9 +20,9 @@ public record Answer(Kind kind, long version, long drops, String text) {
     CONFLICT,
     /// The batch still lacks some of its parts.
     INCOMPLETE,
-    /// The node that was asked does not lead the partition.
+    /// The node that was asked does not lead the partition, and did nothing.
     ELSEWHERE,
-    /// The leader has too much to do.
+    /// The leader has too much to do, and did nothing.
     BUSY,
     /// The leader takes no such command: its disk is nearly full, or the command is malformed.
     REFUSED,

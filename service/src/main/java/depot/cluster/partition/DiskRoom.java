@@ -14,7 +14,7 @@ final class DiskRoom implements LongSupplier {
 
   DiskRoom(Path directory) {
     this.directory = directory.toFile();
-    this.reserveBytes = Math.min(LARGEST_RESERVE_BYTES, this.directory.getTotalSpace() / 20);
+    this.reserveBytes = Math.min(LARGEST_RESERVE_BYTES, this.directory.getTotalSpace() / 10);
   }
 
   /// In bytes; negative once the reserve is broken into.

@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import depot.cluster.partition.Answer.Kind;
 import depot.cluster.replication.Peer;
 import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Reply;
 import depot.plan.Holding;
@@ -28,7 +29,11 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes)
   }
 
   Answer submit(Command command, byte[] encoded, Duration timeout) throws InterruptedException {
-    if (command instanceof Command.Save && replica.status().phase() == Phase.LEADING) {
+    ReplicaStatus status = replica.status();
+    if (status.phase() != Phase.LEADING) {
+      return Answer.of(Kind.ELSEWHERE, status.leader().map(Peer::id).orElse(""));
+    }
+    if (command instanceof Command.Save) {
       if (roomBytes.getAsLong() < 0) {
         return Answer.of(Kind.REFUSED, "the disk of its leader is nearly full");
       }
@@ -46,8 +51,7 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes)
   private static Answer answer(Reply reply) {
     return switch (reply) {
       case Reply.Done(byte[] value) -> Answer.decode(value);
-      case Reply.NotLeader(Optional<Peer> leader) ->
-          Answer.of(Kind.ELSEWHERE, leader.map(Peer::id).orElse(""));
+      case Reply.NotLeader _ -> Answer.of(Kind.UNKNOWN, "its leader has just stepped down");
       case Reply.Overloaded() -> Answer.of(Kind.BUSY, "its leader has too much in flight");
       case Reply.Unavailable(String reason) -> Answer.of(Kind.UNKNOWN, reason);
     };

@@ -12,6 +12,7 @@ import depot.search.Deadline;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,45 +52,55 @@ final class Leaders {
   }
 
   /// Returns a leader's answer, or [Kind#UNKNOWN] once the deadline has passed.
+  ///
+  /// [Kind#BUSY] promises that the command had no effect. So it is not passed on once an attempt
+  /// has ended in doubt: the command is sent until its fate is known.
   Answer submit(Command command, Deadline deadline) throws InterruptedException {
     byte[] encoded = command.encode();
-    Answer answer = tryEach(command.partition(), encoded, deadline);
-    while (answer.kind() == Kind.UNKNOWN && !deadline.passed()) {
-      topology.doubt();
-      Thread.sleep(PAUSE);
-      answer = tryEach(command.partition(), encoded, deadline);
-    }
-    return answer;
-  }
-
-  /// Asks each node that might lead, once, the likeliest first.
-  private Answer tryEach(int partition, byte[] command, Deadline deadline)
-      throws InterruptedException {
-    var untried = new ArrayDeque<String>();
-    believedLeader(partition).ifPresent(untried::add);
-    Optional.ofNullable(lastLeader.get(partition)).ifPresent(untried::add);
-    topology.map().replicas(partition).forEach(replica -> untried.add(replica.id()));
-    var tried = new HashSet<String>();
     String trouble = "it has no leader";
-    while (!untried.isEmpty() && !deadline.passed()) {
-      Optional<Member> node = topology.map().member(untried.removeFirst());
-      if (node.isEmpty() || !tried.add(node.get().id())) {
-        continue;
-      }
-      Answer answer =
-          node.get().id().equals(topology.self().id())
-              ? submitHere(command, deadline.timeLeft())
-              : forward(partition, node.get(), command, deadline);
-      switch (answer.kind()) {
-        case ELSEWHERE -> answer.leader().ifPresent(untried::addFirst);
-        case UNKNOWN -> trouble = answer.text();
-        case DONE, CONFLICT, INCOMPLETE, BUSY, REFUSED -> {
-          lastLeader.put(partition, node.get().id());
-          return answer.from(node.get().id());
+    boolean inDoubt = false;
+    while (!deadline.passed()) {
+      var untried = likeliestFirst(command.partition());
+      var tried = new HashSet<String>();
+      while (!untried.isEmpty() && !deadline.passed()) {
+        String node = untried.removeFirst();
+        if (!tried.add(node)) {
+          continue;
+        }
+        Answer answer = attempt(command.partition(), node, encoded, deadline);
+        if (answer.kind() == Kind.ELSEWHERE) {
+          answer.leader().ifPresent(untried::addFirst);
+        } else if (answer.kind() == Kind.UNKNOWN || (answer.kind() == Kind.BUSY && inDoubt)) {
+          inDoubt = true;
+          trouble = answer.text();
+        } else {
+          lastLeader.put(command.partition(), node);
+          return answer.from(node);
         }
       }
+      topology.doubt();
+      Thread.sleep(PAUSE);
     }
     return Answer.of(Kind.UNKNOWN, trouble);
+  }
+
+  private Deque<String> likeliestFirst(int partition) {
+    var nodes = new ArrayDeque<String>();
+    believedLeader(partition).ifPresent(nodes::add);
+    Optional.ofNullable(lastLeader.get(partition)).ifPresent(nodes::add);
+    topology.map().replicas(partition).forEach(replica -> nodes.add(replica.id()));
+    return nodes;
+  }
+
+  private Answer attempt(int partition, String node, byte[] command, Deadline deadline)
+      throws InterruptedException {
+    if (node.equals(topology.self().id())) {
+      return submitHere(command, deadline.timeLeft());
+    }
+    Optional<Member> member = topology.map().member(node);
+    return member.isPresent()
+        ? forward(partition, member.get(), command, deadline)
+        : Answer.of(Kind.ELSEWHERE, "");
   }
 
   private Answer submitHere(byte[] encoded, Duration timeout) throws InterruptedException {
@@ -119,7 +130,7 @@ final class Leaders {
           Optional<String> successor = successorOf(node, partition, deadline);
           if (successor.isPresent() && !call.isDone()) {
             lastLeader.put(partition, successor.get());
-            return Answer.of(Kind.ELSEWHERE, successor.get());
+            return Answer.of(Kind.UNKNOWN, "node %s no longer leads".formatted(node.id()));
           }
         }
       }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -108,6 +109,12 @@ class PartitionHostTest {
     group.mishaps.addAll(List.of(new Reply.Overloaded(), new Reply.Overloaded()));
     assertThat(save("a", 5).kind()).isEqualTo(Kind.BUSY);
     assertThat(outsider().pin(0, PATIENCE)).isPresent();
+  }
+
+  @Test
+  void aBatchThatMayHaveBeenSavedIsNeverCalledRefused() throws Exception {
+    group.mishaps.addAll(List.of(new Reply.NotLeader(Optional.empty()), new Reply.Overloaded()));
+    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, "n0"));
   }
 
   @Test
