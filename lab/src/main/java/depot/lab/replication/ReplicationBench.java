@@ -104,6 +104,7 @@ public final class ReplicationBench implements Callable<Integer> {
       load(64, 1);
       load(8 << 10, 64);
       load(1_000_000, 6);
+      catchUp();
       idle();
       for (String signal : List.of("KILL", "STOP")) {
         var stalls = new ArrayList<Long>();
@@ -160,6 +161,17 @@ public final class ReplicationBench implements Callable<Integer> {
         child.status("VmRSS") >> 10,
         child.status("Threads"),
         (child.cpuMillis() - before) / (10.0 * seconds));
+  }
+
+  /// A node misses a burst of large entries, and then copies and replays them.
+  private void catchUp() throws IOException, InterruptedException, TimeoutException {
+    children.removeLast().process.destroyForcibly().waitFor();
+    millisUntilSettled(children);
+    System.out.print("with one node dead, ");
+    load(1_000_000, 6);
+    children.add(start(NODES - 1));
+    System.out.printf("it runs again after %d ms; then ", millisUntilSettled(children));
+    load(64, 1);
   }
 
   private void load(int bytes, int inFlight) throws IOException {

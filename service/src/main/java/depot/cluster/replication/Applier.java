@@ -40,6 +40,14 @@ final class Applier extends BaseStateMachine {
   /// An entry's weight in the log's index, over its own bytes.
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
+  /// What the state machine replied. An entry that was skipped gets any other message.
+  record Applied(byte[] value) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.copyFrom(value);
+    }
+  }
+
   private final Home home;
   private final StateMachine machine;
   private final Runnable wake;
@@ -165,7 +173,7 @@ final class Applier extends BaseStateMachine {
       updateLastAppliedTermIndex(transaction.getLogEntry().getTerm(), index);
       machineLock.unlock();
     }
-    return CompletableFuture.failedFuture(new IOException(home.group() + " is stopping"));
+    return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   private Message apply(long index) throws IOException {
@@ -176,7 +184,7 @@ final class Applier extends BaseStateMachine {
         >= Trimmer.BUSY_BYTES) {
       wake.run();
     }
-    return Message.valueOf(ByteString.copyFrom(reply));
+    return new Applied(reply);
   }
 
   @Override

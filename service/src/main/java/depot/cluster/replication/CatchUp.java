@@ -144,7 +144,7 @@ final class CatchUp {
       if (piece.isEmpty()) {
         throw new IOException("%s has nothing at %s".formatted(donor, range));
       }
-      piece.writeTo(Channels.newOutputStream(out));
+      piece.newInput().transferTo(Channels.newOutputStream(out));
     } finally {
       transfers.release();
     }

@@ -47,7 +47,7 @@ final class Dialer implements AutoCloseable {
       headers.put(Call.SENDER, Json.encode(self));
       headers.put(Call.RECIPIENT, id.getBytes(UTF_8));
       channel =
-          NettyChannelBuilder.forTarget("dns:///" + address, InsecureChannelCredentials.create())
+          NettyChannelBuilder.forTarget(address, InsecureChannelCredentials.create())
               .eventLoopGroup(network.loop())
               .withOption(ChannelOption.ALLOCATOR, network.buffers())
               .channelType(NioSocketChannel.class)

@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 /// The node's one Ratis server, and what all its replicas share.
 final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+
+  /// Counted one by one, so that a pause of the process doesn't use them up.
+  private static final int STOP_SECONDS = 60;
+
   private static final int MAX_TRANSFERS = 3;
 
   final Peer self;
@@ -78,9 +81,11 @@ final class Engine implements AutoCloseable {
         GroupManagementRequest.newRemove(
             client, server.getId(), CallId.getAndIncrement(), home.id(), false, false);
     Thread closing = Thread.startVirtualThread(() -> server.groupManagementAsync(request).join());
-    Uninterruptibles.joinUninterruptibly(closing, STOP_PATIENCE);
+    for (int waited = 0; waited < STOP_SECONDS && closing.isAlive(); waited++) {
+      Uninterruptibles.joinUninterruptibly(closing, Duration.ofSeconds(1));
+    }
     if (closing.isAlive()) {
-      LOG.error("{}: Ratis has not stopped in {}", home.group(), STOP_PATIENCE);
+      LOG.error("{}: Ratis has not stopped in {} s", home.group(), STOP_SECONDS);
     }
     appliers.remove(home.id());
   }

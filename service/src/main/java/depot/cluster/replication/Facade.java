@@ -3,6 +3,7 @@ package depot.cluster.replication;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ final class Facade implements Recovery.Window {
 
   private volatile boolean lendsCheckpoint;
   private volatile List<Peer> members;
+  private final AtomicInteger failuresInARow = new AtomicInteger();
   private volatile Recovery.Held held = new Recovery.Held(ReplicaStatus.Phase.WAITING, "starting");
 
   Facade(Home home, List<Peer> hints) {
@@ -33,6 +35,7 @@ final class Facade implements Recovery.Window {
   void open(RunningReplica replica) {
     lendsCheckpoint = true;
     running = replica;
+    failuresInARow.set(0);
     held = new Recovery.Held(ReplicaStatus.Phase.WAITING, "starting again");
     LOG.debug("{}: running", home.group());
   }
@@ -60,6 +63,11 @@ final class Facade implements Recovery.Window {
     held = now;
   }
 
+  void fail(Exception cause) {
+    failuresInARow.incrementAndGet();
+    show(new Recovery.Held(ReplicaStatus.Phase.FAILED, cause.toString()));
+  }
+
   Optional<RunningReplica> running() {
     return Optional.ofNullable(running);
   }
@@ -71,10 +79,11 @@ final class Facade implements Recovery.Window {
       return replica;
     }
     Recovery.Held now = held;
-    throw switch (now.phase()) {
-      case WAITING, COPYING -> new Refusal(now.detail());
-      case OUTSIDE, FAILED, FOLLOWING, LEADING -> new IOException(now.detail());
-    };
+    boolean onItsWay =
+        now.phase() == ReplicaStatus.Phase.WAITING || now.phase() == ReplicaStatus.Phase.COPYING;
+    throw onItsWay && failuresInARow.get() < 2
+        ? new Refusal(now.detail())
+        : new IOException(now.detail());
   }
 
   Optional<Standing> standing() {

@@ -44,7 +44,10 @@ final class Feeder extends LogAppenderBase {
   private volatile long answeredAtNanos = System.nanoTime();
   private long sentAtNanos;
   private long sentCommitIndex = -1;
-  private boolean connected;
+  private boolean reachable;
+
+  /// Entries are sent only once an empty append has found where the two logs agree.
+  private boolean aligned;
 
   Feeder(RaftServer.Division division, LeaderState leader, FollowerInfo follower, Dialer dialer) {
     super(division, leader, follower);
@@ -75,10 +78,11 @@ final class Feeder extends LogAppenderBase {
     applier.feeders().put(followerId, this);
     try {
       while (isRunning()) {
-        connected = exchange();
-        if (connected) {
+        reachable = exchange();
+        if (reachable) {
           awaitNews();
         } else {
+          aligned = false;
           Thread.sleep(RETRY);
         }
       }
@@ -88,7 +92,7 @@ final class Feeder extends LogAppenderBase {
   }
 
   private void awaitNews() throws InterruptedException {
-    while (isRunning() && !hasAppendEntries()) {
+    while (isRunning() && aligned && !hasAppendEntries()) {
       boolean committedMore = getRaftLog().getLastCommittedIndex() > sentCommitIndex;
       long due = sentAtNanos + (committedMore ? COMMIT_LINGER : HEARTBEAT).toNanos();
       if (!news.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS)) {
@@ -106,8 +110,7 @@ final class Feeder extends LogAppenderBase {
         reportOvertaken();
         return false;
       }
-      // A follower that is away is only probed, so its backlog isn't read again and again.
-      send(previous, connected ? entriesFrom(next) : List.of());
+      send(previous, aligned ? entriesFrom(next) : List.of());
       return true;
     } catch (Refusal catchingUp) {
       heardAtNanos = System.nanoTime();
@@ -126,7 +129,7 @@ final class Feeder extends LogAppenderBase {
     // The next heartbeat learns where the follower really is.
     getFollower().setNextIndex(getRaftLog().getNextIndex());
     var summons = new Call.Summons(applier.home().group(), getServer().getId().toString());
-    if (connected) {
+    if (reachable) {
       dialer.call(followerId, Call.OVERTAKEN, summons, HEARTBEAT_PATIENCE);
     }
   }
@@ -157,12 +160,9 @@ final class Feeder extends LogAppenderBase {
     heardAtNanos = answeredAtNanos = System.nanoTime();
     follower.updateLastRpcResponseTime();
     switch (reply.getResult()) {
-      case SUCCESS -> {
-        follower.updateMatchIndex(previous.getIndex() + entries.size());
-        follower.increaseNextIndex(previous.getIndex() + entries.size() + 1);
-        getLeaderState().onFollowerSuccessAppendEntries(follower);
-      }
-      case INCONSISTENCY -> rewind(reply.getNextIndex());
+      case SUCCESS -> advance(previous.getIndex() + entries.size(), reply.getNextIndex());
+      // What it has committed agrees with this log, even if it has trimmed it.
+      case INCONSISTENCY -> rewind(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
       case NOT_LEADER -> {
         onFollowerTerm(reply.getTerm());
         throw new Refusal("it follows another, in term " + reply.getTerm());
@@ -171,12 +171,22 @@ final class Feeder extends LogAppenderBase {
     }
   }
 
-  private void rewind(long next) {
+  private void advance(long match, long followerNext) {
+    getFollower().updateMatchIndex(match);
+    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    // A follower that is back has copied what it missed, which needn't be sent again.
+    long next = reachable ? match + 1 : Math.min(followerNext, getRaftLog().getNextIndex());
+    getFollower().setNextIndex(next);
+    aligned = next == match + 1;
+  }
+
+  private void rewind(long next) throws Refusal {
+    aligned = false;
     if (next <= getFollower().getMatchIndex()) {
       resignAfterDiskLoss(next);
-    } else {
-      getFollower().setNextIndex(next);
+      throw new Refusal("it has lost entries");
     }
+    getFollower().setNextIndex(next);
   }
 
   /// Guard 4. The follower lacks entries that it acknowledged. Ratis never lowers its record of

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.ratis.protocol.RaftGroupId;
 
 /// Where one replica keeps its files.
@@ -19,8 +21,11 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/retired          all that is left of a discarded replica: whom to ask instead
 /// ```
 record Home(String group, Path directory) {
+  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
+  private static final String TRASH = ".discarded";
+
   static Home of(Path root, String group) {
-    if (!group.matches("[a-z0-9][a-z0-9-]{0,99}")) {
+    if (!NAME.matcher(group).matches()) {
       throw new IllegalArgumentException(
           "group '%s' is not named in lower-case letters, digits and hyphens".formatted(group));
     }
@@ -47,16 +52,41 @@ record Home(String group, Path directory) {
     return directory.resolve("retired");
   }
 
-  boolean holdsReplica() {
-    return Files.isDirectory(directory) && !Files.exists(tombstone());
+  /// The groups that have a replica under `root`.
+  static List<String> stored(Path root) throws IOException {
+    return Disk.list(root).stream()
+        .map(Disk::name)
+        .filter(NAME.asMatchPredicate())
+        .filter(group -> of(root, group).holdsReplica())
+        .toList();
   }
 
-  /// The tombstone comes first, so that a crash can't leave what looks like a damaged replica.
+  private boolean holdsReplica() {
+    return Files.isDirectory(ratis());
+  }
+
+  /// One rename takes the replica away, so a crash can't leave what looks like a damaged one. The
+  /// tombstone comes last, since the disk may be full until then.
   void retire(List<Peer> successors) throws IOException {
+    Path trash = directory.resolveSibling(group + TRASH);
+    Disk.deleteTree(trash);
+    if (Files.exists(directory)) {
+      Files.move(directory, trash, StandardCopyOption.ATOMIC_MOVE);
+      Disk.sync(directory.resolveSibling(""));
+    }
+    Disk.deleteTree(trash);
     Disk.createDirectories(directory);
     Disk.replace(tombstone(), Json.encode(Membership.of(successors)));
     Disk.sync(directory);
-    deleteAllButTombstone();
+  }
+
+  /// Finishes the deletions that a crash interrupted.
+  static void emptyTrash(Path root) throws IOException {
+    for (Path entry : Disk.list(root)) {
+      if (Disk.name(entry).endsWith(TRASH)) {
+        Disk.deleteTree(entry);
+      }
+    }
   }
 
   Optional<Standing> retirement() {
@@ -68,23 +98,9 @@ record Home(String group, Path directory) {
     }
   }
 
-  /// Makes the directory ready for a replica, which starts empty if an earlier one was retired.
   void reopen() throws IOException {
-    if (Files.exists(tombstone())) {
-      deleteAllButTombstone();
-      Files.delete(tombstone());
-      Disk.sync(directory);
-    }
+    Files.deleteIfExists(tombstone());
     Disk.createDirectories(log());
     Disk.deleteTree(directory.resolve("unfinished"));
-  }
-
-  private void deleteAllButTombstone() throws IOException {
-    for (Path entry : Disk.list(directory)) {
-      if (!entry.equals(tombstone())) {
-        Disk.deleteTree(entry);
-      }
-    }
-    Disk.sync(directory);
   }
 }

@@ -40,7 +40,10 @@ final class HostedReplica implements Replica {
   private volatile @Nullable Invitation invitation;
   private volatile boolean overtaken;
   private volatile boolean closed;
-  private Optional<Position> earlierRun = Optional.empty();
+  private Optional<Floor> remembered = Optional.empty();
+
+  /// How the last run ended, until the disk has been compared with it.
+  private Optional<RunningReplica.Ending> ending = Optional.empty();
 
   HostedReplica(Engine engine, Home home, List<Peer> hints, StateMachine machine) {
     this.engine = engine;
@@ -60,33 +63,45 @@ final class HostedReplica implements Replica {
   }
 
   private void live() {
+    Duration rest = Duration.ZERO;
     while (!closed) {
       try {
-        try {
-          run(recover());
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
-          if (!closed) {
-            facade.show(new Recovery.Held(ReplicaStatus.Phase.FAILED, e.toString()));
-            LOG.debug("{}: failed", home.group(), e);
-            Thread.sleep(REST_AFTER_FAILURE);
-          }
+        Applier applier = recover(rest);
+        rest = Duration.ZERO;
+        run(applier, remembered.orElseThrow().entry());
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("{}: failed", home.group(), e);
+        if (!closed) {
+          facade.fail(e);
         }
+        rest = REST_AFTER_FAILURE;
       } catch (InterruptedException e) {
-        LOG.debug("{}: closing", home.group());
+        return;
       }
     }
   }
 
-  private Applier recover() throws IOException, InterruptedException {
+  /// Rests only after reading the disk: peers that are starting need its standing, full or not.
+  private Recovery inspect(Duration rest) throws IOException, InterruptedException {
     facade.conceal();
-    var stored = new StoredReplica(home);
-    Optional.ofNullable(damage.get()).ifPresent(stored::markDamaged);
-    var recovery = new Recovery(engine, stored, hints, earlierRun, facade);
+    try {
+      var stored = new StoredReplica(home);
+      Optional.ofNullable(damage.get()).ifPresent(stored::markDamaged);
+      ending.ifPresent(ended -> remembered = ended.floorIfKept(stored.log().last()));
+      ending = Optional.empty();
+      return new Recovery(engine, stored, hints, remembered, facade);
+    } finally {
+      Thread.sleep(rest);
+    }
+  }
+
+  private Applier recover(Duration rest) throws IOException, InterruptedException {
+    Recovery recovery = inspect(rest);
     Duration retry = FIRST_RETRY;
     while (true) {
       switch (recovery.attempt(inviter())) {
-        case Recovery.Ready(long floorTerm) -> {
-          return restore(stored, floorTerm);
+        case Recovery.Ready(Floor floor) -> {
+          return restore(recovery.stored(), floor.term());
         }
         case Recovery.Held held -> facade.show(held);
       }
@@ -97,7 +112,7 @@ final class HostedReplica implements Replica {
 
   private Applier restore(StoredReplica stored, long floorTerm) throws IOException {
     stored.prepareForRatis(floorTerm, engine.self.id());
-    earlierRun = Optional.of(new Position(floorTerm, stored.log().last().index()));
+    remembered = Optional.of(new Floor(floorTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
     damage.set(null);
     try {
@@ -109,11 +124,12 @@ final class HostedReplica implements Replica {
     return new Applier(home, machine, checkpoint, news::release);
   }
 
-  private void run(Applier applier) throws IOException, InterruptedException {
+  private void run(Applier applier, Position storedUpTo) throws IOException, InterruptedException {
     overtaken = false;
     facade.conceal();
     var running = new RunningReplica(engine, applier);
     try {
+      LogCache.allowEviction(running.log(), storedUpTo.index());
       facade.open(running);
       var trimmer = new Trimmer(applier, running.log(), facade.donor());
       while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
@@ -123,7 +139,7 @@ final class HostedReplica implements Replica {
       }
     } finally {
       facade.conceal();
-      earlierRun = Optional.of(running.stop());
+      ending = Optional.of(running.stop());
     }
     if (applier.failure().isPresent()) {
       throw new IOException(applier.failure().get());

@@ -2,9 +2,9 @@ package depot.cluster.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,13 +26,14 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 /// ```
 record LogFile(Path path, long first, boolean open) {
   private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
+  private static final int SECTOR_BYTES = 512;
   private static final Pattern NAME =
       Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-\\d+)");
 
   /// The entries up to the first that is bad.
   ///
-  /// @param corrupt whether a bad one was written in full. A write torn by a crash instead ends in
-  ///   zeros or at the end of the file, and was never acknowledged
+  /// @param corrupt whether a bad one was written in full. A write torn by a crash instead has a
+  ///   hole of zeros or lacks its end, and was never acknowledged
   record Content(List<LogEntryProto> entries, boolean corrupt) {}
 
   /// In order of first index, and a closed file before an open one of the same.
@@ -73,13 +74,16 @@ record LogFile(Path path, long first, boolean open) {
   }
 
   Content read() throws IOException {
-    return parse(Files.readAllBytes(path), first);
+    // A channel would leave a native buffer of the file's size with every thread that reads one.
+    try (var in = new FileInputStream(path.toFile())) {
+      return parse(in.readAllBytes(), first);
+    }
   }
 
   static Content parse(byte[] bytes, long first) {
     var entries = new ArrayList<LogEntryProto>();
     if (!Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
-      return new Content(entries, !zerosFrom(bytes, HEADER.length));
+      return new Content(entries, !zeros(bytes, HEADER.length, bytes.length));
     }
     int at = HEADER.length;
     try {
@@ -90,7 +94,7 @@ record LogFile(Path path, long first, boolean open) {
           return new Content(entries, false);
         }
         if (ByteBuffer.wrap(bytes).getInt((int) end) != checksum(bytes, at, (int) end - at)) {
-          return new Content(entries, !zerosFrom(bytes, (int) end + Integer.BYTES - 1));
+          return new Content(entries, !torn(bytes, at, (int) end + Integer.BYTES - 1));
         }
         int body = at + in.getTotalBytesRead();
         LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, (int) end - body);
@@ -101,9 +105,9 @@ record LogFile(Path path, long first, boolean open) {
         at = (int) end + Integer.BYTES;
       }
     } catch (IOException unparsable) {
-      return new Content(entries, !zerosFrom(bytes, at + Integer.BYTES));
+      return new Content(entries, !torn(bytes, at, at + Integer.BYTES));
     }
-    return new Content(entries, !zerosFrom(bytes, at));
+    return new Content(entries, !torn(bytes, at, at));
   }
 
   private static int framedBytes(LogEntryProto entry) {
@@ -116,8 +120,19 @@ record LogFile(Path path, long first, boolean open) {
     return (int) checksum.getValue();
   }
 
-  private static boolean zerosFrom(byte[] bytes, int start) {
-    for (int at = start; at < bytes.length; at++) {
+  /// Whether the bytes from `first` to `last` were cut short, or have a sector that was never
+  /// written.
+  private static boolean torn(byte[] bytes, int first, int last) {
+    for (int at = first; at <= last; at += SECTOR_BYTES - at % SECTOR_BYTES) {
+      if (zeros(bytes, at, at + SECTOR_BYTES - at % SECTOR_BYTES)) {
+        return true;
+      }
+    }
+    return zeros(bytes, last, bytes.length);
+  }
+
+  private static boolean zeros(byte[] bytes, int start, int end) {
+    for (int at = start; at < Math.min(end, bytes.length); at++) {
       if (bytes[at] != 0) {
         return false;
       }

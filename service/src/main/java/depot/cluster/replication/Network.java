@@ -1,6 +1,8 @@
 package depot.cluster.replication;
 
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.ratis.thirdparty.io.netty.buffer.ByteBufAllocator;
 import org.apache.ratis.thirdparty.io.netty.buffer.PooledByteBufAllocator;
 import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
@@ -16,7 +18,12 @@ record Network(EventLoopGroup loop, ByteBufAllocator buffers) implements AutoClo
   /// Chunks of 2^8 pages hold the largest buffer that gRPC asks for.
   private static final int CHUNK_ORDER = 8;
 
+  /// gRPC prints a stack trace for every stranger and broken connection. Held here, since the level
+  /// would go with the logger.
+  private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
+
   static Network create() {
+    GRPC_LOG.setLevel(Level.SEVERE);
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     return new Network(
         new NioEventLoopGroup(threads, new DefaultThreadFactory("replication", true)),

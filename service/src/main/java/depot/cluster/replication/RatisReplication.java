@@ -32,6 +32,7 @@ final class RatisReplication implements Replication {
   private RatisReplication(Settings settings) throws IOException {
     root = settings.directory();
     Disk.createDirectories(root);
+    Home.emptyTrash(root);
     engine = new Engine(settings, new Dialer(settings.self(), settings.secret(), network));
   }
 
@@ -129,10 +130,7 @@ final class RatisReplication implements Replication {
 
   @Override
   public List<String> stored() throws IOException {
-    return Disk.list(root).stream()
-        .filter(directory -> new Home(Disk.name(directory), directory).holdsReplica())
-        .map(Disk::name)
-        .toList();
+    return Home.stored(root);
   }
 
   @Override

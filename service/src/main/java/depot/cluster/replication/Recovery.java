@@ -13,7 +13,7 @@ final class Recovery {
   /// How an attempt ended.
   sealed interface Progress {}
 
-  record Ready(long floorTerm) implements Progress {}
+  record Ready(Floor floor) implements Progress {}
 
   record Held(ReplicaStatus.Phase phase, String detail) implements Progress {}
 
@@ -30,30 +30,26 @@ final class Recovery {
   private final Window window;
   private final String self;
 
-  /// Present if this process ran the replica before, and the disk still has all that it synced.
-  /// Then nothing was forgotten, and this takes the place of the peers that don't answer.
-  private final Optional<Position> remembered;
+  private final Optional<Floor> remembered;
 
-  private final long rememberedTerm;
-
-  /// @param earlierRun the term and synced index at which the replica stopped, in this process
+  /// @param remembered what this process knows that the replica held when it last stopped. Nothing
+  ///   was forgotten then, so this stands in for the peers that don't answer
   Recovery(
       Engine engine,
       StoredReplica stored,
       List<Peer> hints,
-      Optional<Position> earlierRun,
+      Optional<Floor> remembered,
       Window window)
       throws IOException {
     this.engine = engine;
     this.stored = stored;
     this.hints = hints;
+    this.remembered = remembered;
     this.window = window;
     this.self = engine.self.id();
-    Position last = stored.log().last();
-    remembered = earlierRun.filter(run -> run.index() <= last.index()).map(_ -> last);
-    rememberedTerm = earlierRun.map(Position::term).orElse(0L);
     refuseToLoseTheOnlyCopy();
     stored.log().tidy();
+    publish();
   }
 
   private void refuseToLoseTheOnlyCopy() throws IOException {
@@ -66,6 +62,10 @@ final class Recovery {
     }
   }
 
+  StoredReplica stored() {
+    return stored;
+  }
+
   /// @param inviter the leader that is waiting to add this replica, if any
   Progress attempt(Optional<String> inviter) throws IOException, InterruptedException {
     Standing own = publish();
@@ -74,7 +74,7 @@ final class Recovery {
     var gate = new RestartGate(self, hints, own, answers, engine.rollCall::lost);
     if (gate.unfounded()) {
       stored.found(hints);
-      return new Ready(Position.GENESIS.term());
+      return new Ready(new Floor(Position.GENESIS.term(), Position.GENESIS));
     }
     if (gate.members().current().isEmpty()) {
       return waiting(
@@ -88,9 +88,10 @@ final class Recovery {
           ReplicaStatus.Phase.OUTSIDE,
           "the members are " + gate.members().everyone().stream().map(Peer::id).toList());
     }
-    Position floor = gate.floorEntry();
-    catchUp(gate, remembered.filter(floor::precedes).orElse(floor));
-    return new Ready(Math.max(rememberedTerm, gate.floorTerm()));
+    Floor floor =
+        gate.awaited().isEmpty() ? gate.floor() : gate.floor().max(remembered.orElseThrow());
+    catchUp(gate, floor.entry());
+    return new Ready(floor);
   }
 
   private static Held waiting(String forWhat, List<?> peers) {

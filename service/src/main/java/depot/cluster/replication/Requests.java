@@ -3,7 +3,6 @@ package depot.cluster.replication;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -143,8 +142,12 @@ final class Requests {
 
   private Reply translate(RaftClientReply answer) {
     if (answer.isSuccess()) {
-      Message message = Objects.requireNonNullElse(answer.getMessage(), Message.EMPTY);
-      return new Reply.Done(message.getContent().toByteArray());
+      return switch (answer.getMessage()) {
+        case Applier.Applied(byte[] value) -> new Reply.Done(value);
+        // Only requests that are not commands have no message at all.
+        case null -> new Reply.Done(new byte[0]);
+        default -> new Reply.Unavailable("the replica stopped before it applied the command");
+      };
     }
     boolean deposed =
         answer.getNotLeaderException() != null

@@ -70,12 +70,11 @@ record RestartGate(
     return lost.test(id) || (answer != null && answer.kind() != Standing.Kind.ELSEWHERE);
   }
 
-  long floorTerm() {
-    return everyStanding().mapToLong(Standing::term).max().orElseThrow();
-  }
-
-  Position floorEntry() {
-    return everyStanding().map(Standing::last).max(Comparator.naturalOrder()).orElseThrow();
+  Floor floor() {
+    return everyStanding()
+        .map(it -> new Floor(it.term(), it.last()))
+        .reduce(Floor::max)
+        .orElseThrow();
   }
 
   /// The peers that hold something, most advanced first.

@@ -24,6 +24,14 @@ final class RunningReplica {
   private static final Duration DRAIN_STEP = Duration.ofMillis(20);
   private static final int MAX_DRAIN_STEPS = 250;
 
+  /// @param syncedIndex the last entry that this run may have acknowledged
+  record Ending(long term, long syncedIndex) {
+    /// Empty if the log, read again, ends too early: then only the peers know what was lost.
+    Optional<Floor> floorIfKept(Position last) {
+      return last.index() >= syncedIndex ? Optional.of(new Floor(term, last)) : Optional.empty();
+    }
+  }
+
   private final Engine engine;
   private final Applier applier;
   private final RaftServer.Division division;
@@ -130,8 +138,7 @@ final class RunningReplica {
     return feeder == null || feeder.absence().compareTo(LONELINESS) < 0;
   }
 
-  /// @return the last index that this run may have acknowledged, and the term that it reached
-  Position stop() {
+  Ending stop() {
     requests.close();
     applier.stop();
     // Ratis closes safely only once its threads have run out of entries.
@@ -142,6 +149,6 @@ final class RunningReplica {
         && division.getInfo().getLastAppliedIndex() < log().getLastCommittedIndex()
         && ++steps < MAX_DRAIN_STEPS);
     engine.stop(applier.home());
-    return new Position(division.getInfo().getCurrentTerm(), log().getFlushIndex());
+    return new Ending(division.getInfo().getCurrentTerm(), log().getFlushIndex());
   }
 }

@@ -17,7 +17,7 @@ final class Trimmer {
   /// For so long after a checkpoint, a follower that is a little behind still finds its entries.
   private static final long GRACE_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /// A peer's copy holds back trimming, but no more than this.
+  /// A peer's copy or a slow follower holds back trimming, but by no more checkpoints than this.
   private static final int MAX_KEPT = 64;
 
   private record Taken(Checkpoint checkpoint, long atNanos) {}
@@ -49,10 +49,16 @@ final class Trimmer {
   }
 
   private boolean expired(Taken oldest) {
-    if (donor.lending()) {
-      return untrimmed.size() > MAX_KEPT;
-    }
-    return untrimmed.size() > 2 || System.nanoTime() - oldest.atNanos >= GRACE_NANOS;
+    return untrimmed.size() > MAX_KEPT
+        || (System.nanoTime() - oldest.atNanos >= GRACE_NANOS
+            && !donor.lending()
+            && !awaitedByFollower(oldest.checkpoint));
+  }
+
+  private boolean awaitedByFollower(Checkpoint checkpoint) {
+    return applier.feeders().values().stream()
+        .filter(feeder -> feeder.absence().toNanos() < GRACE_NANOS)
+        .anyMatch(feeder -> feeder.getFollower().getMatchIndex() < checkpoint.position().index());
   }
 
   /// The checkpoint's own entry stays, as the predecessor that followers compare.

@@ -150,16 +150,17 @@ class ComingBackTest {
   @Test
   void aLeaderResignsWhenAFollowerLacksWhatItAcknowledged() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
-      var nodes = Setting.prepare(trial, Loss.OLD_COPY);
-      long term = nodes.a.replica().status().term();
-      trial.link(nodes.b, nodes.c).cut(false);
-      trial.link(nodes.c, nodes.a).cut(false);
-      trial.link(nodes.b, nodes.a).cut(true);
-      trial.link(nodes.a, nodes.c).cut(false);
-      trial.link(nodes.b, nodes.c).cut(true);
-      nodes.b.start();
-      nodes.b.replication().declareLost(nodes.a.id());
-      nodes.b.replication().declareLost(nodes.c.id());
+      trial.assertNothingLost();
+      Node follower = trial.followers().getFirst();
+      Callable<Path> rollBack = follower.backUp();
+      trial.write(5);
+      trial.assertNothingLost();
+      long term = trial.leader().replica().status().term();
+      follower.stop();
+      rollBack.call();
+      trial.nodes().forEach(node -> trial.link(follower, node).cut(true));
+      follower.start();
+      trial.nodes().forEach(node -> follower.replication().declareLost(node.id()));
       trial.assertNothingLost();
       assertThat(trial.leader().replica().status().term()).isGreaterThan(term);
     }

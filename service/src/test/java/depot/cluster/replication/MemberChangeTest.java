@@ -82,6 +82,26 @@ class MemberChangeTest {
   }
 
   @Test
+  void aChangeCutShortByAPowerLossEndsWithTheNewcomersVote() throws Exception {
+    try (var trial = new Trial(root, 3, 4)) {
+      List<Node> survivors = List.of(trial.node("a"), trial.node("b"), trial.node("d"));
+      trial.write(2);
+      trial.assertNothingLost(trial.nodes().subList(0, 3));
+      trial.stopAll();
+      StoredLog log = new StoredReplica(trial.node("a").home()).log();
+      log.tidy();
+      var joint =
+          new Membership(log.last().index() + 1, Trial.peers(trial.nodes()), trial.node("a").hints);
+      log.merge(List.of(joint.toEntry().toBuilder().setTerm(log.last().term()).build()));
+      for (Node node : survivors) {
+        node.start();
+        node.replication().declareLost("c");
+      }
+      trial.assertNothingLost(survivors);
+    }
+  }
+
+  @Test
   void aLeaderThatIsLeftOutHandsOver() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
       List<Node> staying = trial.followers();

@@ -75,7 +75,7 @@ class ReplicationTest {
     try (var trial = new Trial(root, 3, 3)) {
       Node behind = trial.followers().getFirst();
       trial.isolate(behind, true);
-      trial.write(70, 1_000_000);
+      trial.write(20, 1_000_000);
       Node leader = trial.leader();
       Trial.eventually(() -> LogFile.all(leader.home().log()).getFirst().first() > 10);
       trial.nodes().stream()

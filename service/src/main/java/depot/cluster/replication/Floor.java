@@ -1,0 +1,11 @@
+package depot.cluster.replication;
+
+/// The least that a replica must hold before it runs.
+///
+/// @param term it may have voted in any term up to this
+/// @param entry it may have acknowledged any entry up to this
+record Floor(long term, Position entry) {
+  Floor max(Floor other) {
+    return new Floor(Math.max(term, other.term), entry.precedes(other.entry) ? other.entry : entry);
+  }
+}
