@@ -12,6 +12,7 @@ public final class LocalDrops implements Drops {
   private final List<Holding> holdings;
   private final Coverage coverage;
   private final ForkJoinPool pool;
+  private final long threadShare;
 
   /// @param pool runs the surveys
   public LocalDrops(Space space, List<Holding> holdings, ForkJoinPool pool) {
@@ -19,6 +20,7 @@ public final class LocalDrops implements Drops {
     this.holdings = List.copyOf(holdings);
     this.coverage = new Coverage(holdings.stream().map(Holding::entry).toList());
     this.pool = pool;
+    this.threadShare = coverage.drops() / pool.getParallelism();
   }
 
   @Override
@@ -47,11 +49,26 @@ public final class LocalDrops implements Drops {
   /// A binary tree, whose halves idle threads steal.
   private <R> Covered<R> ask(List<Holding> asked, Survey<R> survey) {
     if (asked.size() == 1) {
-      return survey.run(asked.getFirst());
+      return new Covered<>(Coverage.of(asked.getFirst().entry()), answer(asked.getFirst(), survey));
     }
     int half = asked.size() / 2;
     var right = pool.submit(() -> ask(asked.subList(half, asked.size()), survey));
     return survey.merge(ask(asked.subList(0, half), survey), right.join());
+  }
+
+  /// A partition with more than a thread's share of the drops, such as one huge file, is answered
+  /// in parts.
+  private <R> R answer(Holding holding, Survey<R> survey) {
+    List<Holding.Layer> layers = holding.layers();
+    if (layers.size() < 2 || holding.entry().drops() <= threadShare) {
+      return survey.answer(holding);
+    }
+    int half = layers.size() / 2;
+    var left = new Holding(holding.partition(), holding.version(), layers.subList(0, half));
+    var right =
+        new Holding(holding.partition(), holding.version(), layers.subList(half, layers.size()));
+    var rightAnswer = pool.submit(() -> answer(right, survey));
+    return survey.combine(answer(left, survey), rightAnswer.join());
   }
 
   @Override

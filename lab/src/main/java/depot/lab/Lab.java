@@ -6,6 +6,7 @@ import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
 import depot.lab.faults.LoadCommand;
 import depot.lab.faults.SabotageCommand;
+import depot.lab.files.CertificateBench;
 import depot.lab.files.FilesBench;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
       CommandLine.HelpCommand.class,
       FactorCurve.class,
       FilesBench.class,
+      CertificateBench.class,
       MainBenchmark.class,
       Failover.class,
       FaultsCommand.class,

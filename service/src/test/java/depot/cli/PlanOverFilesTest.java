@@ -87,6 +87,20 @@ class PlanOverFilesTest {
   }
 
   @Test
+  void oneFileOfManyChunksIsMergedAndSharedAmongThreads() throws IOException {
+    Points all = Workload.named("courier", 40_000, 1, 5).partition(0);
+    String padding = "-".repeat(3_900);
+    try (var csv = Files.newBufferedWriter(drops.resolve("0.csv"))) {
+      csv.write("lat,note,lon\n");
+      for (int drop = 0; drop < all.size(); drop++) {
+        csv.write(all.coordinate(drop, 0) + "," + padding + "," + all.coordinate(drop, 1) + "\n");
+      }
+    }
+
+    assertThat(plan(50, BRIEFLY).coverage().drops()).isEqualTo(40_000);
+  }
+
+  @Test
   void sixHundredPartitionsDoNotDrift() throws IOException {
     depot("generate", "drift", "--partitions", 600, "-k", 2_000, "--out", drops).exits(0);
 
