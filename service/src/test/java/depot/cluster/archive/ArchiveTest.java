@@ -152,7 +152,9 @@ class ArchiveTest {
     network.draining.addAll(List.of("n0", "n1", "n2"));
     assertThat(archives.get(4).plansThatNeed("n1")).containsExactly(1L);
 
-    archives.getFirst().tend();
+    for (Archive archive : archives) {
+      archive.tend();
+    }
     assertThat(archives.get(4).plansThatNeed("n0")).isEmpty();
     assertThat(latest().holders()).contains("n3", "n4").isSubsetOf(copies(latest()));
   }
