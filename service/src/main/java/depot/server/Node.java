@@ -9,6 +9,7 @@ import depot.cluster.catalog.Role;
 import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.membership.Membership;
+import depot.cluster.membership.Relocations;
 import depot.cluster.replication.Replication;
 import depot.cluster.wire.HttpWire;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -76,12 +77,16 @@ public final class Node implements AutoCloseable {
     var replicas = new LocalReplicas(open(replication()));
     var cache = new MapCache(settings.self(), wire, settings.directory().resolve("map"));
     var state = new CatalogState(Services.LEDGERS, cache::adopt);
-    var catalog = new CatalogClient(wire, cache, () -> replicas.get(Assignment.CATALOG));
+
     var bootstrap =
         new Bootstrap(wire, cache, replicas, state, settings.seeds(), settings.charter());
     problem = () -> Optional.of(bootstrap.waitingFor());
     bootstrap.findCluster();
-    return new Membership.Parts(wire, cache, replicas, state, catalog);
+    var relocations = new Relocations(wire, cache, replicas, settings.seeds());
+    var catalog =
+        new CatalogClient(
+            wire, cache, relocations::endpoint, () -> replicas.get(Assignment.CATALOG));
+    return new Membership.Parts(wire, cache, replicas, state, catalog, relocations);
   }
 
   /// The cluster's name is part of the password even without a secret, so that two clusters on one

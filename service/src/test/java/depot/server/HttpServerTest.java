@@ -16,8 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// Over raw sockets, as a hostile client would.
+@Execution(ExecutionMode.CONCURRENT)
 class HttpServerTest {
   private static final String SECRET = "the-secret-of-the-cluster";
   private static final String TOKEN = "the-token-of-the-clients";

@@ -39,7 +39,9 @@ public final class LocalCluster {
     Path home = Files.createDirectories(directory).toRealPath();
     var random = new Random();
     if (Files.exists(Roster.file(home))) {
-      return start(home, shape.grow(Roster.read(home), home, random), progress);
+      Roster grown = shape.grow(Roster.read(home), home, random);
+      boolean stopped = Processes.running(grown).isEmpty();
+      return start(home, stopped ? Shape.onFreePorts(grown, random) : grown, progress);
     }
     for (int attempt = 1; ; attempt++) {
       Roster roster = (attempt == 1 ? shape : shape.onAnyPorts()).roster(home, random);

@@ -31,7 +31,7 @@ public final class Ports {
     throw new IOException("found no %s free ports in a row".formatted(count));
   }
 
-  private static boolean isFree(int port) {
+  static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;
     } catch (IOException taken) {

@@ -1,6 +1,7 @@
 package depot.cli.local;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +17,10 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
   /// @param command runs the node in the foreground
   public record Entry(
       String id, String url, int raftPort, long pid, String dir, String log, List<String> command) {
+    List<Integer> ports() {
+      return List.of(URI.create(url).getPort(), raftPort);
+    }
+
     Entry withPid(long pid) {
       return new Entry(id, url, raftPort, pid, dir, log, command);
     }

@@ -4,7 +4,6 @@ import depot.cluster.catalog.Charter;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,11 +56,7 @@ public record Shape(
     int planners = nodes >= 5 ? 3 : 2;
     var shared = new ArrayList<String>();
     shared.addAll(List.of("--cluster", "local-%08x".formatted(random.nextInt())));
-    shared.add("--seeds");
-    shared.add(
-        IntStream.range(0, seeds)
-            .mapToObj(i -> HOST + ":" + (port + 2 * i))
-            .collect(Collectors.joining(",")));
+    shared.addAll(List.of("--seeds", seeds(port, seeds)));
     shared.addAll(
         List.of(
             "--space", space.toString(), "--partitions", "" + partitions, "--nodes", "" + nodes));
@@ -73,6 +69,45 @@ public record Shape(
       entries.add(entry(directory, i, port + 2 * i, i >= nodes - planners, shared));
     }
     return new Roster(space.toString(), partitions, shared, entries);
+  }
+
+  private static String seeds(int firstPort, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> HOST + ":" + (firstPort + 2 * i))
+        .collect(Collectors.joining(","));
+  }
+
+  /// A stopped cluster, on other ports if any of its own has been taken.
+  static Roster onFreePorts(Roster roster, RandomGenerator random) throws IOException {
+    if (roster.nodes().stream().flatMap(node -> node.ports().stream()).allMatch(Ports::isFree)) {
+      return roster;
+    }
+    int port = Ports.freeRun(0, 2 * roster.nodes().size(), Set.of(), random);
+    String oldSeeds = roster.shared().get(roster.shared().indexOf("--seeds") + 1);
+    String seeds = seeds(port, oldSeeds.split(",", -1).length);
+    var entries = new ArrayList<Roster.Entry>();
+    for (Roster.Entry node : roster.nodes()) {
+      List<String> command =
+          with(
+              with(with(node.command(), "--seeds", seeds), "--port", "" + port),
+              "--raft-port",
+              "" + (port + 1));
+      entries.add(
+          new Roster.Entry(node.id(), url(port), port + 1, 0, node.dir(), node.log(), command));
+      port += 2;
+    }
+    return new Roster(
+        roster.space(), roster.partitions(), with(roster.shared(), "--seeds", seeds), entries);
+  }
+
+  private static List<String> with(List<String> arguments, String option, String value) {
+    var changed = new ArrayList<>(arguments);
+    changed.set(arguments.indexOf(option) + 1, value);
+    return changed;
+  }
+
+  private static String url(int port) {
+    return "http://%s:%s".formatted(HOST, port);
   }
 
   /// An existing cluster, with data nodes added if this shape has more.
@@ -93,8 +128,7 @@ public record Shape(
                   space));
     }
     var reserved = new HashSet<Integer>();
-    entries.forEach(
-        node -> reserved.addAll(List.of(URI.create(node.url()).getPort(), node.raftPort())));
+    entries.forEach(node -> reserved.addAll(node.ports()));
     int port =
         Ports.freeRun(
             entries.getLast().raftPort() + 1, 2 * (nodes - entries.size()), reserved, random);
@@ -119,8 +153,7 @@ public record Shape(
     command.addAll(List.of("--roles", planner ? "data,planner" : "data,catalog"));
     command.addAll(shared);
     String log = directory.resolve(id + ".log").toString();
-    return new Roster.Entry(
-        id, "http://%s:%s".formatted(HOST, port), port + 1, 0, dir, log, command);
+    return new Roster.Entry(id, url(port), port + 1, 0, dir, log, command);
   }
 
   /// From the files that the `depot` launcher also gives to a node.

@@ -18,14 +18,18 @@ public record Assignment(
   public Assignment {
     replicas = List.copyOf(replicas);
     target = List.copyOf(target);
-    if (group < CATALOG || replicas.isEmpty() || Set.copyOf(target).size() != replicas.size()) {
+    boolean sized = group == CATALOG ? !target.isEmpty() : target.size() == replicas.size();
+    if (group < CATALOG
+        || replicas.isEmpty()
+        || !sized
+        || Set.copyOf(target).size() < target.size()) {
       throw new IllegalArgumentException(
           "group %s cannot go from %s to %s".formatted(group, replicas, target));
     }
   }
 
   public boolean moving() {
-    return !replicas.containsAll(target);
+    return !sameNodes(target);
   }
 
   public List<String> joining() {
@@ -43,7 +47,10 @@ public record Assignment(
 
   /// A change of order alone takes effect at once.
   Assignment aimedAt(List<String> nodes, long now) {
-    return new Assignment(
-        group, replicas.containsAll(nodes) ? nodes : replicas, nodes, founded, now);
+    return new Assignment(group, sameNodes(nodes) ? nodes : replicas, nodes, founded, now);
+  }
+
+  private boolean sameNodes(List<String> nodes) {
+    return replicas.size() == nodes.size() && replicas.containsAll(nodes);
   }
 }

@@ -5,13 +5,17 @@ import depot.cluster.catalog.CatalogState.Verdict;
 import depot.cluster.replication.Peer;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.Reply;
+import depot.cluster.wire.Endpoint;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /// Finds the catalog's leader over the wire, and submits commands to it.
@@ -38,12 +42,20 @@ public final class CatalogClient implements Catalog {
 
   private final Wire wire;
   private final MapCache cache;
+  private final Function<Member, Endpoint> endpoints;
+  private final Map<String, Long> timedOutAtNanos = new ConcurrentHashMap<>();
   private volatile String likelyLeader = "";
 
+  /// @param endpoints where to reach each member
   /// @param local this node's replica of the catalog, while it has one
-  public CatalogClient(Wire wire, MapCache cache, Supplier<Optional<Replica>> local) {
+  public CatalogClient(
+      Wire wire,
+      MapCache cache,
+      Function<Member, Endpoint> endpoints,
+      Supplier<Optional<Replica>> local) {
     this.wire = wire;
     this.cache = cache;
+    this.endpoints = endpoints;
     wire.handle(METHOD, command -> Codec.encode(answer(local.get(), command)));
   }
 
@@ -77,7 +89,7 @@ public final class CatalogClient implements Catalog {
       return new Outcome.Unknown();
     }
     if (verdict.get().epoch() > cache.map().epoch()) {
-      cache.map().member(likelyLeader).ifPresent(leader -> cache.exchange(leader.endpoint()));
+      cache.map().member(likelyLeader).map(endpoints).ifPresent(cache::exchange);
     }
     return verdict
         .get()
@@ -96,7 +108,7 @@ public final class CatalogClient implements Catalog {
       if (leftNanos <= 0) {
         break;
       }
-      List<Member> members = cache.map().replicas(Assignment.CATALOG);
+      List<Member> members = worthAsking();
       Member asked = hinted.isPresent() ? hinted.get() : members.get(turn++ % members.size());
       Answer answer = ask(asked, command, Math.min(leftNanos, ATTEMPT.toNanos()));
       if (answer.verdict().isPresent()) {
@@ -104,7 +116,10 @@ public final class CatalogClient implements Catalog {
         return answer.verdict().map(bytes -> Codec.decode(bytes, Verdict.class));
       }
       // One hint at a time: two members may each name the other.
-      hinted = hinted.isPresent() ? Optional.empty() : answer.leader().flatMap(cache.map()::member);
+      hinted =
+          hinted.isPresent()
+              ? Optional.empty()
+              : answer.leader().filter(this::trusted).flatMap(cache.map()::member);
       if (attempt >= members.size()) {
         cache.doubt();
         long pauseMillis = Math.min(10L * attempt, LONGEST_PAUSE_MILLIS);
@@ -114,11 +129,27 @@ public final class CatalogClient implements Catalog {
     return Optional.empty();
   }
 
+  private List<Member> worthAsking() {
+    List<Member> members = cache.map().replicas(Assignment.CATALOG);
+    List<Member> trusted = members.stream().filter(member -> trusted(member.id())).toList();
+    return trusted.isEmpty() ? members : trusted;
+  }
+
+  /// The others go on naming a paused leader until they have replaced it.
+  private boolean trusted(String member) {
+    Long timedOutAt = timedOutAtNanos.get(member);
+    return timedOutAt == null || System.nanoTime() - timedOutAt > ATTEMPT.toNanos();
+  }
+
   private Answer ask(Member member, byte[] command, long nanos) {
     try {
       return Codec.decode(
-          wire.call(member.endpoint(), METHOD, command, Duration.ofNanos(nanos)), Answer.class);
+          wire.call(endpoints.apply(member), METHOD, command, Duration.ofNanos(nanos)),
+          Answer.class);
     } catch (WireException e) {
+      if (e.kind() == WireException.Kind.NO_REPLY && nanos == ATTEMPT.toNanos()) {
+        timedOutAtNanos.put(member.id(), System.nanoTime());
+      }
       if (likelyLeader.equals(member.id())) {
         likelyLeader = "";
       }

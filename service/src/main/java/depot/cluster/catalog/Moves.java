@@ -9,12 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /// One round of repair and rebalancing. A group changes one replica at a time, and a node takes
 /// part in few copies at once. Repairs go first, and have more room.
 final class Moves {
   static final int REPAIRS_INTO_A_NODE = 4;
   static final int REBALANCES_AT_A_NODE = 2;
+
+  /// So that the catalog outlasts any two machines, and with it partial plans.
+  private static final int BEST_CATALOG_SIZE = 5;
 
   private final Atlas map;
   private final Loads loads;
@@ -36,6 +40,9 @@ final class Moves {
     forEach(able, this::callOff);
     List<Assignment> still = able.stream().filter(group -> !group.moving()).toList();
     forEach(still, this::repair);
+    forEach(
+        still.stream().filter(group -> group.group() == Assignment.CATALOG).toList(),
+        this::resizeCatalog);
     List<Assignment> sound =
         still.stream()
             .filter(group -> group.group() != Assignment.CATALOG && unfit(group).isEmpty())
@@ -100,6 +107,33 @@ final class Moves {
         .flatMap(leaving ->
             newcomer(group, leaving, REPAIRS_INTO_A_NODE)
                 .map(joining -> replace(group, leaving, joining)));
+  }
+
+  /// A member that nobody can replace is dropped: while it is listed, the others cannot restart.
+  private Optional<List<String>> resizeCatalog(Assignment catalog) {
+    int size = catalog.replicas().size();
+    Optional<String> unfit = unfit(catalog);
+    if (unfit.isPresent()) {
+      return unfit
+          .filter(leaving ->
+              size > map.charter().replicas()
+                  && newcomer(catalog, leaving, Integer.MAX_VALUE).isEmpty())
+          .map(leaving -> without(catalog, leaving));
+    }
+    long machines =
+        map.enrolments().stream()
+            .filter(Enrolment::usable)
+            .map(it -> it.member().machine())
+            .distinct()
+            .count();
+    if (size >= BEST_CATALOG_SIZE
+        || machines < BEST_CATALOG_SIZE
+        || map.charter().replicas() == 1) {
+      return Optional.empty();
+    }
+    return loads
+        .choose(Assignment.CATALOG, catalog.replicas(), node -> hasRoom(node, REPAIRS_INTO_A_NODE))
+        .map(joining -> Stream.concat(catalog.replicas().stream(), Stream.of(joining)).toList());
   }
 
   private Optional<List<String>> bringHome(Assignment group) {

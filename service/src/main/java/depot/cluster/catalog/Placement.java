@@ -71,6 +71,7 @@ public final class Placement {
     for (Assignment held : map.assignmentsOf(node)) {
       List<String> staying = held.target().stream().filter(id -> !id.equals(node)).toList();
       if (held.target().contains(node)
+          && staying.size() < map.charter().replicas()
           && loads.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
         throw new IllegalArgumentException(
             "no machine can take the place of %s beside %s: add a node first"

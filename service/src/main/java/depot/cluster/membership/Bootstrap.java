@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,8 @@ public final class Bootstrap {
   private static final String METHOD = "node.hello";
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  private static final int ROUNDS_BETWEEN_ROLL_CALLS = 10;
+
   /// @param epoch of the node's map; 0 if it has none
   record Hello(Member member, Optional<Charter> charter, long epoch) {}
 
@@ -40,6 +43,7 @@ public final class Bootstrap {
   private final CatalogState catalog;
   private final List<Endpoint> seeds;
   private final Optional<Charter> charter;
+  private boolean isSeed;
   private volatile String waitingFor = "starting";
 
   /// @param charter what to found, if it comes to that
@@ -74,14 +78,14 @@ public final class Bootstrap {
   /// @throws IllegalArgumentException if this node must not serve in the cluster that it found
   public void findCluster() throws InterruptedException {
     for (int round = 0; cache.known().isEmpty(); round++) {
-      String reason = askSeeds();
+      String reason =
+          isSeed || round % ROUNDS_BETWEEN_ROLL_CALLS == 0 ? askAllSeeds() : askOneSeed();
       if (cache.known().isEmpty()) {
         if (!reason.equals(waitingFor)) {
           log.info("{}", reason);
         }
         waitingFor = reason;
-        // Thousands of nodes may be waiting for the seeds.
-        Thread.sleep(Math.min(100 + 20L * round, 2000));
+        Thread.sleep(isSeed ? 100 : Math.min(100 + 50L * round, 5000));
       }
     }
     Charter actual = cache.map().charter();
@@ -109,10 +113,17 @@ public final class Bootstrap {
     }
   }
 
+  /// Thousands of nodes may be waiting, and must leave the seeds time to found the cluster.
+  private String askOneSeed() {
+    cache.exchange(seeds.get(ThreadLocalRandom.current().nextInt(seeds.size())));
+    return waitingFor;
+  }
+
   /// Returns what is still lacking.
-  private String askSeeds() {
+  private String askAllSeeds() {
     List<Optional<Hello>> answers = Fanout.map(seeds, this::hello);
     List<Hello> hellos = answers.stream().flatMap(Optional::stream).toList();
+    isSeed = hellos.stream().map(Hello::member).anyMatch(cache.self()::equals);
     Optional<Hello> newest = hellos.stream().max(Comparator.comparingLong(Hello::epoch));
     if (newest.isPresent() && newest.get().epoch() > 0) {
       cache.exchange(newest.get().member().endpoint());
@@ -133,7 +144,7 @@ public final class Bootstrap {
   private String found(List<Hello> hellos) {
     List<Member> founders =
         hellos.stream().map(Hello::member).sorted(Comparator.comparing(Member::id)).toList();
-    if (!founders.contains(cache.self())) {
+    if (!isSeed) {
       return "waiting for the seeds to found the cluster";
     }
     if (charter.isEmpty() || !hellos.stream().allMatch(seed -> seed.charter().equals(charter))) {

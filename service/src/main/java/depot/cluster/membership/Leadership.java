@@ -112,9 +112,10 @@ final class Leadership {
     }
   }
 
+  /// A node that answers in any group is alive, however far behind it is in the others.
   private Map<String, Duration> silences(List<Led> led) {
     var silences = new HashMap<String, Duration>();
-    BinaryOperator<Duration> longer = BinaryOperator.maxBy(Comparator.naturalOrder());
+    BinaryOperator<Duration> shorter = BinaryOperator.minBy(Comparator.naturalOrder());
     missedSinceNanos
         .keySet()
         .retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
@@ -122,7 +123,7 @@ final class Leadership {
         (node, since) -> silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since)));
     led.stream()
         .flatMap(it -> it.status().followers().stream())
-        .forEach(follower -> silences.merge(follower.peer().id(), follower.silence(), longer));
+        .forEach(follower -> silences.merge(follower.peer().id(), follower.silence(), shorter));
     return silences;
   }
 

@@ -14,13 +14,14 @@ import java.util.stream.Stream;
 public final class Membership implements AutoCloseable {
   private static final Duration ROUND = Duration.ofSeconds(1);
 
-  /// What a node has before it has found its cluster.
+  /// What a node has by the time it has found its cluster.
   public record Parts(
       Wire wire,
       MapCache cache,
       LocalReplicas replicas,
       CatalogState state,
-      CatalogClient catalog) {}
+      CatalogClient catalog,
+      Relocations relocations) {}
 
   private final Reports reports;
   private final Administration administration;
@@ -49,6 +50,7 @@ public final class Membership implements AutoCloseable {
     List<Chore> steady =
         List.of(
             new Chore("joining", ROUND, attendance::check),
+            new Chore("relocating", ROUND, parts.relocations()::announce),
             new Chore("gossip", ROUND, () -> cache.gossip(random)),
             new Chore("saving-the-map", ROUND, cache::save));
     cache.onChange(() -> prompt.forEach(Chore::wake));

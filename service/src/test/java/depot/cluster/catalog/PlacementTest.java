@@ -28,7 +28,7 @@ class PlacementTest {
     assertApart(map);
     assertThat(spread(map, new Loads(map)::held)).isLessThanOrEqualTo(1);
     assertThat(spread(map, new Loads(map)::led)).isLessThanOrEqualTo(1);
-    assertThat(Placement.next(map)).isEmpty();
+    assertThat(Placement.next(map)).allMatch(step -> step.group() == Assignment.CATALOG);
   }
 
   @Test
@@ -75,9 +75,13 @@ class PlacementTest {
     Atlas after =
         settled(
             new Change.Join(node(5, 5)).applyTo(before),
-            round -> round.assignments().stream().filter(Assignment::moving).forEach(moves::add));
+            round ->
+                round.assignments().stream()
+                    .skip(1)
+                    .filter(Assignment::moving)
+                    .forEach(moves::add));
 
-    assertThat(after.assignmentsOf("n5")).hasSize(30);
+    assertThat(new Loads(after).held("n5")).isEqualTo(30);
     assertThat(moves).hasSizeBetween(30, 33);
     assertThat(spread(after, new Loads(after)::led)).isLessThanOrEqualTo(2);
   }
@@ -91,6 +95,20 @@ class PlacementTest {
     map = new Change.Aim(Placement.next(map)).applyTo(map);
 
     assertThat(map.assignment(Assignment.CATALOG).orElseThrow().hosts()).doesNotContain(newcomer);
+  }
+
+  @Test
+  void theCatalogHasFiveMembersWhileThereAreFiveMachines() {
+    assertThat(settled(formed(nodes(4), 4)).replicas(Assignment.CATALOG)).hasSize(3);
+    Atlas five = settled(formed(nodes(5), 4));
+    assertThat(five.replicas(Assignment.CATALOG)).hasSize(5);
+
+    Atlas drained = settled(new Change.Rule("n1", Standing.DRAINING).applyTo(five));
+    assertThat(drained.assignmentsOf("n1")).isEmpty();
+    Atlas three = settled(away(settled(away(drained, "n2")), "n3"));
+    assertThat(three.replicas(Assignment.CATALOG))
+        .extracting(Member::id)
+        .containsOnly("n0", "n3", "n4");
   }
 
   @Test
@@ -135,7 +153,7 @@ class PlacementTest {
     for (Assignment group : map.assignments()) {
       assertThat(map.replicas(group.group()))
           .extracting(Member::machine)
-          .hasSize(3)
+          .hasSizeBetween(3, group.group() == Assignment.CATALOG ? 5 : 3)
           .doesNotHaveDuplicates();
     }
   }

@@ -7,14 +7,20 @@ import depot.cli.local.Roster;
 import depot.cluster.TestCluster;
 import depot.store.Directories;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// Every node dies at once, and the cluster returns with no operator, whatever became of one disk.
 /// Each of the three nodes is a seed, and holds the catalog and every partition.
+@Execution(ExecutionMode.CONCURRENT)
 class ComingBackIT {
   private static final int PARTITIONS = 2;
 
@@ -45,6 +51,15 @@ class ComingBackIT {
       // These were started by hand, so cluster.json has none of their pids.
       TestCluster.succeed("down", "--dir", directory.toString());
       assertThat(Processes.running(Roster.read(directory))).isEmpty();
+
+      // Another program has taken a port meanwhile, so every node gets a new address.
+      URI before = cluster.url("node-00");
+      try (var _ = new ServerSocket(before.getPort(), 1, InetAddress.getLoopbackAddress())) {
+        cluster.upAgain();
+      }
+      assertThat(cluster.url("node-00")).isNotEqualTo(before);
+      deliveries.assertNothingIsLost();
+      cluster.killAll();
 
       // A partition that has lost every disk must stay missing, and not begin again as empty.
       for (String node : cluster.nodes()) {

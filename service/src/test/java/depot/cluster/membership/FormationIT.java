@@ -24,8 +24,11 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// Forming a cluster, as it is done across machines, and what is refused.
+@Execution(ExecutionMode.CONCURRENT)
 class FormationIT {
   private static final String SECRET = "the-secret-of-the-cluster";
 

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// The cluster changes shape, by itself and at an operator's word, and loses nothing.
+@Execution(ExecutionMode.CONCURRENT)
 class RepairIT {
   private static final int PARTITIONS = 4;
 
