@@ -1,0 +1,35 @@
+# A batch counts once, for ever
+
+**Problem.** A client that gets no reply sends the batch again: to another node, after an election, next year. It must get the
+same answer, or 409 for other drops. Ratis remembers requests for 60 s, in memory. Small batches come at 1.6 million a day.
+
+**Options, weighed on paper.** A map on the heap is unbounded. A Bloom filter for each run is unbounded too, only more slowly.
+RocksDB would bring a second log, a second compaction and a second checkpoint to keep in step with ours, for each of 150 replicas
+on a node.
+
+**Choice.** A batch's *receipt* (digests of its id and its content, its version, its count) lies in the same file as its drops,
+in a table sorted by id, and is merged when they are. So no checkpoint can hold one without the other. Each row has its own
+checksum, because a flipped bit that sent a binary search the wrong way would count a batch twice (`DamageTest` flips every byte).
+
+It costs 48 bytes a batch, which is 1.9 a drop for the usual small ones, and a search of every live run. With 5.1 million batches in one
+partition and a heap of 32 MB, a save took 21 µs (`lab/run store --batch 1 --points 400000000`, one thread of an overloaded machine).
+The whole path of a small batch takes 1.3 ms of processor on three nodes, so we added no filter.
+
+**Content** is the SHA-256 of the drops in one canonical binary form, in order. CSV, JSON and binary, `1.50` and `15e-1`,
+`-0.0` and `0` are all the same; the same rows in another order are not.
+
+**Large batches.** Ratis needs a write buffer as large as the largest entry for each group, so entries stop at 1 MiB, which is 65,536 drops of
+two doubles. Users send more than that. A larger batch, up to a million drops, goes as several entries. Each becomes a small sorted file,
+and the entry that completes the set merges them into one version. Parts are idempotent and may come in any order, so they
+need no protocol beyond the retry that a whole batch has. Past 256 waiting parts the oldest batch is forgotten, alike on every replica.
+
+**A wrong guess.** The node that forwards a batch first passed on any "overloaded" as a 429. But it may already have sent that batch
+to a leader that died with it half committed, and a client may take a 429 to mean *not saved*. Now, after any attempt that ends in doubt, it
+keeps sending until it knows, or answers 503.
+
+**A paused leader** looks like a slow one. A timeout short enough for the first would double the load on the second. So the
+forwarder waits, asks the other replicas every 300 ms whether one of them now leads, and moves only then.
+
+**Ids for files.** `depot ingest` names a batch by its file's name, its place in the file and its drops. Tomorrow's `17.csv` is then new, and
+today's again is not. Correcting a bad row would shift every later batch, so all files are checked before any is sent. A file that was
+appended to is the case that this gets wrong: its last batch differs, and those rows count again. The command's help says so.
