@@ -19,7 +19,8 @@ public interface Drops {
   /// as soon as all have answered.
   Coverage pin(Deadline patience);
 
-  /// Puts a survey to each partition of a cut, once, at exactly the cut's version.
+  /// Puts a survey to each partition of a cut, once, at exactly the cut's version. Patience is for
+  /// reaching a partition: one that is known to be at work may be given longer.
   <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience);
 
   /// The bytes that have crossed the network on behalf of this object, in the whole tree.

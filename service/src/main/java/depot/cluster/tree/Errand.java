@@ -16,8 +16,9 @@ sealed interface Errand<R> {
   /// Whether a partition that was asked about `asked` may answer for `answered`.
   boolean accepts(Coverage.Entry asked, Coverage.Entry answered);
 
-  /// How long a live node may take, when there are no others to compare it with.
-  double allowanceSeconds();
+  /// How long past its patience the root waits for nodes that are alive and still at work. To give
+  /// up on a heavy survey would only start it again, behind the one abandoned.
+  double overtimeSeconds();
 
   Covered<R> none();
 
@@ -53,8 +54,8 @@ sealed interface Errand<R> {
     }
 
     @Override
-    public double allowanceSeconds() {
-      return 1;
+    public double overtimeSeconds() {
+      return 0;
     }
 
     @Override
@@ -96,8 +97,8 @@ sealed interface Errand<R> {
     }
 
     @Override
-    public double allowanceSeconds() {
-      return 5;
+    public double overtimeSeconds() {
+      return 120;
     }
 
     @Override

@@ -19,16 +19,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 /// A task is sent to another replica when its call fails, when its node falls silent, or when it
 /// lags far behind the rest. The earlier call stays open, and the [Tally] counts only one of them.
 /// A node below the root tries each replica once and reports what it has. The root goes on trying
-/// until its deadline, which outlasts an election.
+/// for as long as its patience lasts, which outlasts an election, and then does the same.
 final class Gather<R> {
   private static final long TICK_MILLIS = 20;
   private static final double PING_AFTER_SECONDS = 0.1;
   private static final double LONGEST_RETRY_GAP_SECONDS = 0.2;
-
-  /// A call lags once it has taken this long, plus this many times what half the tasks took.
-  private static final double LAG_SECONDS = 0.5;
-
-  private static final double LAG_FACTOR = 3;
 
   /// A call under way.
   ///
@@ -43,9 +38,11 @@ final class Gather<R> {
   private final Errand<R> errand;
   private final List<Task> tasks;
   private final int depth;
+  private final Deadline retrying;
   private final Deadline deadline;
 
   private final Tally<R> tally;
+  private final Pace pace = new Pace();
 
   /// Each trip, with what abandons it.
   private final Map<Trip, Runnable> trips = new HashMap<>();
@@ -57,7 +54,6 @@ final class Gather<R> {
   private final Map<Integer, Set<String>> tried = new HashMap<>();
 
   private boolean anySent;
-  private double halfDoneSeconds = Double.POSITIVE_INFINITY;
   private double retrySeconds;
   private long bytesMoved;
 
@@ -75,7 +71,9 @@ final class Gather<R> {
     this.errand = errand;
     this.tasks = tasks;
     this.depth = depth;
-    this.deadline = patience.fromNow(patience.secondsLeft());
+    double seconds = patience.secondsLeft();
+    this.retrying = patience.fromNow(depth == 0 ? seconds : 0);
+    this.deadline = patience.fromNow(depth == 0 ? seconds + errand.overtimeSeconds() : seconds);
     this.tally = new Tally<>(errand);
   }
 
@@ -83,7 +81,7 @@ final class Gather<R> {
     try {
       while (tally.size() < tasks.size() && !deadline.passed()) {
         dispatch();
-        if (depth > 0 && trips.keySet().stream().noneMatch(this::promising)) {
+        if (retrying.passed() && trips.keySet().stream().noneMatch(this::promising)) {
           break;
         }
         awaitEnds();
@@ -161,9 +159,7 @@ final class Gather<R> {
       }
     }
     tally.mergeAllBut(underWay);
-    if (2 * tally.size() >= tasks.size()) {
-      halfDoneSeconds = Math.min(halfDoneSeconds, deadline.secondsElapsed());
-    }
+    pace.note(deadline.secondsElapsed(), tally.size(), tasks.size(), trips.size() == 1);
   }
 
   private void settle(Trip trip, Optional<Report<R>> report) {
@@ -186,7 +182,7 @@ final class Gather<R> {
   /// Gives every replica of a partition a new chance, once they have all had one.
   private void retryIfDue() {
     double now = deadline.secondsElapsed();
-    if (depth == 0 && now >= retrySeconds) {
+    if (!retrying.passed() && now >= retrySeconds) {
       retrySeconds = now + Math.min(now, LONGEST_RETRY_GAP_SECONDS);
       var hopeful = new HashSet<Integer>();
       neglected().forEach(task -> hopeful.add(task.partition()));
@@ -202,14 +198,8 @@ final class Gather<R> {
         && trip.branch().tasks().stream().anyMatch(task -> !tally.covers(task.partition()));
   }
 
-  /// An inner node gets twice a leaf's time, in which to hedge for itself. Only first calls are
-  /// compared with the rest: a partition that is slow on two replicas is large, not unlucky.
   private boolean lags(Trip trip) {
-    double allowance = errand.allowanceSeconds();
-    if (trip.first()) {
-      allowance = Math.min(allowance, LAG_SECONDS + LAG_FACTOR * halfDoneSeconds);
-    }
-    return age(trip) > (trip.branch().leaf() ? allowance : 2 * allowance);
+    return age(trip) > pace.allowanceSeconds(trip.branch(), trip.first());
   }
 
   private double age(Trip trip) {

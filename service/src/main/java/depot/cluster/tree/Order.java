@@ -27,7 +27,7 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
   private static final int DEEPEST = 32;
 
   Order {
-    if (depth < 1 || depth > DEEPEST || !(seconds >= 0 && seconds < 1e6)) {
+    if (depth < 1 || depth > DEEPEST || !(seconds >= 0 && seconds < 1e9)) {
       throw new IllegalArgumentException("an order at depth %s for %s s".formatted(depth, seconds));
     }
   }

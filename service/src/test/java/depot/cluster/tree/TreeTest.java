@@ -52,7 +52,10 @@ class TreeTest {
   private final Set<String> stuck = ConcurrentHashMap.newKeySet();
   private final Set<String> behind = ConcurrentHashMap.newKeySet();
   private final Set<String> mistaken = ConcurrentHashMap.newKeySet();
+
+  /// Frees the stuck, and says whether they then give up.
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+
   private final List<Tree> trees = network.members().stream().map(this::treeOn).toList();
   private final Drops drops = trees.getFirst().drops();
 
@@ -113,6 +116,25 @@ class TreeTest {
   void aNodeThatAnswersPingsButNeverFinishesIsHedged() {
     stuck.addAll(List.of("n0", "n17"));
     assertWhole(ask(60));
+  }
+
+  @Test
+  void aSurveyThatIsSlowEverywhereIsNotAbandoned() throws InterruptedException {
+    network.members().forEach(member -> stuck.add(member.id()));
+    var answer = CompletableFuture.supplyAsync(() -> ask(0.1));
+    Thread.sleep(1_000);
+    finished.complete(false);
+    assertWhole(answer.join());
+  }
+
+  @Test
+  void noCallLagsUntilAnotherHasEnded() {
+    var pace = new Pace();
+    Branch leaf = Branch.leaf("n1", List.of());
+    pace.note(30, 0, 10, false);
+    assertThat(pace.allowanceSeconds(leaf, true)).isInfinite();
+    pace.note(40, 5, 10, false);
+    assertThat(pace.allowanceSeconds(leaf, true)).isBetween(80.0, 160.0);
   }
 
   @Test
