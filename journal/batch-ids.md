@@ -30,6 +30,6 @@ keeps sending until it knows, or answers 503.
 **A paused leader** looks like a slow one. A timeout short enough for the first would double the load on the second. So the
 forwarder waits, asks the other replicas every 300 ms whether one of them now leads, and moves only then.
 
-**Ids for files.** `depot ingest` names a batch by its file's name, its place in the file and its drops. Tomorrow's `17.csv` is then new, and
-today's again is not. Correcting a bad row would shift every later batch, so all files are checked before any is sent. A file that was
-appended to is the case that this gets wrong: its last batch differs, and those rows count again. The command's help says so.
+**Ids for files.** `depot ingest` names a batch by its file's name, its place in the file and its first 16 drops. Tomorrow's `17.csv` is then new, and
+today's again is not. We first named it by all its drops, and a file that had been appended to then had its last batch counted again in silence; now that
+is a conflict, unless the batch had fewer than 16 rows. Correcting a bad row would shift every later batch, so all files are checked before any is sent.

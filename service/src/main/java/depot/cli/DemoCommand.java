@@ -5,15 +5,14 @@ import depot.cli.local.Roster;
 import depot.cli.local.Shape;
 import depot.client.Connection;
 import depot.plan.Question;
+import depot.store.Directories;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -87,10 +86,6 @@ final class DemoCommand implements Callable<Integer> {
     if (Files.exists(Roster.file(directory))) {
       LocalCluster.down(directory);
     }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    Directories.delete(directory);
   }
 }

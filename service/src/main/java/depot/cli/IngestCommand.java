@@ -3,6 +3,7 @@ package depot.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.Backfill;
+import depot.client.ClusterException;
 import depot.client.Connection;
 import depot.client.PartitionClient;
 import depot.client.format.BadInputException;
@@ -35,13 +36,17 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Saves the drops of CSV files in a cluster.",
-      "If it is interrupted, run it again: a file with the same name and rows is never counted"
-          + " twice. A file that has been renamed, edited or added to is taken for new drops."
+      "If it is interrupted, run it again: the same file is never counted twice. A file is known by"
+          + " its name and its rows, so don't rename, edit or add to one that has been sent."
     })
 final class IngestCommand implements Callable<Integer> {
   /// Batch ids depend on this, and on how [DropFiles] cuts a file. Changing either would double the
   /// drops of a load that was begun before the change.
   private static final int BATCH_DROPS = 65_536;
+
+  /// A batch is named by this many of its first drops: enough to tell tomorrow's `17.csv` from
+  /// today's, while a file that has since been edited or added to meets a conflict.
+  private static final int NAMING_DROPS = 16;
 
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
@@ -92,8 +97,20 @@ final class IngestCommand implements Callable<Integer> {
               .formatted(
                   Wording.count(saved.sum(), "drop"),
                   Wording.count(files.byPartition().size(), "file")));
+    } catch (UncheckedIOException failure) {
+      throw explain(failure.getCause());
+    } catch (ClusterException problem) {
+      throw explain(problem);
     }
     return Exit.DONE;
+  }
+
+  private static IOException explain(@Nullable IOException failure) {
+    return failure instanceof ClusterException problem && problem.status() == 409
+        ? new IOException(
+            "a file has changed since it was ingested, and would count twice: "
+                + problem.getMessage())
+        : Objects.requireNonNull(failure);
   }
 
   /// Counts the drops. Correcting a bad row shifts the batches after it, so none may be saved
@@ -117,18 +134,21 @@ final class IngestCommand implements Callable<Integer> {
   private void send(Path file, DropFiles.Chunk chunk, Backfill backfill) {
     Points all = chunk.drops();
     for (int first = 0; first < all.size(); first += BATCH_DROPS) {
-      int end = all.offset(Math.min(first + BATCH_DROPS, all.size()));
-      var drops =
-          new Points(all.space(), Arrays.copyOfRange(all.coordinates(), all.offset(first), end));
-      byte[] origin = (file.getFileName() + "\n").getBytes(UTF_8);
-      Digest digest = Digest.of(List.of(origin, DropBlock.encode(drops)));
-      String id = "file-%s-%s-%s".formatted(chunk.firstLine(), first, digest);
+      Points drops = slice(all, first, BATCH_DROPS);
+      byte[] name = (file.getFileName() + "\n").getBytes(UTF_8);
+      Digest digest = Digest.of(List.of(name, DropBlock.encode(slice(drops, 0, NAMING_DROPS))));
+      String id = "line-%s-%s-%s".formatted(chunk.firstLine(), first, digest);
       try {
         backfill.add(partitionOf(file), id, () -> drops);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
     }
+  }
+
+  private static Points slice(Points all, int first, int most) {
+    int end = all.offset(Math.min(first + most, all.size()));
+    return new Points(all.space(), Arrays.copyOfRange(all.coordinates(), all.offset(first), end));
   }
 
   private int partitionOf(Path file) {

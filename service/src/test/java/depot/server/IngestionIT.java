@@ -82,7 +82,7 @@ class IngestionIT {
   @Test
   void filesCountOnceHoweverOftenTheyAreIngestedAndABadOneNotAtAll() throws IOException {
     Points large = drops(400_000, 1);
-    Points small = drops(10, 2);
+    Points small = drops(100, 2);
     Path files = Files.createDirectory(root.resolve("files"));
     Files.write(files.resolve("1.csv"), DropCsv.write(large));
     Files.writeString(files.resolve("2.csv"), "lat,lon\n1,2\noops,3\n");
@@ -96,6 +96,8 @@ class IngestionIT {
     Files.write(files.resolve("2.csv"), DropCsv.write(small));
     TestCluster.succeed(ingest);
     TestCluster.succeed(ingest);
+    Files.write(files.resolve("2.csv"), DropCsv.write(small.concat(drops(3, 7))));
+    assertThat(TestCluster.depot(ingest).err()).contains("a file has changed");
     assertHolds(1, version(1), large);
     assertHolds(2, version(2), small);
   }
