@@ -45,8 +45,8 @@ g leave a sheet of centres in doubt, √g wide and only cleared by boxes of size
 - Shipped: once at most eight rows are in doubt, `FewRows` tries their subsets, with each triangle's smallest enclosing circle.
   True certificates of that test then all passed in under 0.1 s.
 - We had assumed that acceptance was the slow side. It was *rejection*, which has the same sheet to cross before it finds the
-  one ball that is too heavy, and neither remedy helps there. In 4-D a bound that is false by 1e-4 took up to 2.6 s with eight
-  rows, and more with each further zero. It is never accepted, but may take very long to reject. Trying the circle's centre
+  one ball that is too heavy, and neither remedy helps there. In 4-D a bound that is false by 1e-4 took 0.9 to 2.6 s with at most
+  eight rows, in the cases that we waited for, and a smaller excess is worse. It is never accepted, but may take very long to reject. Trying the circle's centre
   as soon as `FewRows` finds a heavy subset should cure that, and is not built.
 
 ## Limits
