@@ -54,6 +54,7 @@ final class Applier extends BaseStateMachine {
   private final LogNames logNames;
   private final Map<String, Feeder> feeders = new ConcurrentHashMap<>();
   private final ReentrantLock machineLock = new ReentrantLock(true);
+  private final AtomicLong voteRequests = new AtomicLong();
   private final AtomicLong uncheckpointedBytes = new AtomicLong();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private volatile Checkpoint checkpoint;
@@ -84,6 +85,11 @@ final class Applier extends BaseStateMachine {
   /// By follower id, while this replica leads.
   Map<String, Feeder> feeders() {
     return feeders;
+  }
+
+  /// How many this replica has sent.
+  AtomicLong voteRequests() {
+    return voteRequests;
   }
 
   Optional<RaftServer.Division> division() {

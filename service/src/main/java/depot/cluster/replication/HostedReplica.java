@@ -131,9 +131,10 @@ final class HostedReplica implements Replica {
     try {
       LogCache.allowEviction(running.log(), storedUpTo.index());
       facade.open(running);
+      Watchdog watchdog = running.newWatchdog();
       var trimmer = new Trimmer(applier, running.log(), facade.donor());
       while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
-        running.tend();
+        watchdog.tend();
         trimmer.tend(checkpointRequested.getAndSet(false));
         awaitNews(TICK);
       }

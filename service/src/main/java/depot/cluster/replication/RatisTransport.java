@@ -71,9 +71,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftRpcRequestProto header = request.getServerRequest();
+    Applier applier = appliers.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
+    applier.voteRequests().incrementAndGet();
     if (!request.getPreVote()) {
       // Ratis has renamed its new term into place, but syncs no directory.
-      Disk.sync(appliers.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId())).home().log());
+      Disk.sync(applier.home().log());
     }
     return dialer.call(header.getReplyId().toStringUtf8(), Call.VOTE, request, PATIENCE);
   }

@@ -14,12 +14,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
-import org.apache.ratis.util.LifeCycle;
 
 /// One run of a replica inside Ratis, from passing the gate until it stops.
 final class RunningReplica {
-  /// Ratis checks its majority only when idle, so a leader that can't hear would stay under load.
-  private static final Duration LONELINESS = Duration.ofSeconds(3);
 
   private static final Duration DRAIN_STEP = Duration.ofMillis(20);
   private static final int MAX_DRAIN_STEPS = 250;
@@ -121,21 +118,8 @@ final class RunningReplica {
         followers);
   }
 
-  /// Gets Ratis out of the two states that it would not leave by itself.
-  void tend() throws IOException {
-    Membership members = members();
-    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
-        && members.includes(engine.self.id())) {
-      intake.awaken();
-    }
-    if (division.getInfo().isLeader() && !members.majority(this::present)) {
-      applier.feeders().values().forEach(Feeder::resign);
-    }
-  }
-
-  private boolean present(Peer member) {
-    Feeder feeder = applier.feeders().get(member.id());
-    return feeder == null || feeder.absence().compareTo(LONELINESS) < 0;
+  Watchdog newWatchdog() {
+    return new Watchdog(division, applier, intake);
   }
 
   Ending stop() {

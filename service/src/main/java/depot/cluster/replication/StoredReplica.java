@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class StoredReplica {
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
 
+  /// With less, a replica would start only to fail at its next large entry.
+  private static final long LEAST_ROOM_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
+
   private final Home home;
   private final long term;
   private Optional<Checkpoint> checkpoint;
@@ -128,6 +131,10 @@ final class StoredReplica {
   /// the disk may have forgotten it.
   void prepareForRatis(long floorTerm, String self) throws IOException {
     Disk.deleteTree(home.incoming());
+    long room = home.log().toFile().getUsableSpace();
+    if (room < LEAST_ROOM_BYTES) {
+      throw new IOException("the disk is full: %d bytes are free".formatted(room));
+    }
     // A start that failed half way may still hold the lock on the old file.
     Files.deleteIfExists(home.ratis().resolve("in_use.lock"));
     String vote = "term=" + Math.max(floorTerm, standing().term()) + "\nvotedFor=" + self + "\n";

@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.replication.ReplicaStatus.Phase;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +87,27 @@ class DamageTest {
       Trial.eventually(() -> victim.replica().status().detail().contains("No space left"));
       victim.diary.failing = false;
       trial.assertNothingLost();
+    }
+  }
+
+  @Test
+  void candidatesThatCouldNotWriteTheirTermTryAgain() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      trial.write(2);
+      trial.assertNothingLost();
+      List<Node> followers = trial.followers();
+      Node leader = trial.leader();
+      // Ratis writes its term through a file of this name, so this fails as a full disk does.
+      var obstacles = new ArrayList<Path>();
+      for (Node node : followers) {
+        obstacles.add(Files.createDirectories(node.home().log().resolve("raft-meta.tmp/full")));
+      }
+      leader.stop();
+      Trial.forAWhile(() -> followers.stream().noneMatch(node -> node.phase() == Phase.LEADING));
+      for (Path obstacle : obstacles) {
+        Disk.deleteTree(requireNonNull(obstacle.getParent()));
+      }
+      trial.assertNothingLost(followers);
     }
   }
 

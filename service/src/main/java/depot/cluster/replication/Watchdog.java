@@ -1,0 +1,82 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
+
+/// Gets Ratis out of the states that it would not leave by itself.
+final class Watchdog {
+  /// Ratis checks its majority only when idle, so a leader that can't hear would stay under load.
+  private static final Duration LONELINESS = Duration.ofSeconds(3);
+
+  private static final long STUCK_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /// A pause of the process makes one look seem late, but not this many.
+  private static final int STUCK_LOOKS = 5;
+
+  private final RaftServer.Division division;
+  private final Applier applier;
+  private final Intake intake;
+  private long progress;
+  private long progressAtNanos = System.nanoTime();
+  private int looksWithoutProgress;
+
+  Watchdog(RaftServer.Division division, Applier applier, Intake intake) {
+    this.division = division;
+    this.applier = applier;
+    this.intake = intake;
+  }
+
+  /// @throws IOException if only starting over can help
+  void tend() throws IOException {
+    Membership members = Membership.of(division.getRaftConf());
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+        && members.includes(division.getId().toString())) {
+      intake.awaken();
+    }
+    boolean leader = division.getInfo().isLeader();
+    if (leader && !members.majority(this::present)) {
+      resign();
+    }
+    if (stuck(division.getInfo().isCandidate() || (leader && members.majority(this::ahead)))) {
+      RaftLog log = division.getRaftLog();
+      if (!leader || log.getFlushIndex() > log.getLastCommittedIndex()) {
+        throw new IOException("stuck as " + division.getInfo().getCurrentRole());
+      }
+      // Its own disk is the slow one, and Ratis commits nothing without the leader's copy.
+      resign();
+    }
+  }
+
+  private void resign() {
+    applier.feeders().values().forEach(Feeder::resign);
+  }
+
+  private boolean present(Peer member) {
+    Feeder feeder = applier.feeders().get(member.id());
+    return feeder == null || feeder.absence().compareTo(LONELINESS) < 0;
+  }
+
+  /// Whether a member has an entry that the leader could commit next.
+  private boolean ahead(Peer member) {
+    RaftLog log = division.getRaftLog();
+    Feeder feeder = applier.feeders().get(member.id());
+    long match = feeder == null ? log.getNextIndex() - 1 : feeder.getFollower().getMatchIndex();
+    return division.getInfo().isLeaderReady() && match > log.getLastCommittedIndex();
+  }
+
+  /// A candidate asks for votes, and a leader commits what a majority has, unless the thread that
+  /// does it has died. One failed write of the term, on a full disk, ends an election that way.
+  private boolean stuck(boolean progressDue) {
+    long now = applier.voteRequests().get() + division.getRaftLog().getLastCommittedIndex();
+    if (!progressDue || now != progress) {
+      progress = now;
+      progressAtNanos = System.nanoTime();
+      looksWithoutProgress = 0;
+    }
+    return ++looksWithoutProgress > STUCK_LOOKS
+        && System.nanoTime() - progressAtNanos > STUCK_NANOS;
+  }
+}
