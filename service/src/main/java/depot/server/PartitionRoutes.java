@@ -11,6 +11,8 @@ import depot.index.Segment;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
@@ -21,6 +23,12 @@ final class PartitionRoutes {
   private static final int LONGEST_ID = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
+  /// A page is up to 7 MB, and is held until its client has read it, however slowly.
+  private static final int MOST_PAGES = 16;
+
+  private static final Duration PAGE_PATIENCE = Duration.ofSeconds(2);
+
+  private final Semaphore pagesInFlight = new Semaphore(MOST_PAGES, true);
   private final Topology topology;
   private final PartitionHost host;
   private final Exports exports;
@@ -88,7 +96,20 @@ final class PartitionRoutes {
             .formatted(partition, answer.text()));
   }
 
-  private Reply export(Call call) {
+  private Reply export(Call call) throws InterruptedException {
+    if (!pagesInFlight.tryAcquire(PAGE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+      throw new ProblemException(
+          429, "this node is sending %s pages already".formatted(MOST_PAGES));
+    }
+    try {
+      return page(call).whenSent(pagesInFlight::release);
+    } catch (RuntimeException refusal) {
+      pagesInFlight.release();
+      throw refusal;
+    }
+  }
+
+  private Reply page(Call call) {
     int partition = partition(call);
     double[] after =
         call.query("after")

@@ -72,6 +72,11 @@ class IngestionIT {
     assertThat(put(node, "6/batches/b", "[[1,2]]").statusCode()).isEqualTo(404);
     assertThat(put(node, "0/batches/b", " ".repeat(33 << 20)).statusCode()).isEqualTo(413);
     assertThat(get(node, "0/drops?version=2").statusCode()).isEqualTo(404);
+    // More than may be in flight at once: each must give its place back.
+    for (int page = 0; page < 20; page++) {
+      assertThat(get(node, "0/drops?after=north").statusCode()).isEqualTo(400);
+      assertThat(get(node, "0/drops?version=1").statusCode()).isEqualTo(200);
+    }
     assertThat(get(node, "0/drops").body()).isEqualTo("lat,lon,drops\n1.5,2.0,1\n3.0,4.0,2\n");
 
     String oddId = "2027/01 é%;+..";
