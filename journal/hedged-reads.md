@@ -1,0 +1,47 @@
+# Hedged reads against plain ones
+
+**Problem.** A paused node refuses nothing; it just says nothing. A plain read waits for it, in each of a plan's dozens of round
+trips. But a timeout cannot tell it from a node that is busy: the largest region holds 21 times the mean.
+
+**Options.**
+1. Plain: wait.
+2. Hedge after a delay. Whatever the delay, some survey on some data takes longer on every node, and is then done twice.
+3. Ask the node. A call that has been open for 0.1 s is joined by a ping; one that goes unanswered for 0.5 s makes the node a
+   suspect until it answers again. A live node is hedged only when it lags far behind the others.
+
+`lab/run tree courier`, as in [the tree's entry](tree-against-flat-merge.md): three tallies in a row over 600 nodes, with one
+node paused for 5 s as the first begins. Single runs.
+
+| | An inner node paused | A leaf paused |
+|---|---|---|
+| Plain | 5,023, 39, 41 ms (it had woken) | 5,002, 39, 37 ms |
+| Ping and hedge | 631, 42, 38 ms (it had not) | 530, 41, 42 ms |
+
+**Choice: 3.** Every level of the tree runs the same loop, so a paused leaf is hedged by its parent and its subtree is not redone.
+Surveys run on platform threads, or on one core they would keep the ping from its answer.
+
+**Counting once.** A merged result cannot be taken apart, so a report counts whole or not at all. Merging each hedge as it
+arrives would be a mistake: a node with one large partition and five small ones lags, the five are quickly redone elsewhere, and its own
+report then overlaps them and must be thrown away. So a report stays unmerged while a rival is under way.
+
+**What failed.** At first any call was also hedged after 5 s, in case it had been lost, and abandoned when the planner's patience
+ran out. With k = 100,000 in four dimensions, on cores that were overloaded eightfold, every node took longer than that. Each survey was
+doubled, abandoned, and started again behind its own remains, and after 41 s the plan was refused for 23 "unavailable"
+partitions, all of them healthy. Now no call lags until another has ended, and patience limits only how long the root looks for
+a replica: one that is alive and at work gets two minutes more. That run has not been repeated; a test holds both rules.
+
+**On real processes.** A five-second plan of 2,000 sites over 5 million courier drops, on six nodes; single runs, on 16 cores
+overloaded fivefold, so the factors say little.
+
+| Fault | Wait | Factor |
+|---|---|---|
+| None | 5.2 s | 1.136 |
+| A data node paused at 1 s | 5.2 s | 1.101 |
+| A data node paused at 4.5 s, so that the final pin waits for an election | 6.7 s | 1.140 |
+| The catalog's leader paused at 4.5 s | 7.5 s | 1.123 |
+| The planner paused at 1 s | 8.5 s | 1.146 |
+| The planner killed at 4.5 s | 8.5 s | 1.177 |
+
+**A successor needs time.** It first got what was left, and at least 1.5 s. The dead planner had also led partitions, the election
+took all of that, and the plan came on time with a factor of 1.996. It now gets back up to 3.5 s. It still starts afresh: handing it
+the dead planner's draft would be better, and is not built.
