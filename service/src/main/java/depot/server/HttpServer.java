@@ -51,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
     server.setErrorHandler(HttpServer::refuseMalformed);
     try {
       server.start();
+      HeaderDeadline.enforceOn(connector);
     } catch (Exception e) {
       close();
       throw new IOException("cannot listen on %s: %s".formatted(address, e.getCause()), e);

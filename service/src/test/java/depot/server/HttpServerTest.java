@@ -132,7 +132,7 @@ class HttpServerTest {
 
   @Test
   void slowClientsHoldNoRoomAndAreSentAway() throws IOException {
-    var slow = new ArrayList<Socket>();
+    var slow = new ArrayList<>(List.of(open("GET /echo/a HTTP/1.1\r\nHo"), open("GE")));
     for (int i = 0; i < 50; i++) {
       slow.add(open(head("PUT /large", TOKEN, "Content-Length: " + LIMIT) + "a few bytes"));
     }

@@ -26,7 +26,7 @@ class RepairIT {
 
   @Test
   void aDeadNodeIsReplacedStandsDownOnItsReturnAndCanBeRemoved() throws IOException {
-    try (var cluster = TestCluster.up(directory, 4, PARTITIONS, "--", "--repair-after", "5")) {
+    try (var cluster = TestCluster.up(directory, 4, PARTITIONS, "--", "--repair-after", "8")) {
       var deliveries = new Deliveries(cluster, PARTITIONS);
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
