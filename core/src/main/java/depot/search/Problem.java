@@ -1,12 +1,22 @@
 package depot.search;
 
+import depot.geometry.Points;
 import depot.geometry.Space;
 
 /// The k-center problem that both searches work on.
-public record Problem(Space space, int k, Siting siting) {
+///
+/// @param k the number of new sites
+/// @param fixed depots that exist already. They serve drops as sites do, but never move, and are in
+///   no [Layout]: an [Auditor] adds them by itself.
+public record Problem(Space space, int k, Siting siting, Points fixed) {
   public Problem {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, not " + k);
     }
+  }
+
+  /// With no fixed depots.
+  public Problem(Space space, int k, Siting siting) {
+    this(space, k, siting, Points.of(space));
   }
 }

@@ -33,7 +33,7 @@ final class CoverSearch {
       SplittableRandom own = random.split();
       Placer placer =
           switch (siting) {
-            case Siting.Anywhere _ -> new AngularSweep(known.space(), own);
+            case Siting.Anywhere _, Siting.Among _ -> new AngularSweep(known.space(), own);
             case Siting.AtDrops _ -> new DropScan(known, own);
           };
       threads.add(new Breakout(cover, placer, culprits, own));

@@ -149,6 +149,7 @@ final class Descent {
   private Points locate() {
     return switch (problem.siting()) {
       case Siting.Anywhere _ -> Arrows.pack(sites).locate(problem.space());
+      case Siting.Among among -> among.nearestTo(Arrows.pack(sites));
       case Siting.AtDrops _ -> {
         var drops = new Points.Builder(problem.space(), sites.length);
         crew.map(sites.length, site -> known.nearest(sites[site]))

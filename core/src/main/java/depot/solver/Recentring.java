@@ -100,6 +100,8 @@ public final class Recentring {
         switch (siting) {
           case Siting.Anywhere _ -> new Vectors(middle.length, middle).locate(space).coordinates();
           case Siting.AtDrops _ -> points.at(extreme(middle, members, -1));
+          case Siting.Among among ->
+              among.nearestTo(new Vectors(middle.length, middle)).coordinates();
         };
     // Chords within a millionth of the embedding's error say nothing about which is better.
     boolean trusted = Math.sqrt(before) > 1e6 * space.embeddingError();

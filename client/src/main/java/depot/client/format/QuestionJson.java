@@ -50,6 +50,7 @@ public final class QuestionJson {
         switch (question.siting()) {
           case Siting.Anywhere() -> "anywhere";
           case Siting.AtDrops() -> "drops";
+          case Siting.Among _ -> "candidates";
         };
     ObjectNode tree =
         Fields.JSON
