@@ -19,7 +19,7 @@ hold three partitions **and** the catalog. "Private" leaves out mapped files, wh
 
 So the target is met apart from mapped files, and only just missed with them once the compiler has seen the heartbeats. Native
 memory tracking showed where the first 70 MiB were: Netty keeps a chunk for each thread that ever wrote. What is left is mostly
-classes: 14,000 of them, in 40 MiB of metaspace and 8 of symbols, against 14 MiB of live heap.
+classes: 9,000 of them, in 40 MiB of metaspace and 8 of symbols, against 14 MiB of live heap.
 
 **Both compilers stay.** C1 alone is the smallest, but audits, sorting and digests run on data nodes. C2 alone would leave the
 first plan after a restart to the interpreter. Neither was timed. **The archive was left out:** it would save 30 MiB a node where
@@ -38,7 +38,7 @@ The larger young generation is clearly faster, and never given back: it would ad
 plentiful, `DEPOT_JAVA_OPTIONS='-Xms60m -Xmn48m'` takes it. Half a minute after that load a node was still at 168 to 187 MiB
 private, so the idle figure holds for a fresh node and not for one that has just worked.
 
-**Planners** use G1 and up to half the machine's memory. With G1's own choice of 32 MiB regions one idled at 378 to 422 MiB; with
+**Planners** use G1 and half the machine's memory, up to 16 GiB. With G1's own choice of 32 MiB regions one idled at 378 to 422 MiB; with
 2 MiB regions and the collection when quiet, at 169 to 190. It peaked near 1 GiB during that plan.
 
 **Not met yet:** an idle node uses 6 to 8% of a core in its first minutes, in the compilers and

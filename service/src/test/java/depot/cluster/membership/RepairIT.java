@@ -2,12 +2,14 @@ package depot.cluster.membership;
 
 import static depot.cluster.TestCluster.depot;
 import static depot.cluster.TestCluster.succeed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.client.Connection;
+import depot.client.Request;
 import depot.cluster.TestCluster;
 import depot.cluster.membership.ClusterStatus.Copy;
-import depot.cluster.membership.ClusterStatus.Group;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,18 +22,18 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /// The cluster changes shape, by itself and at an operator's word, and loses nothing.
 @Execution(ExecutionMode.CONCURRENT)
 class RepairIT {
-  private static final int PARTITIONS = 4;
+  private static final int PARTITIONS = 5;
 
   @TempDir Path directory;
 
   @Test
   void aDeadNodeIsReplacedStandsDownOnItsReturnAndCanBeRemoved() throws IOException {
-    try (var cluster = TestCluster.up(directory, 4, PARTITIONS, "--", "--repair-after", "8")) {
+    try (var cluster = TestCluster.up(directory, 5, PARTITIONS, "--", "--repair-after", "8")) {
       var deliveries = new Deliveries(cluster, PARTITIONS);
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
-      // It is a seed, and holds the catalog.
+      // It is a seed, and holds the catalog, which no other machine can take from it.
       cluster.kill("node-00");
       deliveries.saveRound();
       cluster.awaitStatus(status -> assertThreeCopiesWithout("node-00", status));
@@ -49,6 +51,8 @@ class RepairIT {
       succeed("admin", "activate", "node-00", "--url", cluster.url().toString());
       cluster.awaitStatus(
           status -> assertThat(status.nodes()).allMatch(node -> node.replicas() == 3));
+      cluster.awaitStatus(
+          status -> assertThat(status.catalog().replicas()).hasSize(5).allMatch(Copy::caughtUp));
 
       succeed("admin", "remove", "node-01", "--url", cluster.url().toString());
       cluster.awaitStatus(status -> assertThreeCopiesWithout("node-01", status));
@@ -59,10 +63,7 @@ class RepairIT {
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
-      TestCluster.Run noRoom =
-          depot("admin", "drain", "node-02", "--url", cluster.url().toString());
-      assertThat(noRoom.exitCode()).isEqualTo(1);
-      assertThat(noRoom.err()).contains("add a node first");
+      assertIngestionNeedsNoCatalog(cluster);
     }
   }
 
@@ -74,6 +75,10 @@ class RepairIT {
       String url = cluster.url().toString();
       assertThat(depot("admin", "lost", "node-02", "--accept-risk", "--url", url).err())
           .contains("is answering");
+
+      TestCluster.Run noRoom = depot("admin", "drain", "node-02", "--url", url);
+      assertThat(noRoom.exitCode()).isEqualTo(1);
+      assertThat(noRoom.err()).contains("add a node first");
 
       cluster.kill("node-01", "node-02");
       cluster.start("node-01");
@@ -95,12 +100,33 @@ class RepairIT {
     }
   }
 
-  private static void assertThreeCopiesWithout(String node, ClusterStatus status) {
-    List<Group> groups =
-        Stream.concat(Stream.of(status.catalog()), status.partitions().stream()).toList();
-    for (Group group : groups) {
-      assertThat(group.state()).as("%s", group).isEqualTo("healthy");
-      assertThat(group.replicas()).extracting(Copy::node).hasSize(3).doesNotContain(node);
+  /// Two replicas of a partition are a majority of it, but not of a catalog of four.
+  private static void assertIngestionNeedsNoCatalog(TestCluster cluster) throws IOException {
+    cluster.awaitStatus(status ->
+        assertThat(status.partitions()).allMatch(group -> group.state().equals("healthy")));
+    List<String> kept = cluster.replicas(0).subList(0, 2);
+    cluster.kill(
+        cluster.nodes().stream().filter(node -> !kept.contains(node)).toArray(String[]::new));
+    cluster.awaitStatus(status -> assertThat(status.catalog().state()).isEqualTo("unavailable"));
+    try (Connection connection = cluster.connect()) {
+      byte[] csv = "lat,lon\n1,2\n".getBytes(UTF_8);
+      assertThat(
+              connection
+                  .send(Request.of("PUT", "/v1/partitions/0/batches/last", "text/csv", csv))
+                  .statusCode())
+          .isEqualTo(200);
     }
+  }
+
+  private static void assertThreeCopiesWithout(String node, ClusterStatus status) {
+    assertThat(status.partitions()).allSatisfy(group -> assertThat(group.replicas()).hasSize(3));
+    assertThat(Stream.concat(Stream.of(status.catalog()), status.partitions().stream()))
+        .allSatisfy(group -> {
+          assertThat(group.state()).isEqualTo("healthy");
+          assertThat(group.replicas())
+              .extracting(Copy::node)
+              .hasSizeGreaterThan(2)
+              .doesNotContain(node);
+        });
   }
 }
