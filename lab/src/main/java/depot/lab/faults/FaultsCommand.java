@@ -9,6 +9,7 @@ import depot.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -87,6 +88,8 @@ public final class FaultsCommand implements Callable<Integer> {
       Findings found = next.get().run(home);
       System.out.printf("%n%s%n%s%n", next.get(), found);
       if (found.violations().isEmpty()) {
+        Path log = home.resolveSibling(home.getFileName() + ".log");
+        Files.move(home.resolve("faults.log"), log, StandardCopyOption.REPLACE_EXISTING);
         Directories.delete(home);
       } else {
         Files.write(

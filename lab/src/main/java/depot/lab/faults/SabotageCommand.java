@@ -49,7 +49,7 @@ public final class SabotageCommand implements Callable<Integer> {
     Path home = directory.resolve(bug.toString());
     Directories.delete(home);
     Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors());
-    var variant = new Variant(false, Optional.of(bug));
+    var variant = new Variant(true, Optional.of(bug));
     Findings found =
         new Trial(seed, 3, 4, Space.GEO, variant, pace, Collections.nCopies(rounds, bug.exposure()))
             .run(home);

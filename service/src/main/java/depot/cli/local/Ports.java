@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 /// Finds runs of free ports on loopback.
 public final class Ports {
   /// Below the range from which the system takes the ports of outgoing connections, or one of those
-  /// could take a node's port while the node is down.
-  private static final int LOWEST = 10_000;
+  /// could take a node's port while the node is down. That range may begin at 16,384.
+  private static final int LOWEST = 3_000;
 
-  private static final int HIGHEST = 32_000;
+  private static final int HIGHEST = 16_000;
   private static final int ATTEMPTS = 200;
 
   private Ports() {}

@@ -32,6 +32,10 @@ public final class Checker {
             new PlanCheck(history, saved, sightings)
                 .run(Optional.ofNullable(certificates.get(sightings.getFirst().plan().id()))))
         .forEachOrdered(violations::addAll);
+    history.exchanges().stream()
+        .filter(exchange -> exchange.status() == 500)
+        .map(error -> Promise.NEVER_WRONG.broken("%s hit a bug: %s", error, error.response()))
+        .forEach(violations::add);
     return new Verdict(
         history.exchanges().size(),
         saved.count(),

@@ -12,7 +12,8 @@ public enum Promise {
   NOTHING_OMITTED,
   /// No client sees older data after any has seen newer.
   NEVER_BACK,
-  /// A sound request is served, delayed or refused for now; an unsound one is never served.
+  /// A sound request is served, delayed or refused for now, and an unsound one never served. None
+  /// meets an internal error, which is how a node reports a broken invariant of its own.
   NEVER_WRONG,
   /// Within 60 s of the last fault, every group takes writes and every replica has caught up.
   RECOVERS;

@@ -38,6 +38,7 @@ public final class Load implements AutoCloseable {
   private final Writers writers;
   private final Planners planners;
   private final Pace pace;
+  private final Semaphore smallPlans = new Semaphore(MOST_PLANS_AT_ONCE);
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -82,6 +83,18 @@ public final class Load implements AutoCloseable {
     Request batch = writers.extra(partition, 1, nextRandom());
     threads.execute(() -> clients.send(node, batch));
     threads.execute(() -> planners.readLatest(node, ""));
+  }
+
+  /// Has one node asked for a small plan, unless many such are under way. Returns at once.
+  public void askForPlan(URI node) {
+    if (smallPlans.tryAcquire()) {
+      spawn(
+          threads,
+          (_, random) -> planners.planSmall(node, random),
+          0,
+          nextRandom(),
+          smallPlans::release);
+    }
   }
 
   /// Writes a new batch to every partition, and says if one takes none in time.

@@ -47,6 +47,10 @@ final class Planners {
     return ask(node, question(farDrops.planted() + 40, seconds), random);
   }
 
+  void planSmall(URI node, RandomGenerator random) {
+    ask(node, question(3, 0), random);
+  }
+
   void readLatest(RandomGenerator random) {
     var query = new StringJoiner("&", "?", "").setEmptyValue("");
     if (random.nextInt(5) == 0) {

@@ -1,31 +1,44 @@
 package depot.lab.faults.nemesis;
 
+import static depot.lab.faults.rig.Network.Ports.REPLICATION;
+
+import depot.cluster.membership.ClusterStatus.Group;
 import depot.lab.faults.rig.Link;
 import depot.lab.faults.rig.Machine;
-import depot.lab.faults.rig.Network.Ports;
+import depot.lab.faults.rig.Network;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 
 /// Schedules in which a leader is deposed without knowing it, and is asked for the latest. Ratis's
 /// own linearizable reads return stale data in the first two.
 final class ExLeaders {
-  private static final Duration PESTERING = Duration.ofMillis(40);
+  private static final Duration PESTERING = Duration.ofMillis(100);
 
   private ExLeaders() {}
 
+  /// A leader steps down when replies stop. So its followers' last replies come late, one after the
+  /// other, and it outlives its term by a second or two. Meanwhile the next one takes writes.
   static void partitioned(Scene scene) throws InterruptedException {
-    Cast cast = scene.announce("partitioned-ex-leader", Cast.of(scene, scene.status().catalog()));
-    List<Machine> leader = List.of(cast.leader());
-    // The last replies come late, so that the leader outlives its term by as much as it can.
-    var late = Link.slow(Duration.ofSeconds(1));
+    Machine catalogLeader = scene.leaderOf(scene.status().catalog());
+    Group group =
+        scene.shuffled(scene.status().partitions()).stream()
+            .min(Comparator.comparing(it -> scene.leaderOf(it).equals(catalogLeader)))
+            .orElseThrow();
+    Cast cast = scene.announce("partitioned-ex-leader", Cast.of(scene, group));
+    Network network = scene.rig().network();
+    List<Machine> followers = scene.allBut(cast.a());
     try (var _ =
-        scene.rig().network().impair(scene.allBut(leader), leader, Ports.REPLICATION, late)) {
-      scene.waitSeconds(0.5, 1);
-      try (var _ =
-          scene.rig().network().impair(leader, scene.allBut(leader), Ports.REPLICATION, Link.CUT)) {
-        for (int request = 0; request < 100; request++) {
-          scene.load().pester(cast.leader().url(), cast.partition());
+            network.impair(followers, cast.a(), REPLICATION, Link.slow(Duration.ofSeconds(1)));
+        var _ = network.impair(cast.c(), cast.a(), REPLICATION, Link.slow(Duration.ofSeconds(2)))) {
+      scene.waitSeconds(0.1, 0.2);
+      try (var _ = network.impair(cast.a(), followers, REPLICATION, Link.CUT)) {
+        for (int request = 0; request < 40; request++) {
+          for (Machine member : List.of(cast.leader(), cast.b(), cast.c().getFirst())) {
+            scene.load().pester(member.url(), cast.partition());
+          }
+          scene.load().askForPlan(cast.leader().url());
           Thread.sleep(PESTERING);
         }
       }

@@ -88,8 +88,10 @@ public final class Nemesis {
     }
     recoveries.add(Duration.ofNanos(System.nanoTime() - startNanos));
     tally.note(
-        healthy.isPresent()
-            ? "recovered in %.1f s".formatted(recoveries.getLast().toMillis() / 1e3)
-            : "not recovered");
+        "%s in %.1f s, after waiting for %s"
+            .formatted(
+                healthy.isPresent() ? "recovered" : "NOT recovered",
+                recoveries.getLast().toMillis() / 1e3,
+                recovery.lastTrouble()));
   }
 }

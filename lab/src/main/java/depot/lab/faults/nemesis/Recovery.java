@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
 
 /// The rule for when faults end: within 60 s every partition takes a write, a complete plan is
 /// published, and every replica of every group has caught up. The traffic goes on meanwhile.
@@ -25,7 +26,8 @@ public final class Recovery {
 
   private static final Duration POLL = Duration.ofMillis(400);
 
-  /// The catalog has no version to compare, and under traffic a follower is seldom quite level.
+  /// The catalog has no version to compare, and under traffic every follower lacks the entries in
+  /// flight. So each must come this near to the foremost, while plans are being published.
   private static final long MOST_CATALOG_LAG = 4;
 
   private final Connection operator;
@@ -36,6 +38,8 @@ public final class Recovery {
   private final Map<Integer, Long> dueVersions = new HashMap<>();
 
   private Optional<ClusterStatus> healthy = Optional.empty();
+
+  private String lastTrouble = "nothing";
 
   /// The time runs from now.
   public Recovery(Connection operator, Load load) {
@@ -53,6 +57,11 @@ public final class Recovery {
         .or(() -> noWrite);
   }
 
+  /// What was the last to come right.
+  String lastTrouble() {
+    return lastTrouble;
+  }
+
   /// The status that showed every replica caught up, if one did.
   Optional<ClusterStatus> healthy() {
     return healthy;
@@ -61,9 +70,11 @@ public final class Recovery {
   private Optional<String> awaitNo(Supplier<Optional<String>> trouble) throws InterruptedException {
     Optional<String> last = trouble.get();
     while (last.isPresent() && System.nanoTime() < endNanos) {
+      lastTrouble = last.get();
       Thread.sleep(POLL);
       last = trouble.get();
     }
+    lastTrouble = last.orElse(lastTrouble);
     return last.or(
         () -> Optional.of("only just recovered").filter(_ -> System.nanoTime() > endNanos));
   }
@@ -78,7 +89,8 @@ public final class Recovery {
       List<ClusterStatus.Node> nodes =
           status.nodes().stream().filter(node -> !node.state().equals("ready")).toList();
       if (!groups.isEmpty() || !nodes.isEmpty() || !status.state().equals("healthy")) {
-        return Optional.of("%s, %s, %s".formatted(status.state(), groups, nodes));
+        return Optional.of(
+            status.state() + " " + JsonMapper.shared().writeValueAsString(List.of(groups, nodes)));
       }
       healthy = Optional.of(status);
       return Optional.empty();
@@ -92,7 +104,8 @@ public final class Recovery {
       return false;
     }
     if (group.partition().isEmpty()) {
-      return group.replicas().stream().allMatch(copy -> copy.lag().orElse(0L) <= MOST_CATALOG_LAG);
+      var lags = group.replicas().stream().flatMap(copy -> copy.lag().stream()).sorted().toList();
+      return lags.isEmpty() || lags.getLast() - lags.getFirst() <= MOST_CATALOG_LAG;
     }
     group.version().ifPresent(version -> dueVersions.putIfAbsent(group.partition().get(), version));
     long due = dueVersions.getOrDefault(group.partition().get(), Long.MAX_VALUE);

@@ -66,7 +66,8 @@ public final class Dials {
     fillDisk(-1);
   }
 
-  /// Freezes the process just before its `step`th change to paths that contain `pathPart`.
+  /// Freezes the process just before its `step`th creation, write, sync or renaming of new files
+  /// whose paths contain `pathPart`.
   public void arm(String pathPart, int step) {
     disarm();
     shared.put(TRAP, Arrays.copyOf(pathPart.getBytes(UTF_8), DETOURS - TRAP - 1));

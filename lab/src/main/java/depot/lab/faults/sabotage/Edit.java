@@ -4,6 +4,8 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -52,6 +54,18 @@ sealed interface Edit {
         return false;
       }
       code.loadConstant(instead);
+      return true;
+    }
+  }
+
+  /// Makes every two longs compare as equal, which silences a check that they are.
+  record Agreement(String className, String method) implements Edit {
+    @Override
+    public boolean replace(CodeBuilder code, CodeElement element) {
+      if (!(element instanceof Instruction instruction && instruction.opcode() == Opcode.LCMP)) {
+        return false;
+      }
+      code.pop2().pop2().iconst_0();
       return true;
     }
   }

@@ -19,7 +19,7 @@ public enum Sabotage {
 
   /// Guard 2: a leader answers pins and `latest` from its own state.
   NO_READ_THROUGH_LOG(
-      Schedule.PAUSED_EX_LEADER,
+      Schedule.PARTITIONED_EX_LEADER,
       Set.of(Promise.NEVER_BACK, Promise.INCLUDED),
       new Edit.Call("depot.cluster.partition.Hosted", "submit", "submit", "readLocally"),
       new Edit.Call("depot.cluster.catalog.CatalogClient", "answer", "submit", "readLocally")),
@@ -49,17 +49,20 @@ public enum Sabotage {
           "force",
           "syncLater")),
 
-  /// Now and then a merge keeps a child's coverage and forgets its summary.
+  /// Now and then a merge keeps a child's coverage and forgets its summary. The planner's own check
+  /// of the counts would refuse such a plan, so it is silenced here and below.
   DROPPED_SUMMARY(
       Schedule.STORM,
       Set.of(Promise.EXACT),
-      new Edit.Call("depot.plan.Survey", "merge", "combine", "dropOne")),
+      new Edit.Call("depot.plan.Survey", "merge", "combine", "dropOne"),
+      new Edit.Agreement("depot.plan.Assessment", "exact")),
 
   /// Now and then a merge adds a child's summary twice.
   DOUBLED_SUMMARY(
       Schedule.STORM,
       Set.of(Promise.EXACT),
-      new Edit.Call("depot.plan.Survey", "merge", "combine", "doubleOne"));
+      new Edit.Call("depot.plan.Survey", "merge", "combine", "doubleOne"),
+      new Edit.Agreement("depot.plan.Assessment", "exact"));
 
   final List<Edit> edits;
   private final Schedule exposure;

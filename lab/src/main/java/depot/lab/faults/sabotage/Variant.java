@@ -12,7 +12,8 @@ import java.util.Optional;
 /// The program that the nodes of one run execute: the shipped jar, behind some edited classes.
 ///
 /// @param hasty checkpoints and log files are a small part of their usual size, so that minutes of
-///   light load flush, merge, trim and copy as often as hours of heavy load would
+///   light load flush, merge, trim and copy as often as hours of heavy load would; and the JVM
+///   skips its second compiler, which would spend more time on each restart than the node does
 public record Variant(boolean hasty, Optional<Sabotage> sabotage) {
   static final String REPLICATION = "depot.cluster.replication.";
 
@@ -38,6 +39,9 @@ public record Variant(boolean hasty, Optional<Sabotage> sabotage) {
     }
     int jar = shipped.indexOf("-jar");
     var command = new ArrayList<>(shipped.subList(0, jar));
+    if (hasty) {
+      command.add("-XX:TieredStopAtLevel=1");
+    }
     command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(List.of("-cp", directory + File.pathSeparator + shipped.get(jar + 1)));
     command.add("depot.cli.Main");

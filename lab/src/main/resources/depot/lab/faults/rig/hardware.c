@@ -222,13 +222,14 @@ int ftruncate64(int fd, off64_t size) {
 
 static int open_on_disk(const char *path, int flags, int mode) {
   int writes = (flags & O_ACCMODE) != O_RDONLY, is_new = (flags & O_CREAT) && access(path, F_OK);
-  step_on_trap(writes && is_trapped(path));
+  int trapped = is_new && is_trapped(path);
+  step_on_trap(trapped);
   if (is_new && dials->free_bytes == 0) return no_space();
   if (is_new) note_creation(path);
   int fd = REAL(open64)(path, writes ? (flags & ~O_ACCMODE & ~O_TRUNC) | O_RDWR : flags, mode);
   if (fd < 0) return fd;
   if (fd >= MOST_FILES) fail();
-  files[fd] = (typeof(*files)){1, !!(flags & O_DSYNC), 1, is_trapped(path)};
+  files[fd] = (typeof(*files)){1, !!(flags & O_DSYNC), 1, trapped};
   if (is_new) forget_notes(fd, 0);  // They would be of an earlier file with this inode.
   if (writes && (flags & O_TRUNC)) resize(fd, 0);
   return fd;
@@ -262,8 +263,7 @@ int fdatasync(int fd) {
   return is_disk_file(fd) ? sync_file(fd, files[fd].resized) : REAL(fdatasync)(fd);
 }
 
-#define NAME(path, notes, call) \
-  on_disk(path) ? LOCKED((step_on_trap(is_trapped(path)), notes, call)) : call
+#define NAME(path, notes, call) on_disk(path) ? LOCKED((notes, call)) : call
 
 int mkdir(const char *path, mode_t mode) {
   return NAME(path, note_creation(path), REAL(mkdir)(path, mode));
@@ -273,9 +273,14 @@ int link(const char *from, const char *to) {
   return NAME(to, note_creation(to), REAL(link)(from, to));
 }
 
+static void note_renaming(const char *from, const char *to) {
+  step_on_trap(is_trapped(from));
+  note_removal(to);
+  if (!access(from, F_OK)) note_move(to, from);
+}
+
 int rename(const char *from, const char *to) {
-  return NAME(from, (note_removal(to), access(from, F_OK) ? (void)0 : note_move(to, from)),
-              REAL(rename)(from, to));
+  return NAME(from, note_renaming(from, to), REAL(rename)(from, to));
 }
 
 int unlink(const char *path) { return NAME(path, note_removal(path), REAL(unlink)(path)); }

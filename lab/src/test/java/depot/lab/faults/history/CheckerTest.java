@@ -63,6 +63,11 @@ class CheckerTest {
   }
 
   @Test
+  void findsAnInternalError() {
+    assertThat(story.get("latest", 500, "{}").broken()).containsExactly(NEVER_WRONG);
+  }
+
+  @Test
   void findsAPlanThatLacksAnAcknowledgedBatch() {
     assertThat(story.ask(story.plan(1, 1, 2)).broken()).containsExactly(INCLUDED);
   }

@@ -1,0 +1,72 @@
+package depot.lab.faults;
+
+import static depot.lab.faults.nemesis.Schedule.BLACKOUT;
+import static depot.lab.faults.nemesis.Schedule.BLACKOUT_OLD_DISK;
+import static depot.lab.faults.nemesis.Schedule.DURING_COMPACTION;
+import static depot.lab.faults.nemesis.Schedule.DURING_MEMBERSHIP_CHANGE;
+import static depot.lab.faults.nemesis.Schedule.DURING_SNAPSHOT_INSTALLATION;
+import static depot.lab.faults.nemesis.Schedule.OLD_COPY;
+import static depot.lab.faults.nemesis.Schedule.PAUSED_EX_LEADER;
+import static depot.lab.faults.nemesis.Schedule.STORM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Space;
+import depot.lab.faults.history.Promise;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.load.Pace;
+import depot.lab.faults.nemesis.Schedule;
+import depot.lab.faults.sabotage.Sabotage;
+import depot.lab.faults.sabotage.Variant;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The short run of the fault suite. `lab/run faults` is the long one.
+///
+/// If this fails, fix the system: leave the seed, the pace and the limits alone, and don't run it
+/// again until it passes.
+@EnabledOnOs(OS.LINUX)
+class FaultsIT {
+  private static final long SEED = 1;
+  private static final Pace PACE = Pace.forCores(Runtime.getRuntime().availableProcessors());
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void everyPromiseHoldsUnderFaults() throws IOException, InterruptedException {
+    List<Schedule> rounds =
+        List.of(
+            OLD_COPY,
+            PAUSED_EX_LEADER,
+            DURING_COMPACTION,
+            DURING_SNAPSHOT_INSTALLATION,
+            DURING_MEMBERSHIP_CHANGE,
+            BLACKOUT_OLD_DISK,
+            STORM);
+    var variant = new Variant(true, Optional.empty());
+
+    Findings found = new Trial(SEED, 4, 5, Space.GEO, variant, PACE, rounds).run(directory);
+
+    System.out.println(found);
+    assertThat(found.violations()).as("see %s", directory).isEmpty();
+    assertThat(found.plans()).isGreaterThan(rounds.size());
+  }
+
+  @Test
+  void aPlantedBugIsFound() throws IOException, InterruptedException {
+    var variant = new Variant(true, Optional.of(Sabotage.ACKNOWLEDGE_BEFORE_SYNC));
+
+    Findings found =
+        new Trial(SEED, 3, 4, Space.EUCLIDEAN_2, variant, PACE, List.of(BLACKOUT, BLACKOUT))
+            .run(directory);
+
+    assertThat(found.violations()).map(Violation::promise).contains(Promise.SAVED_ONCE);
+  }
+}
