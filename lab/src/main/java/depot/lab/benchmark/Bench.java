@@ -19,6 +19,7 @@ import depot.verify.Verifier;
 import depot.workload.Traffic;
 import depot.workload.Workload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,13 +105,18 @@ final class Bench implements AutoCloseable {
     return ClusterStatus.fetch(connection);
   }
 
-  /// SIGKILL. The result is the moment at which it was sent.
-  CompletableFuture<Long> killAfter(double seconds, String node) {
-    ProcessHandle process = Optional.ofNullable(Processes.running(roster).get(node)).orElseThrow();
+  /// Sends a node a signal, such as `KILL`. The result is the moment at which it went.
+  CompletableFuture<Long> signalAfter(double seconds, String signal, String node) {
+    long pid = Optional.ofNullable(Processes.running(roster).get(node)).orElseThrow().pid();
+    var kill = new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid));
     return CompletableFuture.supplyAsync(
         () -> {
-          process.destroyForcibly();
-          return System.nanoTime();
+          try {
+            kill.start().onExit().join();
+            return System.nanoTime();
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
         },
         CompletableFuture.delayedExecutor((long) (seconds * 1e3), TimeUnit.MILLISECONDS));
   }

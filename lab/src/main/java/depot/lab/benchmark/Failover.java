@@ -48,6 +48,9 @@ public final class Failover implements Callable<Integer> {
   @Option(names = "--kills")
   private int kills = 16;
 
+  @Option(names = "--pause", description = "Freezes instead: like a power cut, it tells nobody.")
+  private boolean pause;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var bench = new Bench(setting, setting.seed)) {
@@ -82,11 +85,15 @@ public final class Failover implements Callable<Integer> {
     for (int kill = 0; kill < kills; kill++) {
       ClusterStatus status = bench.status();
       String node = status.nodes().get(kill % status.nodes().size()).id();
-      var killing = bench.killAfter(random.nextDouble() * setting.seconds, node);
+      var killing =
+          bench.signalAfter(random.nextDouble() * setting.seconds, pause ? "STOP" : "KILL", node);
       Timed plan = bench.plan(setting.seconds);
       long atNanos = killing.join();
       deaths.add(new Death(node, partitionsOf(node, status), atNanos, plan));
       Thread.sleep(AFTERMATH.minusNanos(System.nanoTime() - atNanos));
+      if (pause) {
+        bench.signalAfter(0, "CONT", node).join();
+      }
       bench.revive();
     }
     return deaths;

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -71,8 +72,8 @@ final class LiveTraffic implements AutoCloseable {
           room.release();
         });
       }
-    } catch (InterruptedException interruption) {
-      Thread.currentThread().interrupt();
+    } catch (InterruptedException | RejectedExecutionException abandoned) {
+      // The measurement has failed, and says why itself.
     }
   }
 

@@ -62,7 +62,7 @@ public final class MainBenchmark implements Callable<Integer> {
         if (withKill) {
           String victim = busiestDataNode(bench.status());
           print("killing %s in mid-plan", victim);
-          var _ = bench.killAfter(setting.seconds / 2, victim);
+          var _ = bench.signalAfter(setting.seconds / 2, "KILL", victim);
         }
         Timed best = bench.plan(setting.seconds);
         for (Timed timed : List.of(first, best)) {

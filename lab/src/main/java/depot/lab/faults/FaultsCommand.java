@@ -34,8 +34,8 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class FaultsCommand implements Callable<Integer> {
-  private static final int STORMS = 6;
-  private static final int NAMED_SCHEDULES = 6;
+  private static final int STORMS = 5;
+  private static final int NAMED_SCHEDULES = 7;
   private static final int CORES_PER_CLUSTER = 8;
 
   @Option(names = "--faults", description = "Starts trials until so many faults were injected...")

@@ -67,7 +67,7 @@ public final class LoadCommand implements Callable<Integer> {
     var violations = new ArrayList<Violation>();
     History history;
     try (var operator = new Connection(urls, secret, Duration.ofSeconds(5));
-        var clients = new Clients(urls, secret);
+        var clients = new Clients(() -> urls, secret);
         var load = loadFor(ClusterStatus.fetch(operator), clients);
         var _ = wrongClocks ? clients.distrustClocks() : null) {
       load.start();

@@ -52,7 +52,7 @@ record Trial(
     History history;
     try (var log = new PrintWriter(Files.newBufferedWriter(home.resolve("faults.log")), true);
         var rig = new Rig(home, command -> variant.command(command, classes), seed);
-        var clients = new Clients(rig.urls(), Optional.empty());
+        var clients = new Clients(rig::urls, Optional.empty());
         var load = new Load(clients, space, partitions, pace, seed)) {
       log.println(this);
       tally = new Tally(remark -> note(log, clients, remark));

@@ -40,6 +40,8 @@ final class SavedBatches {
     }
     history.exchanges().stream()
         .filter(exchange -> exchange.method().equals("PUT"))
+        // A 429 says that its request saved nothing, so it must explain no version.
+        .filter(exchange -> exchange.status() != 429)
         .collect(groupingBy(Exchange::target, LinkedHashMap::new, toList()))
         .values()
         .forEach(this::add);

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /// Plain HTTP that records every request and whatever came of it. Unlike depot's own client, it
@@ -46,10 +47,10 @@ public final class Clients implements AutoCloseable {
   private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
   private final Queue<History.Span> wrongClocks = new ConcurrentLinkedQueue<>();
   private final Map<String, String> responses = new ConcurrentHashMap<>();
-  private final List<URI> nodes;
+  private final Supplier<List<URI>> nodes;
   private final Optional<String> secret;
 
-  public Clients(List<URI> nodes, Optional<String> secret) {
+  public Clients(Supplier<List<URI>> nodes, Optional<String> secret) {
     this.nodes = nodes;
     this.secret = secret;
   }
@@ -59,7 +60,8 @@ public final class Clients implements AutoCloseable {
   }
 
   public URI anyNode(RandomGenerator random) {
-    return nodes.get(random.nextInt(nodes.size()));
+    List<URI> all = nodes.get();
+    return all.get(random.nextInt(all.size()));
   }
 
   /// One attempt. If the thread is interrupted, it counts as unanswered.

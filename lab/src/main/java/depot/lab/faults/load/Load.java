@@ -53,8 +53,10 @@ public final class Load implements AutoCloseable {
     seeds = new SplittableRandom(seed);
   }
 
-  /// Keeps up the pace until [#finish].
-  public void start() {
+  /// Keeps up the pace until [#finish]. A batch in each partition comes first, so that no plan can
+  /// be refused for want of drops.
+  public void start() throws InterruptedException {
+    var _ = probe(Duration.ofMinutes(1));
     repeat(
         pace.batchesPerSecond(),
         pace.mostUnsaved() * workload.partitions() + 1,

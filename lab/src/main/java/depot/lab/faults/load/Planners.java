@@ -36,6 +36,9 @@ final class Planners {
     ObjectNode question = question(k, random.nextInt(8) == 0 ? 0.5 : 0);
     question.put("allowPartial", random.nextBoolean()).put("fresh", random.nextInt(4) == 0);
     question.put("sites", random.nextInt(4) == 0 ? "drops" : "anywhere");
+    if (random.nextInt(8) == 0) {
+      question.put("oneRound", true).put("epsilon", 1);
+    }
     if (random.nextInt(4) == 0) {
       question.put("name", NAME);
     }

@@ -1,6 +1,5 @@
 package depot.lab.faults.nemesis;
 
-import depot.client.Request;
 import depot.lab.faults.rig.Machine;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,31 +55,14 @@ final class Ambushes {
   /// A node is drained. Whoever first records new members is struck, and then the order is revoked.
   static void duringMembershipChange(Scene scene) throws IOException, InterruptedException {
     List<Machine> all = scene.rig().machines();
-    Machine drained = scene.any(all);
     int step = 1 + scene.random().nextInt(8);
     all.forEach(machine -> machine.dials().arm("raft-meta.conf", step));
-    try {
-      rule(scene, drained, "drain");
-      scene.await(PATIENCE_SECONDS, () -> sprung(all).isPresent());
-      strike(scene, "during-membership-change", all);
-    } catch (IOException refused) {
-      scene.tally().note("  %s is not drained: %s".formatted(drained, refused.getMessage()));
-    }
-    scene.rig().restore();
-    scene.waitSeconds(1, 6);
-    scene.await(60, () -> activate(scene, drained));
-  }
-
-  /// A node stays away until its replicas are replaced, or nearly, and returns believing in them.
-  static void replacedNodeReturns(Scene scene) throws IOException, InterruptedException {
-    Machine victim = scene.any(scene.rig().machines());
-    scene.tally().inject("replaced-node-returns", victim);
-    try (var _ = scene.isolate(victim)) {
-      if (scene.random().nextBoolean()) {
-        victim.kill();
-      }
-      scene.waitSeconds(Nemesis.REPAIR_AFTER_SECONDS, Nemesis.REPAIR_AFTER_SECONDS + 8);
-    }
+    Moves.whileDraining(
+        scene,
+        _ -> {
+          scene.await(PATIENCE_SECONDS, () -> sprung(all).isPresent());
+          strike(scene, "during-membership-change", all);
+        });
   }
 
   private static void strike(Scene scene, String kind, List<Machine> armed)
@@ -110,19 +92,5 @@ final class Ambushes {
 
   private static Optional<Machine> sprung(List<Machine> armed) {
     return armed.stream().filter(machine -> machine.dials().sprung()).findFirst();
-  }
-
-  private static boolean activate(Scene scene, Machine machine) {
-    try {
-      rule(scene, machine, "activate");
-      return true;
-    } catch (IOException notYet) {
-      return false;
-    }
-  }
-
-  private static void rule(Scene scene, Machine machine, String ruling) throws IOException {
-    String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), ruling);
-    scene.rig().operator().send(Request.of("POST", path, "application/json", new byte[0]));
   }
 }

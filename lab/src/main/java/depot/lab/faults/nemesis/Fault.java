@@ -164,6 +164,7 @@ enum Fault {
   /// Bits rot under a running node as well as a stopped one.
   private static void flippedBits(Scene scene, Machine victim)
       throws IOException, InterruptedException {
+    scene.await(10, victim.disk()::holdsReplicas);
     boolean running = scene.random().nextBoolean();
     if (running) {
       victim.pause();

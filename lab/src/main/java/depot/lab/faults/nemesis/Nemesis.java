@@ -2,6 +2,7 @@ package depot.lab.faults.nemesis;
 
 import static depot.lab.faults.history.Promise.RECOVERS;
 
+import depot.client.ClusterException;
 import depot.cluster.membership.ClusterStatus;
 import depot.lab.faults.history.Violation;
 import depot.lab.faults.load.Load;
@@ -43,7 +44,11 @@ public final class Nemesis {
     recover();
     for (int round = 0; round < rounds.size() && healthy.isPresent(); round++) {
       tally.note("round %d: %s".formatted(round + 1, rounds.get(round)));
-      rounds.get(round).script.play(scene(healthy.get(), random.split()));
+      try {
+        rounds.get(round).script.play(scene(healthy.get(), random.split()));
+      } catch (ClusterException refusal) {
+        violations.add(RECOVERS.broken("the operator was refused: %s", refusal));
+      }
       recover();
     }
     return List.copyOf(violations);

@@ -22,7 +22,9 @@ public enum Schedule {
   DURING_COMPACTION(Ambushes::duringCompaction),
   DURING_SNAPSHOT_INSTALLATION(Ambushes::duringSnapshotInstallation),
   DURING_MEMBERSHIP_CHANGE(Ambushes::duringMembershipChange),
-  REPLACED_NODE_RETURNS(Ambushes::replacedNodeReturns);
+  REPLACED_NODE_RETURNS(Moves::replacedNodeReturns),
+  MACHINE_DESTROYED(Moves::machineDestroyed),
+  STORM_WHILE_MOVING(Moves::stormWhileMoving);
 
   interface Script {
     void play(Scene scene) throws IOException, InterruptedException;

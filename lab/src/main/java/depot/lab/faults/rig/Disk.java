@@ -22,6 +22,8 @@ public final class Disk {
     }
   }
 
+  private static final int FILES_OF_A_NEW_NODE = 10;
+
   private final Path root;
   private final Path backup;
   private final Unsynced unsynced;
@@ -64,6 +66,11 @@ public final class Disk {
   /// Loses only some unsynced writes, and part of one in each file.
   public void tearUnsynced(RandomGenerator random) throws IOException {
     unsynced.loseSome(random);
+  }
+
+  /// Whether there is more than the few files with which a node starts.
+  public boolean holdsReplicas() {
+    return FileTrees.files(root).size() > FILES_OF_A_NEW_NODE;
   }
 
   /// Flips one bit of any file, and says which. Logs end in a long run of zeros, which is spared.

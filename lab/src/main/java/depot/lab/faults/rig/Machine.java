@@ -44,8 +44,8 @@ public final class Machine {
     return URI.create(node.url());
   }
 
-  int raftPort() {
-    return node.raftPort();
+  Roster.Entry node() {
+    return node;
   }
 
   public Dials dials() {

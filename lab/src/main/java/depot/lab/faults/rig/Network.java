@@ -116,7 +116,7 @@ public final class Network implements AutoCloseable {
 
   private void addRoutes(Machine caller, Machine callee, long seed) throws IOException {
     for (Ports ports : List.of(Ports.CALLS, Ports.REPLICATION)) {
-      int port = ports == Ports.CALLS ? callee.url().getPort() : callee.raftPort();
+      int port = ports == Ports.CALLS ? callee.url().getPort() : callee.node().raftPort();
       routes.add(new Route(caller, callee, ports, port, new Relay(port, seed + routes.size())));
     }
   }

@@ -1,5 +1,6 @@
 package depot.lab.faults.rig;
 
+import depot.cli.local.Ports;
 import depot.cli.local.Roster;
 import depot.client.Connection;
 import java.io.IOException;
@@ -8,14 +9,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 
 /// A cluster of real processes whose disks, clocks and links can be made to fail.
 public final class Rig implements AutoCloseable {
-  private final List<Machine> machines = new ArrayList<>();
+  private final List<Machine> machines = new CopyOnWriteArrayList<>();
   private final Network network = new Network();
   private final Thread cleanUp = new Thread(() -> machines.forEach(Machine::kill));
+  private final UnaryOperator<List<String>> commands;
+  private final SplittableRandom random;
+  private final Path library;
   private final Connection operator;
 
   /// Takes over a stopped cluster, and starts it.
@@ -23,11 +31,11 @@ public final class Rig implements AutoCloseable {
   /// @param commands changes each node's command
   public Rig(Path directory, UnaryOperator<List<String>> commands, long seed)
       throws IOException, InterruptedException {
-    Path library = Hardware.compile(directory);
+    this.commands = commands;
+    random = new SplittableRandom(seed);
+    library = Hardware.compile(directory);
     for (Roster.Entry node : Roster.read(directory).nodes()) {
-      var machine = new Machine(node, commands.apply(node.command()), library, network);
-      network.connect(machine, machines, seed);
-      machines.add(machine);
+      install(node);
     }
     operator = new Connection(urls(), Optional.empty(), Duration.ofSeconds(5));
     Runtime.getRuntime().addShutdownHook(cleanUp);
@@ -55,6 +63,25 @@ public final class Rig implements AutoCloseable {
     return operator;
   }
 
+  /// A new machine, not yet started, with another's roles and a name, disk and ports of its own.
+  public Machine addLike(Machine model) throws IOException {
+    Roster.Entry old = model.node();
+    String id = old.id() + "b";
+    int port = Ports.freeRun(0, 2, Set.of(), random);
+    String dir = old.dir() + "b";
+    var command = new ArrayList<>(old.command());
+    Map.of("--id", id, "--machine", id, "--dir", dir, "--port", port, "--raft-port", port + 1)
+        .forEach((option, value) -> command.set(command.indexOf(option) + 1, value.toString()));
+    String url = "http://127.0.0.1:" + port;
+    return install(new Roster.Entry(id, url, port + 1, 0, dir, dir + ".log", command));
+  }
+
+  /// The machine is gone for good, and never answers again.
+  public void destroy(Machine machine) {
+    machine.kill();
+    machines.remove(machine);
+  }
+
   /// Ends every fault but the damage to disks.
   public void restore() throws IOException, InterruptedException {
     network.mend();
@@ -71,5 +98,12 @@ public final class Rig implements AutoCloseable {
     Runtime.getRuntime().removeShutdownHook(cleanUp);
     operator.close();
     network.close();
+  }
+
+  private Machine install(Roster.Entry node) throws IOException {
+    var machine = new Machine(node, commands.apply(node.command()), library, network);
+    network.connect(machine, machines, random.nextLong());
+    machines.add(machine);
+    return machine;
   }
 }

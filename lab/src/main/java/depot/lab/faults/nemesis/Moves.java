@@ -1,0 +1,84 @@
+package depot.lab.faults.nemesis;
+
+import depot.client.ClusterException;
+import depot.client.Request;
+import depot.lab.faults.rig.Machine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/// Schedules in which replicas move between machines.
+final class Moves {
+  private static final int MOST_ATTEMPTS = 12;
+
+  private Moves() {}
+
+  /// A node stays away until its replicas are replaced, or nearly, and returns believing in them.
+  static void replacedNodeReturns(Scene scene) throws InterruptedException {
+    Machine victim = scene.any(scene.rig().machines());
+    scene.tally().inject("replaced-node-returns", victim);
+    try (var _ = scene.isolate(victim)) {
+      if (scene.random().nextBoolean()) {
+        victim.kill();
+      }
+      scene.waitSeconds(Nemesis.REPAIR_AFTER_SECONDS, Nemesis.REPAIR_AFTER_SECONDS + 8);
+    }
+  }
+
+  /// A machine is gone for good, and another restarts and so waits for it. The operator declares it
+  /// lost, and adds a new one.
+  static void machineDestroyed(Scene scene) throws IOException, InterruptedException {
+    scene.tally().inject("machine-destroyed", scene.fragile());
+    scene.rig().destroy(scene.fragile());
+    Fault.KILL.strike(scene, scene.any(scene.rig().machines()));
+    scene.rig().addLike(scene.fragile()).start();
+    scene.waitSeconds(1, 5);
+    rule(scene, scene.fragile(), "lost?acceptRisk=true");
+  }
+
+  /// Disks go back while the members of their groups change.
+  static void stormWhileMoving(Scene scene) throws IOException, InterruptedException {
+    scene.fragile().disk().copy();
+    whileDraining(scene, Storm::rage);
+  }
+
+  /// Does nothing if there is no machine to spare.
+  static void whileDraining(Scene scene, Schedule.Script meanwhile)
+      throws IOException, InterruptedException {
+    List<Machine> all = scene.rig().machines();
+    Machine drained = scene.any(all);
+    try {
+      rule(scene, drained, "drain");
+    } catch (ClusterException refused) {
+      scene.tally().note("  %s is not drained: %s".formatted(drained, refused.getMessage()));
+      return;
+    }
+    scene.tally().note("  draining " + drained);
+    meanwhile.play(scene);
+    scene.rig().restore();
+    scene.waitSeconds(1, 6);
+    try {
+      rule(scene, drained, "activate");
+    } catch (IOException unanswered) {
+      scene.tally().note("  %s stays drained: %s".formatted(drained, unanswered.getMessage()));
+    }
+  }
+
+  /// Insists, as an operator would, until the order is taken or refused.
+  private static void rule(Scene scene, Machine machine, String ruling)
+      throws IOException, InterruptedException {
+    String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), ruling);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        scene.rig().operator().send(Request.of("POST", path, "application/json", new byte[0]));
+        return;
+      } catch (IOException failure) {
+        if (attempt == MOST_ATTEMPTS
+            || (failure instanceof ClusterException problem && !problem.isTransient())) {
+          throw failure;
+        }
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    }
+  }
+}
