@@ -80,6 +80,10 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
           json(EntriesAfter.class),
           proto(AppendEntriesRequestProto.getDefaultInstance()));
 
+  /// The bytes of log between a position and the donor's checkpoint.
+  static final Call<EntriesAfter, Long> BACKLOG =
+      of("Backlog", json(EntriesAfter.class), json(Long.class));
+
   static final Call<String, Manifest> MANIFEST =
       of("Manifest", json(String.class), json(Manifest.class));
   static final Call<FileRange, BytesValue> FILE =

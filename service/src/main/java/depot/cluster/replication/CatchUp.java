@@ -9,14 +9,16 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/// Brings a stopped replica's disk up to a peer's: the missing entries if the peer still has them,
-/// else its checkpoint first. The peer needn't lead, or even run.
+/// Brings a stopped replica's disk up to a peer's: the missing entries if the peer still has them
+/// and they are few, else its checkpoint first. The peer needn't lead, or even run.
 ///
 /// This is safe without a leader because a log that is ahead in Raft's order holds every committed
 /// entry of one that is behind. No step removes a committed entry from a sound disk, so a crash in
@@ -46,7 +48,7 @@ final class CatchUp {
   }
 
   void reach(Position target) throws IOException, InterruptedException {
-    if (!stored.whole()) {
+    if (!stored.whole() || checkpointIsCheaper()) {
       copyCheckpoint();
     }
     // The first attempt fails if this log's tail was never committed; the second if the donor's
@@ -60,6 +62,22 @@ final class CatchUp {
       }
       copyCheckpoint();
     }
+  }
+
+  /// A long log may not fit on the disk, and would have to be replayed as well.
+  private boolean checkpointIsCheaper() throws IOException {
+    var gap = new Call.EntriesAfter(group, stored.log().last());
+    long backlog = dialer.call(donor, Call.BACKLOG, gap, PATIENCE);
+    if (backlog < Trimmer.BUSY_BYTES) {
+      return false;
+    }
+    Set<String> held =
+        stored.items().stream().map(Manifest.Item::digest).collect(Collectors.toSet());
+    return backlog
+        > dialer.call(donor, Call.MANIFEST, group, PATIENCE).items().stream()
+            .filter(item -> !held.contains(item.digest()))
+            .mapToLong(Manifest.Item::bytes)
+            .sum();
   }
 
   /// @return false if the donor's log doesn't continue from `start`

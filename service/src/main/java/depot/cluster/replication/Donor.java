@@ -58,6 +58,15 @@ final class Donor {
     }
   }
 
+  /// About how many bytes of log the latest checkpoint would spare a replica at `position`.
+  long backlogAfter(Position position) throws IOException {
+    long covered = Checkpoint.latest(home.directory()).map(it -> it.position().index()).orElse(0L);
+    return LogFile.all(home.log()).stream()
+        .filter(file -> position.index() < file.first() && file.first() <= covered)
+        .mapToLong(file -> file.path().toFile().length())
+        .sum();
+  }
+
   /// The entries that follow `position` in one file.
   ///
   /// @throws Refusal if this log doesn't hold `position`

@@ -48,6 +48,10 @@ record Home(String group, Path directory) {
     return directory.resolve("incoming");
   }
 
+  long roomBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
   private Path tombstone() {
     return directory.resolve("retired");
   }

@@ -62,6 +62,8 @@ final class RatisReplication implements Replication {
           return true;
         });
     listener.on(Call.MANIFEST, group -> hosted(group).facade().manifest());
+    listener.on(
+        Call.BACKLOG, call -> hosted(call.group()).facade().donor().backlogAfter(call.position()));
     lend(Call.ENTRIES, call -> hosted(call.group()).facade().entriesAfter(call.position()));
     lend(
         Call.FILE,

@@ -48,7 +48,7 @@ final class Recovery {
     this.window = window;
     this.self = engine.self.id();
     refuseToLoseTheOnlyCopy();
-    stored.log().tidy();
+    stored.tidy();
     publish();
   }
 

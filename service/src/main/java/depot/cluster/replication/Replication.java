@@ -25,7 +25,8 @@ public interface Replication extends AutoCloseable {
   ///
   /// A group is founded only when all of `members` host it with the same list, and none holds
   /// anything. Otherwise `members` just says whom to ask, and the group's log decides who belongs.
-  /// A newcomer passes the current members, and waits for [Replica#changeMembers].
+  /// A newcomer passes the current members, and waits for [Replica#changeMembers]. A member that
+  /// leaves itself out can never found the group anew, whatever disks are emptied.
   ///
   /// @param group lower-case letters, digits and hyphens
   /// @throws IllegalStateException if the group is already hosted

@@ -97,6 +97,11 @@ final class StoredLog {
     return runs.stream().flatMap(run -> run.changes.stream()).reduce((_, later) -> later);
   }
 
+  /// Makes leftovers of the files that the checkpoint covers.
+  void forgetBeforeCheckpoint() {
+    runs.removeIf(run -> run.last.index() < checkpoint.index());
+  }
+
   /// Removes the leftovers, and syncs what a killed process wrote but may not have synced. It needs
   /// no room on the disk.
   void tidy() throws IOException {

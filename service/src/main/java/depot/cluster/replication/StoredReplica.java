@@ -101,6 +101,16 @@ final class StoredReplica {
     return new Standing(Standing.Kind.HOLDING, Math.max(term, last.term()), last, members);
   }
 
+  /// Removes leftovers. On a disk that is nearly full it also gives up what only peers could want:
+  /// a replica that can't start would never trim that.
+  void tidy() throws IOException {
+    if (whole() && home.roomBytes() < Trimmer.BUSY_BYTES) {
+      log.forgetBeforeCheckpoint();
+      checkpoint.orElseThrow().deletePredecessors(home.directory());
+    }
+    log.tidy();
+  }
+
   void markDamaged(String reason) {
     damage = damage.or(() -> Optional.of(reason));
   }
@@ -131,7 +141,7 @@ final class StoredReplica {
   /// the disk may have forgotten it.
   void prepareForRatis(long floorTerm, String self) throws IOException {
     Disk.deleteTree(home.incoming());
-    long room = home.log().toFile().getUsableSpace();
+    long room = home.roomBytes();
     if (room < LEAST_ROOM_BYTES) {
       throw new IOException("the disk is full: %d bytes are free".formatted(room));
     }

@@ -20,6 +20,9 @@ final class Trimmer {
   /// A peer's copy or a slow follower holds back trimming, but by no more checkpoints than this.
   private static final int MAX_KEPT = 64;
 
+  /// Nor may what is kept for others take more than this fraction of the disk's free room.
+  private static final int SPARE_FACTOR = 8;
+
   private record Taken(Checkpoint checkpoint, long atNanos) {}
 
   private final Applier applier;
@@ -50,6 +53,7 @@ final class Trimmer {
 
   private boolean expired(Taken oldest) {
     return untrimmed.size() > MAX_KEPT
+        || applier.home().roomBytes() < SPARE_FACTOR * BUSY_BYTES * untrimmed.size()
         || (System.nanoTime() - oldest.atNanos >= GRACE_NANOS
             && !donor.lending()
             && !awaitedByFollower(oldest.checkpoint));
