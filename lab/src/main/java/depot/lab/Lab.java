@@ -2,6 +2,7 @@ package depot.lab;
 
 import depot.lab.benchmark.Failover;
 import depot.lab.benchmark.MainBenchmark;
+import depot.lab.benchmark.Reach;
 import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
 import depot.lab.faults.LoadCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Command;
       FilesBench.class,
       CertificateBench.class,
       MainBenchmark.class,
+      Reach.class,
       Failover.class,
       FaultsCommand.class,
       SabotageCommand.class,

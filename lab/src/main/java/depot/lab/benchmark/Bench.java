@@ -9,6 +9,7 @@ import depot.client.Plans;
 import depot.client.Request;
 import depot.client.format.QuestionJson;
 import depot.cluster.membership.ClusterStatus;
+import depot.geometry.Points;
 import depot.lab.Depot;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +43,9 @@ final class Bench implements AutoCloseable {
   /// @param seconds from the request to the last byte of the answer
   record Timed(Plan plan, double seconds) {}
 
+  private record Saved(int partition, long version, Points drops) {}
+
+  private final List<Saved> days = new CopyOnWriteArrayList<>();
   private final Setting setting;
   private final long seed;
   private final Workload workload;
@@ -71,6 +76,29 @@ final class Bench implements AutoCloseable {
     return workload.drops() / secondsSince(startNanos);
   }
 
+  /// Saves a three-hundredth more, as one batch for each partition.
+  void ingestOneMoreDay() {
+    var day =
+        Workload.named(
+            setting.workload, setting.drops / 300, setting.partitions, seed + 1 + days.size());
+    var client = new PartitionClient(connection);
+    IntStream.range(0, day.partitions())
+        .parallel()
+        .filter(partition -> day.drops(partition) > 0)
+        .forEach(partition -> {
+          Points drops = day.partition(partition);
+          try {
+            days.add(
+                new Saved(
+                    partition,
+                    client.save(partition, UUID.randomUUID().toString(), drops).version(),
+                    drops));
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
+  }
+
   LiveTraffic startTraffic() {
     var traffic = new Traffic(workload, setting.trafficDropsPerSecond, seed);
     return new LiveTraffic(new PartitionClient(connection), traffic);
@@ -78,7 +106,7 @@ final class Bench implements AutoCloseable {
 
   /// A plan that starts from no earlier one. If the node that was asked dies, another is.
   Timed plan(double seconds) throws IOException {
-    var question =
+    return ask(
         new Question(
             setting.k,
             seconds,
@@ -89,11 +117,14 @@ final class Bench implements AutoCloseable {
             true,
             false,
             0,
-            null);
+            null));
+  }
+
+  Timed ask(Question question) throws IOException {
     Request request =
         Request.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
-            .withTimeout(LATEST_PLAN.plusSeconds((long) seconds));
+            .withTimeout(LATEST_PLAN.plusSeconds((long) question.seconds()));
     long startNanos = System.nanoTime();
     byte[] answer = connection.send(request).body();
     double waited = secondsSince(startNanos);
@@ -142,6 +173,9 @@ final class Bench implements AutoCloseable {
     traffic.finish().parallelStream()
         .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
         .forEach(write -> verifier.accept(write.partition(), traffic.batch(write).drops()));
+    days.stream()
+        .filter(saved -> saved.version() <= versions.getOrDefault(saved.partition(), 0L))
+        .forEach(saved -> verifier.accept(saved.partition(), saved.drops()));
     Verdict verdict =
         verifier.finish(
             IntStream.range(0, workload.partitions()).boxed().collect(Collectors.toSet()),

@@ -74,7 +74,7 @@ public final class MainBenchmark implements Callable<Integer> {
     }
   }
 
-  private static String busiestDataNode(ClusterStatus status) {
+  static String busiestDataNode(ClusterStatus status) {
     return status.nodes().stream()
         .filter(node -> !node.roles().contains("planner"))
         .max(Comparator.comparingLong(ClusterStatus.Node::leads))
