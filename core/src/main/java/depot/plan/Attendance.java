@@ -20,7 +20,6 @@ final class Attendance {
   private final Set<Integer> silentOnce = new HashSet<>();
   private final Set<Integer> silentTwice = new HashSet<>();
   private List<Integer> excused = List.of();
-  private double patienceSeconds = GRACE_SECONDS;
 
   /// @param limit when a partition that is still away gets the question refused
   Attendance(Drops drops, boolean allowPartial, Deadline limit) {
@@ -48,20 +47,24 @@ final class Attendance {
         || (Set.copyOf(excused).containsAll(missing) && cut.coverage().drops() > 0);
   }
 
-  /// Partitions that were pinned and then did not answer may be slow rather than gone.
+  /// Partitions that were pinned and then did not answer get a second chance.
   void noteSilent(List<Integer> partitions) {
-    patienceSeconds *= 2;
     for (int partition : partitions) {
-      if (!silentOnce.add(partition) && allowPartial) {
+      if (!silentOnce.add(partition)) {
         silentTwice.add(partition);
       }
     }
   }
 
+  /// Whether all of these have had their second chance.
+  boolean hasWaitedOut(List<Integer> partitions) {
+    return silentTwice.containsAll(partitions);
+  }
+
   private Cut pin(double seconds) {
     Coverage pinned = drops.pin(limit.fromNow(seconds));
     var kept = new TreeSet<>(drops.partitions());
-    kept.removeAll(silentTwice);
-    return new Cut(drops, pinned.restrictedTo(kept), limit, patienceSeconds);
+    kept.removeAll(allowPartial ? silentTwice : Set.of());
+    return new Cut(drops, pinned.restrictedTo(kept), limit, GRACE_SECONDS);
   }
 }

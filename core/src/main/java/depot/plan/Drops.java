@@ -25,4 +25,9 @@ public interface Drops {
 
   /// The bytes that have crossed the network on behalf of this object, in the whole tree.
   long bytesMoved();
+
+  /// Those of them that asked for nets or brought them.
+  default long summaryBytesMoved() {
+    return 0;
+  }
 }

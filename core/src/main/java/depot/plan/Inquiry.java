@@ -20,6 +20,13 @@ final class Inquiry {
   private static final double MENDING_SHARE = 0.05;
   private static final double MOST_MENDING_SECONDS = 1;
 
+  /// A slower pin waited for an election or for cold code, which the next will not.
+  private static final double USUAL_PIN_SECONDS = 0.1;
+
+  private static final double ROWS_PUBLISHED_A_SECOND = 2e6;
+  private static final double CERTIFICATE_SHARE = 0.025;
+  private static final double MOST_CERTIFICATE_SECONDS = 0.5;
+
   private final Question question;
   private final Problem problem;
   private final Deadline deadline;
@@ -28,6 +35,7 @@ final class Inquiry {
   private final int threads;
   private final long seed;
   private final NetMemory memory;
+  private final int mostCells;
   private @Nullable Draft draft;
 
   /// What the search reached on its own cut.
@@ -50,6 +58,7 @@ final class Inquiry {
         question.threads() > 0 ? question.threads() : Runtime.getRuntime().availableProcessors();
     this.seed = planner.seed();
     this.memory = planner.memory();
+    this.mostCells = planner.mostCells();
     this.draft =
         earlier == null
             ? null
@@ -65,7 +74,7 @@ final class Inquiry {
     Nets nets = nets(cut);
     // A rehearsal of the final audit tells how much time to leave for it.
     Verdict tally = cut.tally(start.sites());
-    double reserve = Math.min(pinSeconds, 0.2) + stopwatch.charge("audit");
+    double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
     var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
     try {
       searches.run(effort(deadline.secondsLeft() - reserve));
@@ -74,6 +83,14 @@ final class Inquiry {
       searchedRadius = searches.radius();
       stopwatch.charge("search");
     }
+  }
+
+  /// Publishing is a synced round trip, as a pin is, and then the certificate's bytes: those of the
+  /// earlier plan's, or of one that grows with the time given.
+  private double secondsToPinAndPublish(double pinSeconds, Draft start) {
+    double earlier = start.certificate().rows().size() / ROWS_PUBLISHED_A_SECOND;
+    double grown = Math.min(CERTIFICATE_SHARE * question.seconds(), MOST_CERTIFICATE_SECONDS);
+    return 2 * Math.min(pinSeconds, USUAL_PIN_SECONDS) + Math.max(earlier, grown);
   }
 
   /// Audits and repairs on the final cut until the guaranteed factor holds.
@@ -111,7 +128,7 @@ final class Inquiry {
   }
 
   private Nets nets(Cut cut) {
-    return new Nets(cut, memory);
+    return new Nets(cut, memory, mostCells);
   }
 
   private Effort effort(double seconds) {

@@ -32,25 +32,27 @@ public final class Nets implements Sampler {
   private final Cut cut;
   private final Space space;
   private final NetMemory memory;
+  private final int mostCells;
   private final NavigableMap<Integer, Known> known;
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
   private final ReentrantLock deepening = new ReentrantLock();
 
   /// With nothing remembered, so that every sample's error holds for all of the cut.
   public Nets(Cut cut) {
-    this(cut, new NetMemory());
+    this(cut, new NetMemory(), NetSurvey.MOST_CELLS);
   }
 
-  Nets(Cut cut, NetMemory memory) {
+  Nets(Cut cut, NetMemory memory, int mostCells) {
     this.cut = cut;
     this.space = cut.drops().space();
     this.memory = memory;
+    this.mostCells = mostCells;
     this.known = new ConcurrentSkipListMap<>(memory.within(cut.coverage()));
   }
 
   @Override
   public Sample sample(double error, int budget) {
-    int cells = Math.clamp(budget, 1, NetSurvey.MOST_CELLS);
+    int cells = Math.clamp(budget, 1, mostCells);
     int wanted = Grid.levelFor(space, error);
     if (known.isEmpty() || levelsToGo(wanted, cells) > 0) {
       deepen(wanted, cells);

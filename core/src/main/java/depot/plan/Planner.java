@@ -6,11 +6,29 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Answers a question in five steps: pin, summarise, solve, audit, issue.
+///
+/// @param heapBytes about the most that the searches should take
 public record Planner(
-    Drops drops, Publisher publisher, NetMemory memory, InstantSource calendar, long seed) {
+    Drops drops,
+    Publisher publisher,
+    NetMemory memory,
+    long heapBytes,
+    InstantSource calendar,
+    long seed) {
+  /// The searches' memory follows the cells that they are given: see journal/sharing-a-planner.md.
+  private static final long BYTES_FOR_A_CELL_AND_AXIS = 256;
+
+  private static final int LEAST_CELLS = 1 << 16;
+
   /// A planner that remembers nothing from other plans.
   public Planner(Drops drops, Publisher publisher, InstantSource calendar, long seed) {
-    this(drops, publisher, new NetMemory(), calendar, seed);
+    this(drops, publisher, new NetMemory(), Runtime.getRuntime().maxMemory(), calendar, seed);
+  }
+
+  /// The largest net that a search may have.
+  int mostCells() {
+    long bytesForACell = BYTES_FOR_A_CELL_AND_AXIS * drops.space().axes();
+    return Math.clamp(heapBytes / bytesForACell, LEAST_CELLS, NetSurvey.MOST_CELLS);
   }
 
   /// @param deadline the question's seconds, counted from when it was asked

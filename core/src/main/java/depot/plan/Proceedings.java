@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Takes one question from its first cut to publication, and starts over from a new cut whenever a
@@ -21,6 +22,9 @@ final class Proceedings {
 
   /// A plan that is late because it was hard to compute still gets this many tries.
   private static final int LEAST_ATTEMPTS = 3;
+
+  /// The moment at which a cut began, and how long a plan on it may still be published.
+  private record Issue(Instant at, Deadline fresh) {}
 
   private final Planner planner;
   private final Question question;
@@ -51,6 +55,7 @@ final class Proceedings {
 
   Outcome conclude() {
     for (int attempt = 1; ; attempt++) {
+      Issue first = beginIssue();
       Cut cut = attendance.await();
       double pinSeconds = stopwatch.charge("pin");
       if (!attendance.suffices(cut)) {
@@ -59,21 +64,31 @@ final class Proceedings {
       if (cut.coverage().drops() == 0) {
         return new Outcome.Unanswerable("there are no drops to plan for");
       }
-      Outcome outcome = attempt(cut, pinSeconds);
-      if (!(outcome instanceof Outcome.Unavailable)
-          || (attempt >= LEAST_ATTEMPTS && limit.passed())) {
+      Outcome outcome = attempt(cut, first, pinSeconds);
+      if (!(outcome instanceof Outcome.Unavailable refusal)
+          || (limit.passed() && (attempt >= LEAST_ATTEMPTS || isFinal(refusal)))) {
         return outcome;
       }
     }
   }
 
-  private Outcome attempt(Cut cut, double pinSeconds) {
+  /// A partial plan tries again without the partitions that were silent.
+  private boolean isFinal(Outcome.Unavailable refusal) {
+    return !question.allowPartial()
+        && !refusal.missing().isEmpty()
+        && attendance.hasWaitedOut(refusal.missing());
+  }
+
+  private Outcome attempt(Cut cut, Issue first, double pinSeconds) {
     try {
-      if (!searched && !question.oneRound()) {
+      if (question.seconds() == 0 || question.oneRound()) {
+        return issueUnsearched(cut, first);
+      }
+      if (!searched) {
         inquiry.search(cut, pinSeconds);
         searched = true;
       }
-      return issue();
+      return inTurn(this::issueOnNewCut);
     } catch (RuntimeException failure) {
       // A search's threads wrap what they throw.
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -86,33 +101,53 @@ final class Proceedings {
     }
   }
 
-  private Outcome issue() {
+  /// With no search to wait for, the first cut serves as the final one, and is audited before the
+  /// turn. Only if it has aged or been overtaken by then is there a second.
+  private Outcome issueUnsearched(Cut cut, Issue first) {
+    Assessment assessed = assess(cut).orElse(null);
+    if (assessed == null) {
+      return beyondOneRound();
+    }
+    stopwatch.charge("issue");
+    return inTurn(turn ->
+        publish(turn, first, cut, assessed) instanceof Outcome.Issued issued
+            ? issued
+            : issueOnNewCut(turn));
+  }
+
+  private Outcome inTurn(Function<Publisher.Turn, Outcome> issuing) {
     Deadline patience = limit.fromNow(Math.max(limit.secondsLeft(), LENIENCE_SECONDS));
     try (Publisher.Turn turn = planner.publisher().awaitTurn(patience).orElse(null)) {
       if (turn == null) {
         return unpublished("no turn to publish came in time");
       }
       stopwatch.charge("queue");
-      Instant issuedAt = planner.calendar().instant();
-      Deadline fresh = limit.fromNow(FRESH_SECONDS);
-      Cut cut = attendance.pin();
-      if (!attendance.suffices(cut)) {
-        return unavailable(cut.missing());
-      }
-      Assessment assessed = assess(cut).orElse(null);
-      if (assessed == null) {
-        return new Outcome.Unanswerable(
-            "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
-                .formatted(question.epsilon(), OneRound.BUDGET));
-      }
-      stopwatch.charge("issue");
-      if (fresh.passed()) {
-        return unpublished("the final audit keeps taking over %s s".formatted(FRESH_SECONDS));
-      }
-      return turn.publish(plan(issuedAt, cut, assessed))
-          .<Outcome>map(Outcome.Issued::new)
-          .orElse(unpublished("the archive did not take the plan"));
+      return issuing.apply(turn);
     }
+  }
+
+  private Outcome issueOnNewCut(Publisher.Turn turn) {
+    var issue = beginIssue();
+    Cut cut = attendance.pin();
+    if (!attendance.suffices(cut)) {
+      return unavailable(cut.missing());
+    }
+    Optional<Assessment> assessed = assess(cut);
+    stopwatch.charge("issue");
+    return assessed.isEmpty() ? beyondOneRound() : publish(turn, issue, cut, assessed.get());
+  }
+
+  private Issue beginIssue() {
+    return new Issue(planner.calendar().instant(), limit.fromNow(FRESH_SECONDS));
+  }
+
+  private Outcome publish(Publisher.Turn turn, Issue issue, Cut cut, Assessment assessed) {
+    if (issue.fresh().passed()) {
+      return unpublished("the final audit keeps taking over %s s".formatted(FRESH_SECONDS));
+    }
+    return turn.publish(plan(issue.at(), cut, assessed))
+        .<Outcome>map(Outcome.Issued::new)
+        .orElse(unpublished("the archive did not take the plan"));
   }
 
   /// A cut that has not moved since the last attempt needs no second audit.
@@ -148,6 +183,12 @@ final class Proceedings {
               .formatted(plan.sites().size(), question.k(), plan.radius(), plan.lowerBound()));
     }
     return plan;
+  }
+
+  private Outcome beyondOneRound() {
+    return new Outcome.Unanswerable(
+        "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
+            .formatted(question.epsilon(), OneRound.BUDGET));
   }
 
   private static Outcome unavailable(List<Integer> missing) {

@@ -36,6 +36,10 @@ class FailingDropsTest {
   private final NetMemory memory = new NetMemory();
   private long summaryBytes;
   private boolean doubled;
+
+  /// Any at all make the planner pin a final cut, though its deadline leaves no time to search.
+  private double seconds = 1e-9;
+
   private int pins;
   private long nanos;
 
@@ -110,6 +114,48 @@ class FailingDropsTest {
   }
 
   @Test
+  void aFirstPlanPinsOnce() {
+    seconds = 0;
+    assertExact(issued(ask(false, null)), all());
+    assertThat(pins).isOne();
+  }
+
+  @Test
+  void aFirstPlanThatIsOvertakenPinsAgainInTheSameTurn() {
+    seconds = 0;
+    beforePin = pin -> batches.add(Points.of(SPACE, 1e6 * pin, 0));
+    publisher =
+        _ -> {
+          assertThat(pins).isOne();
+          return Optional.of(plan -> pins < 2 ? Optional.empty() : Optional.of(plan));
+        };
+    assertExact(issued(ask(false, null)), all());
+    assertThat(batches).hasSize(5);
+  }
+
+  @Test
+  void aFirstPlanThatWaitedLongForItsTurnCoversWhatCameMeanwhile() {
+    seconds = 0;
+    publisher =
+        patience -> {
+          nanos += 6_000_000_000L;
+          batches.add(Points.of(SPACE, 1e6, 1e6));
+          return Publisher.ALONE.awaitTurn(patience);
+        };
+    Plan plan = issued(ask(false, null));
+    assertExact(plan, all());
+    assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(6));
+  }
+
+  @Test
+  void aPartitionThatNeverAnswersIsRefusedAfterTenSecondsToo() {
+    seconds = 0;
+    silent.add(2);
+    assertThat(ask(false, null)).isInstanceOf(Outcome.Unavailable.class);
+    assertThat(nanos / 1e9).isBetween(10.0, 10.1);
+  }
+
+  @Test
   void aSummaryCountedTwiceNeverBecomesAPlan() {
     doubled = true;
     assertThatThrownBy(() -> ask(false, null)).hasMessageContaining("covered twice");
@@ -137,8 +183,10 @@ class FailingDropsTest {
   }
 
   private Outcome ask(boolean allowPartial, @Nullable Plan earlier) {
-    var question = new Question(9, 0, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null);
-    return new Planner(new Scripted(), publisher, memory, () -> Instant.EPOCH.plusNanos(nanos), 1)
+    var question =
+        new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null);
+    return new Planner(
+            new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH.plusNanos(nanos), 1)
         .answer(question, Deadline.after(0, () -> nanos), earlier, _ -> {});
   }
 

@@ -65,8 +65,7 @@ final class PlanRoutes {
 
   /// Outside the budget: the planners bound how many are made, and the work is done.
   Reply created(Listing listing) throws ArchiveUnavailableException {
-    return json(201, listing, archive.readWithoutRows(listing))
-        .withHeader("Location", pathOf(listing.id()));
+    return json(201, listing).withHeader("Location", pathOf(listing.id()));
   }
 
   private Reply latest(Call call) throws Exception {
@@ -122,16 +121,13 @@ final class PlanRoutes {
   }
 
   private Reply show(Listing listing) throws Exception {
-    return render(listing, plan -> json(200, listing, plan));
+    return budget.spend(BYTES_FOR_A_SITE * listing.header().k(), () -> json(200, listing));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
-  private static Reply json(int status, Listing listing, Plan plan) {
-    ObjectNode tree = JsonMapper.shared().createObjectNode();
-    tree.put("id", listing.id()).put("superseded", listing.superseded());
-    tree.setAll(PlanJson.toTree(plan));
-    return Reply.of(status, "application/json", PlanJson.write(tree))
-        .withHeader("Cache-Control", "no-store");
+  private Reply json(int status, Listing listing) throws ArchiveUnavailableException {
+    byte[] json = PlanJson.listed(archive.readJson(listing), listing.id(), listing.superseded());
+    return Reply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
   }
 
   private Listing find(Call call) throws ArchiveUnavailableException {

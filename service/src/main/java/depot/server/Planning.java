@@ -101,12 +101,17 @@ final class Planning implements AutoCloseable {
   }
 
   private RequestState answer(
-      String request, Question question, Deadline deadline, Consumer<Progress> progress) {
+      String request,
+      Question question,
+      Deadline deadline,
+      long heapBytes,
+      Consumer<Progress> progress) {
     Plan earlier =
         question.fresh() || question.oneRound() ? null : archive.earlier(question).orElse(null);
     Publication publication = archive.publisherFor(request);
     var planner =
-        new Planner(tree.drops(), publication, nets, InstantSource.system(), request.hashCode());
+        new Planner(
+            tree.drops(), publication, nets, heapBytes, InstantSource.system(), request.hashCode());
     Outcome outcome = planner.answer(question, deadline, earlier, progress);
     if (outcome instanceof Outcome.Issued(Plan plan)) {
       log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());

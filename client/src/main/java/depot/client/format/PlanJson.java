@@ -7,6 +7,7 @@ import depot.bound.Certificate;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import tools.jackson.databind.JsonNode;
@@ -28,6 +29,23 @@ public final class PlanJson {
         .map(field -> "  \"%s\": %s".formatted(field.getKey(), layOut(field.getValue())))
         .collect(joining(",\n", "{\n", "\n}\n"))
         .getBytes(UTF_8);
+  }
+
+  /// Gives a written plan its place in the archive, without parsing its thousands of sites.
+  public static byte[] listed(byte[] written, long id, boolean superseded) {
+    byte[] opening = "{\n  \"id\": ".getBytes(UTF_8);
+    if (!Arrays.equals(written, 0, opening.length, opening, 0, opening.length)) {
+      throw new IllegalArgumentException("a written plan begins with its id");
+    }
+    int rest = opening.length;
+    while (written[rest] != ',') {
+      rest++;
+    }
+    var listed = new ByteArrayOutputStream(written.length + 64);
+    listed.writeBytes(opening);
+    listed.writeBytes((id + ",\n  \"superseded\": " + superseded).getBytes(UTF_8));
+    listed.write(written, rest, written.length - rest);
+    return listed.toByteArray();
   }
 
   /// Fields that it does not know, such as `superseded`, are ignored.

@@ -23,7 +23,7 @@ public final class Archive {
   /// An earlier plan is only a hint, and is not worth waiting for.
   private static final Duration PATIENCE_FOR_A_HINT = Duration.ofMillis(500);
 
-  private record Remembered(String key, Plan plan) {}
+  private record Remembered(String key, Body front) {}
 
   private final Topology topology;
   private final Chain chain;
@@ -78,16 +78,16 @@ public final class Archive {
 
   /// A plan whose certificate has its bound but not its rows.
   public Plan readWithoutRows(Listing listing) throws ArchiveUnavailableException {
-    Remembered remembered = lastRead;
-    if (remembered == null || !remembered.key().equals(listing.header().body())) {
-      remembered = new Remembered(listing.header().body(), read(listing, Body.Extent.FRONT));
-      lastRead = remembered;
-    }
-    return remembered.plan().withId(listing.id());
+    return front(listing).plan().withId(listing.id());
+  }
+
+  /// A plan's JSON as it was stored, which is before it had an id.
+  public byte[] readJson(Listing listing) throws ArchiveUnavailableException {
+    return front(listing).json();
   }
 
   public Plan read(Listing listing) throws ArchiveUnavailableException {
-    return read(listing, Body.Extent.WHOLE);
+    return load(listing, Body.Extent.WHOLE).plan().withId(listing.id());
   }
 
   /// The plan from which a question should start, if there is one at hand.
@@ -118,14 +118,21 @@ public final class Archive {
     keeper.tend();
   }
 
-  private Plan read(Listing listing, Body.Extent extent) throws ArchiveUnavailableException {
+  private Body front(Listing listing) throws ArchiveUnavailableException {
+    Remembered remembered = lastRead;
+    if (remembered == null || !remembered.key().equals(listing.header().body())) {
+      remembered = new Remembered(listing.header().body(), load(listing, Body.Extent.FRONT));
+      lastRead = remembered;
+    }
+    return remembered.front();
+  }
+
+  private Body load(Listing listing, Body.Extent extent) throws ArchiveUnavailableException {
     return shelves
         .load(listing, extent)
         .orElseThrow(() ->
             new ArchiveUnavailableException(
                 "none of the nodes that hold plan %s, %s, can serve it"
-                    .formatted(listing.id(), listing.holders())))
-        .plan()
-        .withId(listing.id());
+                    .formatted(listing.id(), listing.holders())));
   }
 }

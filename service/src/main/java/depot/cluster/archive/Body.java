@@ -80,10 +80,15 @@ record Body(byte[] bytes) {
 
   /// The plan of a body that has been checked. From the front alone its certificate has no rows.
   Plan plan() {
+    return PlanJson.read(json(), this::certificate);
+  }
+
+  /// Its id is 0.
+  byte[] json() {
     if (bytes[0] != FORMAT) {
       throw new IllegalStateException("a body in format %s, not %s".formatted(bytes[0], FORMAT));
     }
-    return PlanJson.read(Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength()), this::certificate);
+    return Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength());
   }
 
   private Certificate certificate(Space space, double lowerBound) {

@@ -10,24 +10,37 @@ import java.util.concurrent.TimeUnit;
 
 /// Shares one planner's memory and cores among the plans that it works on.
 ///
-/// Memory sets the number of seats. Long plans and short ones queue for separate seats, so neither
-/// kind can shut the other out. Cores go by time left: a what-if that arrives during the nightly
-/// plan gets a thread or two, and a nightly plan that arrives among what-ifs gets nearly all.
+/// Long plans share half of the heap and short ones a quarter, in separate seats, so neither kind
+/// can shut the other out. A plan keeps within its seat's share by searching a coarser net.
+///
+/// Cores go by time left: a what-if that arrives during the nightly plan gets a thread or two, and
+/// a nightly plan that arrives among what-ifs gets nearly all.
 public final class Capacity {
-  private static final long HEAP_BYTES_FOR_EACH_PLAN = 512L << 20;
+  /// Enough for the finest net in four dimensions.
+  private static final long LONG_SEAT_BYTES = 4L << 30;
+
+  private static final long SHORT_SEAT_BYTES = 256L << 20;
   private static final int MOST_SEATS_OF_A_KIND = 4;
   private static final double LONG_SECONDS = 5;
 
   /// Even a plan with no time left has this much work to do.
   private static final double LEAST_SECONDS = 0.5;
 
+  /// The seats of one kind, and the heap that goes with each.
+  private record Row(Semaphore free, long heapBytes) {
+    static Row sharing(long heapBytes, long wantedForEach) {
+      int seats = Math.clamp(heapBytes / wantedForEach, 1, MOST_SEATS_OF_A_KIND);
+      return new Row(new Semaphore(seats, true), heapBytes / seats);
+    }
+  }
+
   /// The right to work on one plan.
   final class Seat implements AutoCloseable {
-    private final Semaphore kind;
+    private final Row kind;
     private final Deadline deadline;
     private final int threads;
 
-    private Seat(Semaphore kind, Deadline deadline, int threads) {
+    private Seat(Row kind, Deadline deadline, int threads) {
       this.kind = kind;
       this.deadline = deadline;
       this.threads = threads;
@@ -37,32 +50,36 @@ public final class Capacity {
       return threads;
     }
 
+    long heapBytes() {
+      return kind.heapBytes();
+    }
+
     @Override
     public void close() {
       synchronized (taken) {
         taken.remove(this);
       }
-      kind.release();
+      kind.free().release();
     }
   }
 
   private final int cores;
-  private final Semaphore longSeats;
-  private final Semaphore shortSeats;
+  private final Row longSeats;
+  private final Row shortSeats;
   private final List<Seat> taken = new ArrayList<>();
 
   public Capacity(int cores, long heapBytes) {
-    int seats = Math.clamp(heapBytes / HEAP_BYTES_FOR_EACH_PLAN / 2, 1, MOST_SEATS_OF_A_KIND);
+
     this.cores = cores;
-    this.longSeats = new Semaphore(seats, true);
-    this.shortSeats = new Semaphore(seats, true);
+    this.longSeats = Row.sharing(heapBytes / 2, LONG_SEAT_BYTES);
+    this.shortSeats = Row.sharing(heapBytes / 4, SHORT_SEAT_BYTES);
   }
 
   /// Waits, first come first served; empty if no seat came free within `patience`.
   Optional<Seat> await(Question question, Deadline deadline, Deadline patience)
       throws InterruptedException {
-    Semaphore kind = question.seconds() > LONG_SECONDS ? longSeats : shortSeats;
-    if (!kind.tryAcquire(patience.timeLeft().toNanos(), TimeUnit.NANOSECONDS)) {
+    Row kind = question.seconds() > LONG_SECONDS ? longSeats : shortSeats;
+    if (!kind.free().tryAcquire(patience.timeLeft().toNanos(), TimeUnit.NANOSECONDS)) {
       return Optional.empty();
     }
     synchronized (taken) {

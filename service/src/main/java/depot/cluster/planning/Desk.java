@@ -39,7 +39,11 @@ public final class Desk {
   @FunctionalInterface
   public interface Work {
     RequestState answer(
-        String request, Question question, Deadline deadline, Consumer<Progress> progress);
+        String request,
+        Question question,
+        Deadline deadline,
+        long heapBytes,
+        Consumer<Progress> progress);
   }
 
   /// What to do about a request.
@@ -127,6 +131,7 @@ public final class Desk {
             request,
             question.withThreads(seat.threads()),
             deadline.secondsLeft() >= least ? deadline : endingIn(deadline, least),
+            seat.heapBytes(),
             progress -> bulletin.post(new RequestState.Working(node, progress)));
       }
     } catch (InterruptedException | RuntimeException | Error e) {

@@ -12,17 +12,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Takes one branch of an errand to its node, this one or another, and brings back a report that
 /// has been checked against what was asked.
-///
-/// @param surveyors platform threads: a survey on a virtual one would keep pings from their answer
-record Courier(Topology topology, Wire wire, Partitions partitions, Executor surveyors) {
+record Courier(Topology topology, Wire wire, Partitions partitions, Surveyors surveyors) {
   static final String METHOD = "tree.gather";
 
   private static final Logger log = LoggerFactory.getLogger(Courier.class);
@@ -30,10 +28,13 @@ record Courier(Topology topology, Wire wire, Partitions partitions, Executor sur
   /// A child gets less time than its parent, so that what it has gathered arrives in time.
   private static final double CHILD_SHARE_OF_TIME = 0.95;
 
-  /// Starts the trip. Its end is told once, as empty if there is no report.
+  /// A trip under way.
   ///
-  /// @return what abandons the trip
-  <R> Runnable send(
+  /// @param hangs known only of this node's own surveys; other nodes watch theirs
+  record Sent(Runnable abandon, BooleanSupplier hangs) {}
+
+  /// Starts the trip. Its end is told once, as empty if there is no report.
+  <R> Sent send(
       Errand<R> errand,
       Branch branch,
       int depth,
@@ -43,13 +44,14 @@ record Courier(Topology topology, Wire wire, Partitions partitions, Executor sur
     Callable<Report<R>> trip =
         local ? () -> serve(errand, branch) : () -> call(errand, branch, depth, deadline);
     var future = new FutureTask<>(() -> travel(errand, branch, trip, end), branch);
-    if (local && errand instanceof Errand.Ask) {
-      surveyors.execute(future);
-    } else {
-      Thread.startVirtualThread(future);
-    }
+
     // An interrupt closes any file that its thread is using, so local work is left to finish.
-    return () -> future.cancel(!local);
+    Runnable abandon = () -> future.cancel(!local);
+    if (local && errand instanceof Errand.Ask) {
+      return new Sent(abandon, surveyors.start(future));
+    }
+    Thread.startVirtualThread(future);
+    return new Sent(abandon, () -> false);
   }
 
   boolean isSelf(String node) {

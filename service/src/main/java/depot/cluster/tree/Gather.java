@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import depot.search.Deadline;
@@ -16,10 +17,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 /// One node's part in one errand: it sends the tasks down, and merges what comes up. The root,
 /// inner nodes and leaves all run this.
 ///
-/// A task is sent to another replica when its call fails, when its node falls silent, or when it
-/// lags far behind the rest. The earlier call stays open, and the [Tally] counts only one of them.
-/// A node below the root tries each replica once and reports what it has. The root goes on trying
-/// for as long as its patience lasts, which outlasts an election, and then does the same.
+/// A task is sent to another replica when its call fails, when its node falls silent, when it
+/// hangs, or when it lags far behind the rest. The earlier call stays open, and the [Tally] counts
+/// only one of them. A node below the root tries each replica once and reports what it has. The
+/// root goes on trying for as long as its patience lasts, which outlasts an election, and then does
+/// the same.
 final class Gather<R> {
   private static final long TICK_MILLIS = 20;
   private static final double PING_AFTER_SECONDS = 0.1;
@@ -44,8 +46,7 @@ final class Gather<R> {
   private final Tally<R> tally;
   private final Pace pace = new Pace();
 
-  /// Each trip, with what abandons it.
-  private final Map<Trip, Runnable> trips = new HashMap<>();
+  private final Map<Trip, Courier.Sent> trips = new HashMap<>();
 
   /// Holds at most one element for each trip.
   private final BlockingQueue<End<R>> ends = new LinkedBlockingQueue<>();
@@ -90,7 +91,7 @@ final class Gather<R> {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
-      trips.values().forEach(Runnable::run);
+      trips.values().forEach(sent -> sent.abandon().run());
     }
     return tally.total(bytesMoved);
   }
@@ -195,6 +196,7 @@ final class Gather<R> {
 
   private boolean promising(Trip trip) {
     return !suspects.contains(trip.branch().node())
+        && !requireNonNull(trips.get(trip)).hangs().getAsBoolean()
         && trip.branch().tasks().stream().anyMatch(task -> !tally.covers(task.partition()));
   }
 

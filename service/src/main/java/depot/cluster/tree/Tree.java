@@ -8,6 +8,7 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Covered;
 import depot.plan.Drops;
+import depot.plan.NetSurvey;
 import depot.plan.Survey;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -43,7 +44,7 @@ public final class Tree {
       Executor surveyors,
       int fanIn,
       LongSupplier nanoClock) {
-    this.courier = new Courier(topology, wire, partitions, surveyors);
+    this.courier = new Courier(topology, wire, partitions, new Surveyors(surveyors, nanoClock));
     this.suspects = suspects;
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
@@ -66,6 +67,7 @@ public final class Tree {
 
   private final class Root implements Drops {
     private final AtomicLong bytesMoved = new AtomicLong();
+    private final AtomicLong summaryBytesMoved = new AtomicLong();
 
     /// Who last answered for each partition, so that a plan pays for a slow replica once. The next
     /// plan starts again from the placement, which is what balances the load.
@@ -99,9 +101,17 @@ public final class Tree {
       return bytesMoved.get();
     }
 
+    @Override
+    public long summaryBytesMoved() {
+      return summaryBytesMoved.get();
+    }
+
     private <R> Covered<R> run(Errand<R> errand, List<Coverage.Entry> entries, Deadline patience) {
       Report<R> report = gather(errand, entries.stream().map(this::taskFor).toList(), 0, patience);
       bytesMoved.addAndGet(report.bytesMoved());
+      if (errand instanceof Errand.Ask<R> ask && ask.survey() instanceof NetSurvey) {
+        summaryBytesMoved.addAndGet(report.bytesMoved());
+      }
       lastServedBy.putAll(report.servedBy());
       return report.covered();
     }

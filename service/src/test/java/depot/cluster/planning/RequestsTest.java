@@ -125,8 +125,22 @@ class RequestsTest {
     assertThat(capacity.await(whatIf, after(1), after(0))).isEmpty();
   }
 
+  @Test
+  void allTheSeatsTogetherLeaveAQuarterOfTheHeapFree() throws InterruptedException {
+    for (long heapBytes : new long[] {1L << 28, 1L << 31, 1L << 34, 1L << 37}) {
+      var capacity = new Capacity(16, heapBytes);
+      long granted = 0;
+      for (int plan = 0; plan < 20; plan++) {
+        Question question = plan % 2 == 0 ? NIGHTLY : Question.of(5, 1);
+        granted +=
+            capacity.await(question, after(1), after(0)).map(Capacity.Seat::heapBytes).orElse(0L);
+      }
+      assertThat(granted).isEqualTo(heapBytes / 4 * 3);
+    }
+  }
+
   private Desk.Work workOn(String node) {
-    return (request, _, deadline, progress) -> {
+    return (request, _, deadline, _, progress) -> {
       var job = new Job(deadline, new CompletableFuture<>());
       jobs.put(request + " on " + node, job);
       progress.accept(PROGRESS);

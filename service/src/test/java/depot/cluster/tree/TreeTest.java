@@ -33,6 +33,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -125,6 +126,14 @@ class TreeTest {
     Thread.sleep(1_000);
     finished.complete(false);
     assertWhole(answer.join());
+  }
+
+  /// Its patience would otherwise be followed by two minutes of overtime.
+  @Test
+  @Timeout(90)
+  void aPartitionThatHangsOnEveryReplicaIsLeftOut() {
+    stuck.addAll(List.of("n31", "n32", "n33"));
+    assertThat(ask(1).coverage().partitions()).doesNotContain(31, 91).contains(0, 30, 32);
   }
 
   @Test
