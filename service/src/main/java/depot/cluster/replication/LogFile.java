@@ -24,11 +24,14 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 /// ```
 /// "RaftLog1" | (varint length | LogEntryProto | CRC32C of those two)* | zeros
 /// ```
-record LogFile(Path path, long first, boolean open) {
+///
+/// @param last the last index that its name allows
+record LogFile(Path path, long first, long last) {
+  private static final long GROWING = Long.MAX_VALUE;
   private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
   private static final int SECTOR_BYTES = 512;
   private static final Pattern NAME =
-      Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-\\d+)");
+      Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
 
   /// The entries up to the first that is bad.
   ///
@@ -43,7 +46,8 @@ record LogFile(Path path, long first, boolean open) {
       Matcher name = NAME.matcher(Disk.name(path));
       if (name.matches()) {
         boolean open = name.group(1) != null;
-        found.add(new LogFile(path, Long.parseLong(name.group(open ? 1 : 2)), open));
+        long last = open ? GROWING : Long.parseLong(name.group(3));
+        found.add(new LogFile(path, Long.parseLong(name.group(open ? 1 : 2)), last));
       }
     }
     found.sort(Comparator.comparingLong(LogFile::first).thenComparing(LogFile::open));
@@ -65,7 +69,11 @@ record LogFile(Path path, long first, boolean open) {
   }
 
   static LogFile closed(Path directory, long first, long last) {
-    return new LogFile(directory.resolve("log_" + first + "-" + last), first, false);
+    return new LogFile(directory.resolve("log_" + first + "-" + last), first, last);
+  }
+
+  boolean open() {
+    return last == GROWING;
   }
 
   /// The length of a file that holds just these entries.
@@ -73,10 +81,15 @@ record LogFile(Path path, long first, boolean open) {
     return HEADER.length + entries.stream().mapToLong(e -> framedBytes(e) + Integer.BYTES).sum();
   }
 
+  /// The name has the last word. When a leader replaces a tail, Ratis truncates the file and
+  /// renames it but never syncs it again, so after a power loss the replaced entries may be back.
   Content read() throws IOException {
     // A channel would leave a native buffer of the file's size with every thread that reads one.
     try (var in = new FileInputStream(path.toFile())) {
-      return parse(in.readAllBytes(), first);
+      Content all = parse(in.readAllBytes(), first);
+      return all.entries().size() <= last - first
+          ? all
+          : new Content(all.entries().subList(0, (int) Math.max(0, last - first + 1)), false);
     }
   }
 

@@ -76,6 +76,19 @@ class StoredLogTest {
   }
 
   @Test
+  void entriesThatOutliveAnUnsyncedTruncationStayReplaced() throws IOException {
+    Files.move(LogFile.write(directory, entries(2, 1, 6)).path(), directory.resolve("log_1-3"));
+    LogFile.write(directory, entries(3, 4, 6));
+    LogFile.write(directory, entries(4, 7, 8));
+    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(4, 8));
+    assertThat(Disk.list(directory))
+        .map(Disk::name)
+        .containsExactly("log_1-3", "log_4-6", "log_7-8");
+    assertThat(LogFile.parse(Files.readAllBytes(directory.resolve("log_1-3")), 1).entries())
+        .isEqualTo(entries(2, 1, 3));
+  }
+
+  @Test
   void mergingKeepsWhatAgreesAndReplacesTheRest() throws IOException {
     StoredLog log = open(Position.GENESIS);
     log.merge(entries(2, 1, 6));
