@@ -1,5 +1,6 @@
 package depot.bound;
 
+import depot.geometry.Space;
 import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
@@ -7,9 +8,17 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /// The anytime search for weighted certificates.
+///
+/// It opens with a [GreedyPacking], and then makes an [Ascent] on the linear [Programme]. The search
+/// itself is heuristic and proves nothing. A bound rests on one step alone: the shave of
+/// [SweepOracle] or [BoxOracle], which leaves no ball with more than 1, wherever it is centred.
 public final class BoundSearch {
+  /// The size of the first net, for each site.
+  private static final int FIRST_CANDIDATES = 50;
+
   private BoundSearch() {}
 
   /// Raises the bound until the deadline. Every certificate passed to `better` has been checked for
@@ -24,55 +33,59 @@ public final class BoundSearch {
       Sampler sampler,
       Effort effort,
       Consumer<Certificate> better) {
-    var ledger = new Ledger(problem, start, bestRadius, better);
-    if (ledger.closed() || start.rows().isEmpty() || problem.space().axes() > 2) {
-      return;
+    var ledger = new Ledger(problem, start, 0, bestRadius, better);
+    if (start.lowerBound() > 0 && !ledger.closed()) {
+      Workers.run(effort, workers -> search(problem, sampler, ledger, workers));
     }
-    Workers.run(
-        effort,
-        workers -> {
-          var supply =
-              new Supply(problem.space(), sampler, workers, 50.0 * problem.k(), ledger.lowest());
-          if (start.rows().size() == problem.k() + 1)
-            ledger.offer(
-                GreedyPacking.widest(
-                    supply.candidates(),
-                    problem.k(),
-                    ledger.lowest(),
-                    Math.min(ledger.highest(), 1.5 * ledger.lowest()),
-                    workers));
-          var seed = ledger.best();
-          var steering =
-              new Steering(
-                  2,
-                  (seed.rows().size() == problem.k() + 1 ? T.p("l0", 1.08) : 1.001)
-                      * ledger.lowest(),
-                  ledger);
-          var programme = new Programme(problem.space(), workers);
-          double total = Arrays.stream(seed.weights()).sum();
-          programme.restart(
-              seed.rows(),
-              Arrays.stream(seed.weights()).mapToDouble(w -> w * problem.k() / total).toArray(),
-              steering.radius());
-          var search = new SurfaceSearch(problem, programme, supply, steering, ledger, workers);
-          supply.candidates();
-          double ratio = T.p("ratio", 4);
-          double first = T.p("first", .35);
-          for (double least = first; !ledger.closed(); ) {
-            double left = workers.deadline().secondsLeft();
-            int stages = 1 + (int) Math.max(0, Math.log(left / least) / Math.log(ratio));
-            double seconds = left * (ratio - 1) / (Math.pow(ratio, stages) - 1);
-            search.stage(seconds);
-            SurfaceSearch.info += " |";
-            least = 3 * seconds;
-          }
-        });
   }
 
   /// What a valid certificate still proves with only the rows that are `kept`: a checked bound no
   /// higher than before, or [Certificate#none] if none is found by the deadline.
+  ///
+  /// The old weights were just enough, so new ones are sought for the rows that are left.
   public static Certificate reprove(
       Problem problem, Certificate certificate, IntPredicate kept, Effort effort) {
-    return Certificate.none(problem.space());
+    int[] rows = IntStream.range(0, certificate.rows().size()).filter(kept).toArray();
+    if (rows.length == certificate.rows().size()) {
+      return certificate;
+    }
+    double before = certificate.lowerBound();
+    var ledger =
+        new Ledger(problem, Certificate.none(problem.space()), 0.6 * before, () -> 0.98 * before, _ -> {});
+    if (rows.length > problem.k() && !ledger.closed()) {
+      var left = new Sampler.Sample(certificate.rows().select(rows), 0);
+      Workers.run(effort, workers -> search(problem, (_, _) -> left, ledger, workers));
+    }
+    return ledger.best();
+  }
+
+  private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers workers) {
+    Space space = problem.space();
+    int k = problem.k();
+    var supply = new Supply(space, sampler, workers, (double) FIRST_CANDIDATES * k, ledger.lowest());
+    boolean warm = ledger.best().rows().size() > k + 1;
+    if (!warm) {
+      double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
+      ledger.offer(GreedyPacking.widest(supply.candidates(), k, ledger.lowest(), highest, workers));
+    }
+    if (ledger.best().rows().isEmpty()) {
+      return;
+    }
+    // Weights beat a greedy packing by about this much, and the steering corrects the guess.
+    double radius = ledger.lowest() * (warm ? 1.001 : space.axes() == 2 ? 1.08 : 1.3);
+    var programme = new Programme(space, workers);
+    programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
+    Tactics tactics =
+        space.axes() == 2
+            ? new SurfaceTactics(problem, programme, supply, workers)
+            : new VolumeTactics(problem, programme, supply, workers);
+    var steering = new Steering(radius, tactics.inflation(), ledger);
+    new Ascent(k, programme, tactics, steering, ledger, workers.deadline()).run(warm);
+  }
+
+  /// A certificate's weights on the scale where a ball may hold 1.
+  private static double[] loads(Certificate certificate, int k) {
+    double total = Arrays.stream(certificate.weights()).asDoubleStream().sum();
+    return Arrays.stream(certificate.weights()).mapToDouble(weight -> weight * (k / total)).toArray();
   }
 }

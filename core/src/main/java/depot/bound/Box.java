@@ -1,5 +1,7 @@
 package depot.bound;
 
+import java.util.stream.IntStream;
+
 /// A closed box with sides along the axes. Around no vectors, it is infinitely far from everything.
 record Box(double[] low, double[] high) {
   /// The smallest box that holds the packed vectors `[from, to)`.
@@ -54,6 +56,28 @@ record Box(double[] low, double[] high) {
       union.high[axis] = Math.max(high[axis], other.high[axis]);
     }
     return union;
+  }
+
+  Box intersection(Box other) {
+    var common = new Box(low.clone(), high.clone());
+    for (int axis = 0; axis < low.length; axis++) {
+      common.low[axis] = Math.max(low[axis], other.low[axis]);
+      common.high[axis] = Math.min(high[axis], other.high[axis]);
+    }
+    return common;
+  }
+
+  boolean contains(Box other) {
+    for (int axis = 0; axis < low.length; axis++) {
+      if (other.low[axis] < low[axis] || other.high[axis] > high[axis]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isEmpty() {
+    return IntStream.range(0, low.length).anyMatch(axis -> side(axis) < 0);
   }
 
   double squaredGap(Box other) {

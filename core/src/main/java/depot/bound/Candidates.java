@@ -18,12 +18,16 @@ record Candidates(Points drops, Tiling tiling) {
   /// it as soon as it had weight.
   private static final double SOFT_EDGE = T.p("soft", 0.04);
 
+  /// Prices are noisy, so a drop that seems covered slightly more than once still gets its chance.
+  private static final double WORTHLESS = 1.05;
+
   static Candidates of(Points drops, double chord) {
-    return new Candidates(drops, new Tiling(drops.embed(), chord * T.p("cw", .5), TILE_SIZE));
+    return new Candidates(drops, new Tiling(drops.embed(), chord * (drops.space().axes() - 1) / 2.0, TILE_SIZE));
   }
 
-  /// The least covered drop in each of about `count` random tiles, if its cover is below `limit`.
-  Points leastCovered(int count, double limit, Weighted balls, double chord, Workers workers) {
+  /// The least covered drop in each of about `count` random tiles, unless it is well covered or a row.
+  Points leastCovered(int count, Programme programme, double radius, Workers workers) {
+    double chord = drops.space().toChord(radius);
     List<Tile> tiles = tiling.tiles();
     double chance = (double) count / tiles.size();
     int[] picks =
@@ -32,41 +36,55 @@ record Candidates(Points drops, Tiling tiling) {
             .toArray();
     workers.forEach(
         picks.length,
-        () -> new Pricer(balls, chord, workers.random().split()),
-        (pricer, pick) -> picks[pick] = pricer.leastCovered(tiles.get(picks[pick]), limit));
+        () -> new Pricer(programme, chord, workers.random().split()),
+        (pricer, pick) -> picks[pick] = pricer.leastCovered(tiles.get(picks[pick])));
     return drops.select(IntStream.of(picks).filter(drop -> drop >= 0).toArray());
   }
 
   private final class Pricer {
     private final Weighted balls;
+    private final Tiling rows;
+    private final Neighbours rowsInTile = new Neighbours();
     private final double chord;
     private final SplittableRandom random;
     private final Neighbours near = new Neighbours();
 
-    Pricer(Weighted balls, double chord, SplittableRandom random) {
-      this.balls = balls;
+    Pricer(Programme programme, double chord, SplittableRandom random) {
+      this.balls = programme.balls();
+      this.rows = programme.rows().tiling();
       this.chord = chord;
       this.random = random;
     }
 
     /// The index of a drop, or -1.
-    int leastCovered(Tile tile, double limit) {
+    int leastCovered(Tile tile) {
       balls.tiling().gather(tile.box(), chord * (1 + SOFT_EDGE), near);
       near.weigh(balls.weights());
       near.dropWeightless();
+      rows.gather(tile.box(), SOFT_EDGE * chord, rowsInTile);
       int size = tile.to() - tile.from();
       int first = random.nextInt(size);
       int found = -1;
-      double least = limit;
+      double least = WORTHLESS;
       for (int tried = 0; tried < Math.min(size, TRIED_IN_A_TILE); tried++) {
         int slot = tile.from() + (first + tried * size / Math.min(size, TRIED_IN_A_TILE)) % size;
         double cover = cover(near.squaredChords(tiling.vectors().values(), slot));
-        if (cover < least) {
+        if (cover < least && !isRow(slot)) {
           least = cover;
           found = tiling.sources()[slot];
         }
       }
       return found;
+    }
+
+    private boolean isRow(int slot) {
+      double[] squares = rowsInTile.squaredChords(tiling.vectors().values(), slot);
+      for (int i = 0; i < rowsInTile.size; i++) {
+        if (squares[i] == 0) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private double cover(double[] squares) {

@@ -30,7 +30,7 @@ final class GreedyPacking {
     int[] widest = {};
     double low = lowest;
     double range = highest - lowest;
-    for (int tried = 0; tried < TRIES && range > 0.005 * low; tried += atOnce) {
+    for (int tried = 0; tried < TRIES && range > 0.01 * low; tried += atOnce) {
       double from = low;
       double step = range / (atOnce + 1);
       var packings = new int[atOnce][];

@@ -26,6 +26,9 @@ final class IterativeScaling {
   /// No weight falls below this part of the mean, from which it can still recover.
   private static final double FLOOR = 1e-3;
 
+  /// No price need exceed 1. At a slow pace one can overshoot far, and would wreck a faster one.
+  private static final double HIGHEST_PRICE = 2;
+
   private final Workers workers;
   private final List<Block> blocks;
 
@@ -151,7 +154,7 @@ final class IterativeScaling {
 
     void close(double[] prices, double pace) {
       for (int ball = 0; ball < divisors.length; ball++) {
-        prices[firstBall + ball] = Math.log(divisors[ball]) / pace;
+        prices[firstBall + ball] = Math.min(HIGHEST_PRICE, Math.log(divisors[ball]) / pace);
       }
     }
 

@@ -17,20 +17,22 @@ final class Ledger {
   private final Problem problem;
   private final DoubleSupplier bestRadius;
   private final Consumer<Certificate> better;
+  private final double least;
   private Certificate best;
 
+  /// @param least no bound below this is looked for
   Ledger(
-      Problem problem, Certificate start, DoubleSupplier bestRadius, Consumer<Certificate> better) {
+      Problem problem, Certificate start, double least, DoubleSupplier bestRadius, Consumer<Certificate> better) {
     this.problem = problem;
     this.best = start;
+    this.least = Math.max(least, problem.space() == Space.GEO ? SHORTEST_METRES : 0);
     this.bestRadius = bestRadius;
     this.better = better;
   }
 
   /// The radius of the best proof, or the least that is worth proving.
   double lowest() {
-    return Math.max(best.lowerBound(), problem.space() == Space.GEO ? SHORTEST_METRES : 0)
-        * (1 + margin());
+    return Math.max(best.lowerBound(), least) * (1 + margin());
   }
 
   /// No proof can go beyond this radius.
@@ -40,7 +42,7 @@ final class Ledger {
 
   /// Whether no bound could be better by enough to matter.
   boolean closed() {
-    return lowest() * (1 + margin()) >= highest();
+    return lowest() * (1 + 2 * margin()) >= highest();
   }
 
   /// Reports a certificate if the weights add up to more than k, and the bound is the best yet.

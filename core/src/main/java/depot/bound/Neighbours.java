@@ -69,6 +69,10 @@ final class Neighbours {
     return squares;
   }
 
+  double[] column(int axis) {
+    return axis == 0 ? x : axis == 1 ? y : axis == 2 ? z : w;
+  }
+
   /// The vector with these components as the neighbours are measured.
   double[] global(double[] local) {
     var vector = new double[components];

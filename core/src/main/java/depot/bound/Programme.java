@@ -1,9 +1,11 @@
 package depot.bound;
 
+import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -19,6 +21,9 @@ final class Programme {
   private static final double FRESH = T.p("w0", 0.3);
 
   private static final double NEGLIGIBLE = 0.01;
+
+  /// The chance that a ball without a price stays for another round.
+  private static final double PATIENCE = T.p("pat", 0.75);
 
   private final Space space;
   private final Workers workers;
@@ -55,6 +60,34 @@ final class Programme {
     drops = fresh.select(rows.tiling().sources());
   }
 
+  /// Replaces all the rows, and gives each an even share of the ball around it.
+  void restartEvenly(Points fresh, double radius) {
+    restart(fresh, new double[fresh.size()], radius);
+    double chord = space.toChord(radius);
+    List<Tile> tiles = rows.tiling().tiles();
+    workers.forEach(
+        tiles.size(),
+        Neighbours::new,
+        (near, index) -> {
+          Tile tile = tiles.get(index);
+          rows.tiling().gather(tile.box(), chord, near);
+          for (int row = tile.from(); row < tile.to(); row++) {
+            double[] squares = near.squaredChords(rows.values(), row);
+            double crowd = 0;
+            for (int i = 0; i < near.size; i++) {
+              double depth = 1 - squares[i] / (chord * chord);
+              crowd += depth + Math.abs(depth);
+            }
+            rows.weights()[row] = 0.7 / crowd;
+          }
+        });
+  }
+
+  /// Takes in balls, and improves the weights by [IterativeScaling].
+  void advance(Vectors freshBalls, double radius, double pace) {
+    advance(Points.of(space), Integer.MAX_VALUE, freshBalls, radius, pace);
+  }
+
   /// Takes in drops and balls, lets the lightest rows go to keep within `capacity`, and improves
   /// the weights by [IterativeScaling].
   void advance(
@@ -62,14 +95,13 @@ final class Programme {
       int capacity,
       Vectors freshBalls,
       double radius,
-      double pace,
-      double PATIENCE) {
+      double pace) {
     double chord = space.toChord(radius);
     SplittableRandom random = workers.random().split();
     T.lap(0);
     Runnable[] revisions = {
       () -> reviseRows(freshDrops, capacity, chord),
-      () -> reviseBalls(freshBalls, chord, random, PATIENCE)
+      () -> reviseBalls(freshBalls, chord, random)
     };
     workers.forEach(revisions.length, index -> revisions[index].run());
     T.lap(1);
@@ -81,7 +113,7 @@ final class Programme {
     double mean = rows.total() / rows.size();
     double lightest = Math.max(NEGLIGIBLE * mean, lightest(rows.size() + fresh.size() - capacity));
     int[] kept = IntStream.range(0, rows.size()).filter(row -> weights[row] >= lightest).toArray();
-    if (kept.length + fresh.size() > kept.length || kept.length < 0.98 * rows.size()) {
+    if (!fresh.isEmpty() || kept.length < 0.98 * rows.size()) {
       rows = rows.revised(kept, fresh.embed(), FRESH * mean, chord);
       drops = drops.select(kept).concat(fresh).select(rows.tiling().sources());
     }
@@ -98,7 +130,7 @@ final class Programme {
     return sample[(int) (sample.length * Math.min(1 / 3.0, (double) count / rows.size()))];
   }
 
-  private void reviseBalls(Vectors fresh, double chord, SplittableRandom random, double PATIENCE) {
+  private void reviseBalls(Vectors fresh, double chord, SplittableRandom random) {
     double[] prices = balls.weights();
     int[] kept =
         IntStream.range(0, prices.length)

@@ -8,22 +8,20 @@ package depot.bound;
 /// turns, as in Riedmiller's Rprop.
 final class Steering {
   private static final double MOST_TRUST = 0.05;
-  private static final double DAMPING = T.p("gain", 0.4);
+  private static final double DAMPING = T.p("gain", 0.2);
 
   /// No step is shorter than this part of the trust.
   private static final double LEAST_STEP = 1 / T.p("ls", 16);
 
-  private final int dimension;
   private final Ledger ledger;
   private double radius;
-  private double trust = 0.005;
+  private double trust = T.p("tr", 0.01);
   private double leastTrust = 0.004;
   private boolean rising = true;
 
-  Steering(int dimension, double radius, Ledger ledger) {
-    this.dimension = dimension;
+  Steering(double radius, double inflation, Ledger ledger) {
     this.ledger = ledger;
-    this.radius = Math.min(radius, ledger.highest());
+    this.radius = allowed(radius, inflation);
   }
 
   double radius() {
@@ -31,18 +29,21 @@ final class Steering {
   }
 
   /// @param ratio of the total weight to the one wanted
-  void steer(double ratio) {
+  void steer(double ratio, double inflation) {
     trust = Math.clamp(trust * (ratio > 1 == rising ? 1.4 : 0.5), leastTrust, MOST_TRUST);
     rising = ratio > 1;
-    double newton = Math.abs(DAMPING * Math.log(ratio) / dimension);
+    double newton = Math.abs(DAMPING * Math.log(ratio));
     double step = Math.clamp(newton, LEAST_STEP * trust, trust);
     radius =
-        Math.min(
-            ledger.highest(), Math.max(ledger.lowest(), radius * Math.exp(rising ? step : -step)));
+        allowed(radius * Math.exp(rising ? step : -step), inflation);
   }
 
   /// Allows finer steps from now on.
   void refine() {
     leastTrust = Math.max(1e-7, 0.7 * leastTrust);
+  }
+
+  private double allowed(double wanted, double inflation) {
+    return inflation * Math.min(ledger.highest(), Math.max(ledger.lowest(), wanted / inflation));
   }
 }

@@ -1,32 +1,37 @@
 package depot.bound;
 
-import static depot.bound.Neighbours.below;
-import static depot.bound.Neighbours.square;
-
 import depot.bound.Tiling.Tile;
 import depot.geometry.Space;
-import depot.geometry.Sphere;
 import depot.geometry.Vectors;
+import depot.search.Deadline;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/// Finds overloaded balls on a surface, by a [CircleSweep] around each row. A ball is *overloaded*
-/// if the rows in it weigh more than 1.
+/// Finds overloaded balls on a surface, by a [CircleSweep] around each row.
 record SweepOracle(Space space, Workers workers) {
-  static double X, F = 1, base, A = T.p("al", 0);
-  private static final int NUDGES = 12;
-
-  /// Weights that overload no closed ball, and the balls that were overloaded before.
-  record Shaved(Weighted rows, Vectors balls) {}
+  /// Measured: settling loses about this part of the weight that lies above the limit.
+  private static final double RISK_FOR_AN_EXCESS = T.p("caut", 0.42);
 
   /// Some of the balls whose load is above `limit`. Rows are swept with a chance in proportion to
   /// their weight: heavy ones do the most harm, and have the fewest neighbours.
   ///
   /// @param share the chance for a row of the mean weight
-  Vectors overloaded(Weighted rows, double radius, double share, double limit) {
-    double chanceByWeight = share * (1 - A) * rows.size() / rows.total();
-    base = share * A;
-    return sweep(rows, radius, chanceByWeight, limit, false);
+  Inspection inspect(Weighted rows, double radius, double share, double limit) {
+    Deadline began = workers.deadline().fromNow(0);
+    double chanceByWeight = share * rows.size() / rows.total();
+    List<Sweeper> done =
+        sweep(
+            rows,
+            radius,
+            (sweeper, row) -> {
+              double weight = rows.weights()[row];
+              double chance = Math.min(1, chanceByWeight * weight);
+              if (sweeper.random.nextDouble() < chance) {
+                sweeper.excess += sweeper.excess(row, limit) * weight / chance;
+              }
+            });
+    double excess = done.stream().mapToDouble(sweeper -> sweeper.excess).sum();
+    return new Inspection(balls(done), RISK_FOR_AN_EXCESS * excess, 1.3 * began.secondsElapsed() / share);
   }
 
   /// The proof. Each row in turn gives up the excess of the heaviest ball on whose rim it lies.
@@ -34,41 +39,37 @@ record SweepOracle(Space space, Workers workers) {
   /// and hence no ball is overloaded. A thread that sees another's weights too late sees more.
   Shaved shave(Weighted rows, double radius) {
     Weighted shaved = rows.rounded();
-    return new Shaved(shaved, sweep(shaved, radius, 1 / Weighted.GRAIN, 1, true));
-  }
-
-  private Vectors sweep(
-      Weighted rows, double radius, double chanceByWeight, double limit, boolean shave) {
-    List<Tile> tiles = rows.tiling().tiles();
-    double[] values = rows.values();
-    double[] weights = rows.weights();
-    List<Sweeper> sweepers =
-        workers.forEach(
-            tiles.size(),
-            () -> new Sweeper(radius),
-            (sweeper, index) -> {
-              Tile tile = tiles.get(index);
-              Neighbours near = sweeper.near;
-              rows.tiling().gather(tile.box(), sweeper.sweep.reach(), near);
-              near.weigh(weights);
-              for (int row = tile.from(); row < tile.to(); row++) {
-                if (sweeper.random.nextDouble() < base + chanceByWeight * weights[row]) {
-                  double load = sweeper.sweep.heaviest(values, row, near, limit);
-                  if (load > limit) {
-                    sweeper.excess +=
-                        (load - 1)
-                            * weights[row]
-                            / Math.min(1, base + chanceByWeight * weights[row]);
-                    sweeper.keep(sweeper.sweep.centre(values, row));
-                    if (shave) {
-                      weights[row] = Math.max(0, weights[row] - F * (load - limit));
-                      near.weigh(weights);
-                    }
-                  }
-                }
+    double[] weights = shaved.weights();
+    List<Sweeper> done =
+        sweep(
+            shaved,
+            radius,
+            (sweeper, row) -> {
+              double excess = weights[row] > 0 ? sweeper.excess(row, 1) : 0;
+              if (excess > 0) {
+                weights[row] = Math.max(0, weights[row] - excess);
+                sweeper.near.weigh(weights);
               }
             });
-    X = sweepers.stream().mapToDouble(s -> s.excess).sum();
+    return new Shaved(shaved, balls(done));
+  }
+
+  private List<Sweeper> sweep(Weighted rows, double radius, java.util.function.ObjIntConsumer<Sweeper> visit) {
+    List<Tile> tiles = rows.tiling().tiles();
+    return workers.forEach(
+        tiles.size(),
+        () -> new Sweeper(rows, radius),
+        (sweeper, index) -> {
+          Tile tile = tiles.get(index);
+          rows.tiling().gather(tile.box(), sweeper.sweep.reach(), sweeper.near);
+          sweeper.near.weigh(rows.weights());
+          for (int row = tile.from(); row < tile.to(); row++) {
+            visit.accept(sweeper, row);
+          }
+        });
+  }
+
+  private Vectors balls(List<Sweeper> sweepers) {
     return VectorList.join(space, sweepers.stream().map(sweeper -> sweeper.found).toList());
   }
 
@@ -76,71 +77,25 @@ record SweepOracle(Space space, Workers workers) {
     private final Neighbours near = new Neighbours();
     private final VectorList found = new VectorList();
     private final SplittableRandom random = workers.random().split();
+    private final double[] rows;
     private final CircleSweep sweep;
-    private final double squaredChord;
-    double excess;
-    private int[] rim = new int[0];
+    private final Centring centring;
+    private double excess;
 
-    Sweeper(double radius) {
-      sweep = new CircleSweep(space, radius);
-      squaredChord = square(space.toChord(radius));
+    Sweeper(Weighted rows, double radius) {
+      this.rows = rows.values();
+      this.sweep = new CircleSweep(space, radius);
+      this.centring = new Centring(space, radius, near);
     }
 
-    /// A swept ball has two rows on its very rim, and would lose them as soon as the radius shrank.
-    /// So its centre takes ever shorter steps towards its farthest row, and stays where it did
-    /// best.
-    void keep(double[] centre) {
-      int count = selectRim(centre);
-      double[] at = {near.local(centre, 0, 0), near.local(centre, 0, 1), near.local(centre, 0, 2)};
-      double[] best = at.clone();
-      double least = Double.POSITIVE_INFINITY;
-      double step = 0.006;
-      for (int nudge = 0; nudge < NUDGES && count > 0; nudge++, step *= 0.8) {
-        int farthest = farthest(at, count);
-        if (squaredChord(farthest, at) < least) {
-          least = squaredChord(farthest, at);
-          System.arraycopy(at, 0, best, 0, at.length);
-        }
-        stepTowards(farthest, at, step, centre);
+    /// Keeps the row's heaviest ball if its load is above the limit, and returns the load less 1.
+    double excess(int row, double limit) {
+      double load = sweep.heaviest(rows, row, near, limit);
+      if (load <= limit) {
+        return 0;
       }
-      found.add(near.global(best));
-    }
-
-    private int selectRim(double[] centre) {
-      rim = rim.length < near.size ? new int[2 * near.size] : rim;
-      double[] squares = near.squaredChords(centre, 0);
-      int count = 0;
-      for (int i = 0; i < near.size; i++) {
-        rim[count] = i;
-        count +=
-            below(squares[i], squaredChord * (1 + 1e-7)) & below(0.94 * squaredChord, squares[i]);
-      }
-      return count;
-    }
-
-    private int farthest(double[] at, int count) {
-      int farthest = rim[0];
-      for (int j = 1; j < count; j++) {
-        farthest = squaredChord(rim[j], at) > squaredChord(farthest, at) ? rim[j] : farthest;
-      }
-      return farthest;
-    }
-
-    private double squaredChord(int i, double[] at) {
-      return square(near.x[i] - at[0]) + square(near.y[i] - at[1]) + square(near.z[i] - at[2]);
-    }
-
-    /// On the sphere, the step keeps to the tangent plane at `centre`.
-    private void stepTowards(int i, double[] at, double step, double[] centre) {
-      double[] towards = {near.x[i] - at[0], near.y[i] - at[1], near.z[i] - at[2]};
-      double outwards =
-          space == Space.GEO
-              ? (towards[0] * centre[0] + towards[1] * centre[1] + towards[2] * centre[2])
-                  / square(Sphere.RADIUS_METRES)
-              : 0;
-      for (int axis = 0; axis < centre.length; axis++) {
-        at[axis] += step * (towards[axis] - outwards * centre[axis]);
-      }
+      found.add(centring.centred(sweep.centre(rows, row)));
+      return load - 1;
     }
   }
 }

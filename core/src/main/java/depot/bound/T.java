@@ -6,7 +6,7 @@ final class T {
   }
 
   static final double[] t = new double[8];
-  static long last;
+  static long last; static final boolean LOG = p("log", 0) > 0; static String info = "";
 
   static void lap(int i) {
     long n = System.nanoTime();

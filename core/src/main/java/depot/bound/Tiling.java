@@ -44,6 +44,10 @@ final class Tiling {
     return sources.length;
   }
 
+  Box box() {
+    return root.tile.box;
+  }
+
   /// The vectors by slot.
   Vectors vectors() {
     return new Vectors(components, values);
@@ -72,6 +76,20 @@ final class Tiling {
   void gather(Box box, double reach, Neighbours found) {
     found.reset(box);
     gather(root, box, reach * reach, found);
+  }
+
+  /// The box around the tiles within `reach` of a box, or around enough of them to contain it.
+  Box boxOfTilesNear(Box box, double reach) {
+    return widened(Box.around(values, components, 0, 0), root, box, reach * reach);
+  }
+
+  private Box widened(Box found, Node node, Box box, double squaredReach) {
+    if (node.tile.box.squaredGap(box) > squaredReach || found.contains(node.tile.box) || found.contains(box)) {
+      return found;
+    }
+    return node.left != null && node.right != null
+        ? widened(widened(found, node.left, box, squaredReach), node.right, box, squaredReach)
+        : found.union(node.tile.box);
   }
 
   private void gather(Node node, Box box, double squaredReach, Neighbours found) {

@@ -22,7 +22,7 @@ final class VectorList {
 
   void add(double[] vector) {
     if (length + vector.length > values.length) {
-      values = Arrays.copyOf(values, 2 * values.length);
+      values = Arrays.copyOf(values, 2 * (length + vector.length));
     }
     System.arraycopy(vector, 0, values, length, vector.length);
     length += vector.length;

@@ -1,0 +1,104 @@
+package depot.bound;
+
+import depot.geometry.Points;
+import depot.search.Deadline;
+import depot.search.Problem;
+
+/// In the plane and on the sphere: rows come by pricing, as many as the time allows, and balls from
+/// the [SweepOracle].
+final class SurfaceTactics implements Tactics {
+  /// More rows are worth more than more rounds, down to about this many rounds in a stage of one
+  /// second. Longer stages do best with slightly more.
+  private static final double ROUNDS = T.p("rounds", 20);
+
+  /// Limits on the rows for each site. With fewer, the weights fit the known balls and no others;
+  /// with more, a certificate gains little and is slow to verify.
+  private static final int FEWEST_ROWS = (int) T.p("few", 20);
+
+  private static final int MOST_ROWS = 400;
+  private static final int MOST_ROWS_IN_ALL = 400_000;
+
+  /// The part of the rows that is replaced in each round.
+  private static final double TURNOVER = T.p("add", 0.16);
+
+  private static final int CANDIDATES_FOR_A_ROW = 16;
+
+  /// The part of the rows that is swept in a round, and the overload that is let pass.
+  private static final double SHARE = T.p("share", 0.3);
+
+  private static final double SETTLING_SHARE = T.p("share2", 0.4);
+  private static final double TOLERANCE = T.p("tol", 0.007);
+
+  private final Problem problem;
+  private final Programme programme;
+  private final Supply supply;
+  private final Workers workers;
+  private final SweepOracle oracle;
+  private double capacity;
+  private double secondsForARound;
+
+  SurfaceTactics(Problem problem, Programme programme, Supply supply, Workers workers) {
+    this.problem = problem;
+    this.programme = programme;
+    this.supply = supply;
+    this.workers = workers;
+    this.oracle = new SweepOracle(problem.space(), workers);
+    this.capacity = allowed(programme.rows().size());
+  }
+
+  /// A certificate does not say which balls were full. One sweep finds them again.
+  @Override
+  public double resume(double radius) {
+    Inspection full = oracle.inspect(programme.rows(), radius, 4, T.p("wl", 0.995));
+    programme.advance(full.balls(), radius, pace() / 64);
+    return ROUNDS * full.proofSeconds() * 4;
+  }
+
+  @Override
+  public void beginStage(double seconds, double radius) {
+    secondsForARound = Math.pow(seconds, 0.85) / ROUNDS;
+  }
+
+  @Override
+  public double inflation() {
+    return 1;
+  }
+
+  @Override
+  public double pace() {
+    return T.p("eta", 0.7);
+  }
+
+  @Override
+  public Inspection grow(double radius, double pace) {
+    Deadline round = workers.deadline().fromNow(0);
+    int rows = programme.rows().size();
+    double share = rows < FEWEST_ROWS * problem.k() ? 2 * SHARE : SHARE;
+    Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + TOLERANCE);
+    T.lap(2);
+    double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + 0.7 * rows);
+    Points drops =
+        supply.candidates().leastCovered((int) wanted, programme, radius, workers);
+    programme.advance(drops, (int) capacity, found.balls(), radius, pace);
+    double haste = secondsForARound / Math.max(1e-9, round.secondsElapsed());
+    capacity = allowed(programme.rows().size() * Math.clamp(Math.pow(haste, 0.3), 0.93, 1.2));
+    supply.request(CANDIDATES_FOR_A_ROW * capacity, radius);
+    return found;
+  }
+
+  @Override
+  public Inspection inspect(double radius, double progress) {
+    double limit = 1 + TOLERANCE * Neighbours.square(1 - progress);
+    return oracle.inspect(programme.rows(), radius, SETTLING_SHARE, limit);
+  }
+
+  @Override
+  public Shaved shave(double radius) {
+    return oracle.shave(programme.rows(), radius);
+  }
+
+  private double allowed(double rows) {
+    double most = Math.min(MOST_ROWS_IN_ALL, MOST_ROWS * (problem.k() + 5.0));
+    return Math.max(FEWEST_ROWS * (problem.k() + 5.0), Math.min(rows, most));
+  }
+}

@@ -1,0 +1,28 @@
+package depot.bound;
+
+/// What an [Ascent] does differently on a surface and in a volume. On a surface an exact check is
+/// cheap, so the weights can be fitted to every ball. In a volume it is the main cost, and the
+/// weights must be smooth enough to pass a check that they were hardly fitted to.
+sealed interface Tactics permits SurfaceTactics, VolumeTactics {
+  /// Readies the programme to start from a certificate's rows, which it holds, and says how many
+  /// seconds the first stage needs to be of any use.
+  double resume(double radius);
+
+  /// Sizes the work for a stage of this length.
+  void beginStage(double seconds, double radius);
+
+  /// The programme's balls are this many times as wide as the ones that are proved.
+  double inflation();
+
+  /// The pace of [IterativeScaling] while the programme grows.
+  double pace();
+
+  /// Advances the programme by one round, in which its rows may change.
+  Inspection grow(double radius, double pace);
+
+  /// @param progress from 0 as the weights begin to settle, to 1 when they are to be proved
+  Inspection inspect(double radius, double progress);
+
+  /// Checks every ball.
+  Shaved shave(double radius);
+}
