@@ -33,6 +33,9 @@ final class Ascent {
 
   private static final double WILD = 0.08;
 
+  /// A total this little above k may be no more than the programme's inaccuracy.
+  private static final double NOISE = 0.003;
+
   private final int k;
   private final Programme programme;
   private final Tactics tactics;
@@ -78,10 +81,12 @@ final class Ascent {
     double risk = 0;
     for (int round = 0; ; round++) {
       T.lap(-1);
+      double before = programme.rows().total();
       Inspection found = tactics.grow(steering.radius(), pace);
       pace = Math.min(tactics.pace(), 2 * pace);
       risk = round == 0 ? found.risk() : Math.min(1.5 * found.risk(), (risk + found.risk()) / 2);
-      double ratio = programme.rows().total() / (k * (1 + 1e-6) + reserve + Math.min(risk, WILD * k));
+      // A sudden gain is an illusion: balls have lost rows, and no inspection has seen it yet.
+      double ratio = Math.min(before + found.risk() / 2, programme.rows().total()) / (k + NOISE + reserve + Math.min(risk, WILD * k));
       log("grow", found);
       double late = Math.max(stage.fraction() / GROWING, (double) round / MOST_GROWING_ROUNDS);
       late = Math.max(late, T.p("lp", 1.8) * found.proofSeconds() / stage.secondsLeft());

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 /// Finds overloaded balls on a surface, by a [CircleSweep] around each row.
 record SweepOracle(Space space, Workers workers) {
   /// Measured: settling loses about this part of the weight that lies above the limit.
-  private static final double RISK_FOR_AN_EXCESS = T.p("caut", 0.42);
+  private static final double RISK_FOR_AN_EXCESS = T.p("caut", 0.36);
 
   /// Some of the balls whose load is above `limit`. Rows are swept with a chance in proportion to
   /// their weight: heavy ones do the most harm, and have the fewest neighbours.

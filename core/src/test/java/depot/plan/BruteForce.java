@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 
 /// The best radius for sites anywhere, by trying everything. For a dozen points in general
 /// position.
-final class BruteForce {
+public final class BruteForce {
   private BruteForce() {}
 
-  static double optimum(Points points, int k) {
+  public static double optimum(Points points, int k) {
     int subsets = 1 << points.size();
     double[] oneSite = oneSiteRadii(points);
     double[] best = oneSite.clone();
@@ -25,8 +25,10 @@ final class BruteForce {
     return best[subsets - 1];
   }
 
+  /// The radius of the smallest ball around each subset, by its bits.
+  ///
   /// A smallest ball is centred at the circumcentre of at most d+1 of its points.
-  private static double[] oneSiteRadii(Points points) {
+  public static double[] oneSiteRadii(Points points) {
     var radii = new double[1 << points.size()];
     Arrays.fill(radii, 1, radii.length, Double.POSITIVE_INFINITY);
     for (int support = 1; support < radii.length; support++) {

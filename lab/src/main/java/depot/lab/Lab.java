@@ -3,6 +3,7 @@ package depot.lab;
 import depot.lab.benchmark.Failover;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.Reach;
+import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
 import depot.lab.faults.LoadCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       CommandLine.HelpCommand.class,
       FactorCurve.class,
+      BoundCurve.class,
       FilesBench.class,
       CertificateBench.class,
       MainBenchmark.class,

@@ -1,0 +1,161 @@
+package depot.bound;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.geometry.Points;
+import depot.geometry.Shapes;
+import depot.geometry.Space;
+import depot.geometry.ZOrder;
+import depot.plan.BruteForce;
+import depot.search.Effort;
+import depot.search.Problem;
+import depot.search.Sampler;
+import depot.search.Siting;
+import depot.solver.FarthestFirst;
+import depot.verify.CertificateCheck;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class BoundSearchTest {
+  @Property(seed = "1", tries = 60)
+  void noBoundIsAboveTheOptimum(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = Shapes.anySpace(random);
+    Points drops = Points.of(space, random.doubles(9L * space.axes(), -40, 40).toArray());
+    int k = random.nextInt(1, 5);
+    Certificate best = search(drops, k, witnesses(drops, k), Efforts.ofTicks(60_000, 2, seed));
+    assertThat(best.lowerBound()).isLessThanOrEqualTo(BruteForce.optimum(drops, k));
+  }
+
+  @Property(seed = "2", tries = 60)
+  void awkwardDropsGetCertificatesThatAnIndependentCheckConfirms(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Points drops = Shapes.awkward(Shapes.anySpace(random), random.nextInt(2, 400), random);
+    int k = random.nextInt(1, 20);
+    search(drops, k, witnesses(drops, k), Efforts.ofTicks(40_000, 1 + k % 3, seed));
+  }
+
+  /// Witnesses prove only 87% of a triangle's circumradius, and less of a larger simplex's.
+  @ParameterizedTest
+  @EnumSource(Space.class)
+  void oneSiteIsBoundedByTheSmallestBall(Space space) {
+    int axes = space.axes();
+    var corners = new double[(axes + 1) * axes];
+    Arrays.fill(corners, 0, axes, (1 - Math.sqrt(axes + 1)) / axes);
+    IntStream.range(0, axes).forEach(axis -> corners[(axis + 1) * axes + axis] = 1);
+    Points drops = Points.of(space, corners);
+    double optimum = BruteForce.optimum(drops, 1);
+    Certificate best = search(drops, 1, witnesses(drops, 1), Efforts.ofTicks(1_000_000, 1, 1));
+    assertThat(best.lowerBound()).isBetween(0.99 * optimum, optimum);
+  }
+
+  /// Fifty discs that cover a unit square have at least its area.
+  @Test
+  void aFilledSquareGetsAboveTheBoundOfItsArea() {
+    Points drops = square();
+    Certificate best = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(60_000, 2, 1));
+    assertThat(best.lowerBound()).isGreaterThan(Math.sqrt(1 / (50 * Math.PI)));
+  }
+
+  @Test
+  void aWarmStartBuildsOnItsCertificate() {
+    Points drops = square();
+    Certificate first = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(12_000, 1, 1));
+    Certificate second = search(drops, 50, first, Efforts.ofTicks(40_000, 1, 2));
+    assertThat(first.rows().size()).isGreaterThan(51);
+    assertThat(second.lowerBound()).isGreaterThan(first.lowerBound());
+  }
+
+  @Test
+  void rowsThatAreLeftProveAlmostAsMuch() {
+    Points drops = square();
+    Problem problem = problem(drops, 50);
+    Certificate whole = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(30_000, 1, 1));
+    Effort effort = Efforts.ofTicks(30_000, 1, 2);
+    Certificate part =
+        BoundSearch.reprove(problem, whole, row -> whole.rows().coordinate(row, 0) < 0.95, effort);
+    assertThat(part.lowerBound()).isBetween(0.9 * whole.lowerBound(), whole.lowerBound());
+    assertThat(CertificateCheck.objection(part, 50, 2)).isEmpty();
+    assertThat(IntStream.range(0, part.rows().size()))
+        .allMatch(row -> part.rows().coordinate(row, 0) < 0.95);
+    assertThat(BoundSearch.reprove(problem, whole, _ -> true, effort)).isSameAs(whole);
+    assertThat(BoundSearch.reprove(problem, whole, row -> row < 50, effort).lowerBound()).isZero();
+  }
+
+  @Test
+  void aNetThatNeverComesDoesNotHoldUpTheDeadline() {
+    Points drops = square();
+    var never = new CompletableFuture<Sampler.Sample>();
+    var found = new ArrayList<Certificate>();
+    BoundSearch.improve(
+        problem(drops, 5),
+        witnesses(drops, 5),
+        () -> 1,
+        (_, _) -> never.join(),
+        Efforts.ofTicks(50, 2, 1),
+        found::add);
+    never.cancel(false);
+    assertThat(found).isEmpty();
+  }
+
+  @Test
+  void aSamplersFailureIsPassedOn() {
+    Points drops = square();
+    Sampler broken =
+        (_, _) -> {
+          throw new IllegalStateException("partition 3 is away");
+        };
+    Effort effort = Efforts.ofTicks(1_000_000, 2, 1);
+    assertThatThrownBy(() ->
+            BoundSearch.improve(
+                problem(drops, 5), witnesses(drops, 5), () -> 1, broken, effort, _ -> {}))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("partition 3 is away");
+  }
+
+  /// The last certificate, once all of them have been held to the search's promises.
+  private static Certificate search(Points drops, int k, Certificate start, Effort effort) {
+    Points sorted = drops.select(ZOrder.of(drops));
+    var net = new Sampler.Sample(sorted.select(distinct(sorted)), 0);
+    var found = new ArrayList<>(List.of(start));
+    // No radius is known, so nothing but the proof keeps the bound down.
+    BoundSearch.improve(problem(drops, k), start, () -> 1e20, (_, _) -> net, effort, found::add);
+    for (int i = 1; i < found.size(); i++) {
+      Points rows = found.get(i).rows();
+      assertThat(found.get(i).lowerBound()).isGreaterThan(found.get(i - 1).lowerBound());
+      assertThat(CertificateCheck.objection(found.get(i), k, 2)).isEmpty();
+      assertThat(distinct(rows.select(ZOrder.of(rows)))).hasSize(rows.size());
+      assertThat(IntStream.range(0, rows.size()))
+          .allMatch(row -> ZOrder.search(sorted, rows.coordinates(), rows.offset(row)) >= 0);
+    }
+    return found.getLast();
+  }
+
+  private static int[] distinct(Points sorted) {
+    return IntStream.range(0, sorted.size())
+        .filter(drop -> drop == 0 || !Arrays.equals(sorted.at(drop), sorted.at(drop - 1)))
+        .toArray();
+  }
+
+  private static Certificate witnesses(Points drops, int k) {
+    return Witnesses.of(FarthestFirst.traverse(drops.select(ZOrder.of(drops)), k + 1), k);
+  }
+
+  private static Problem problem(Points drops, int k) {
+    return new Problem(drops.space(), k, Siting.ANYWHERE);
+  }
+
+  private static Points square() {
+    return Points.of(Space.EUCLIDEAN_2, new SplittableRandom(1).doubles(2 * 30_000).toArray());
+  }
+}

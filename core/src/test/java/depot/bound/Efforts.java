@@ -1,0 +1,23 @@
+package depot.bound;
+
+import depot.search.Deadline;
+import depot.search.Effort;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/// Efforts that are counted in work done, so that no test depends on the machine's speed.
+final class Efforts {
+  private Efforts() {}
+
+  /// Lasts one second on a clock that advances only when it is read, this many times in all.
+  static Effort ofTicks(int ticks, int threads, long seed) {
+    var nanos = new AtomicLong();
+    return new Effort(
+        threads, Deadline.after(1, () -> nanos.addAndGet(1_000_000_000L / ticks)), seed);
+  }
+
+  /// One thread, the caller's, on a clock that stands still.
+  static Workers tireless(long seed) {
+    return new Workers(1, Deadline.after(1, () -> 0), new SplittableRandom(seed));
+  }
+}

@@ -1,0 +1,126 @@
+package depot.bound;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Shapes;
+import depot.geometry.Space;
+import depot.plan.BruteForce;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/// Holds the two proofs against the smallest ball of every subset of a few rows, at radii just above
+/// and just below the ones at which a subset starts to fit.
+class OracleTest {
+  private record Case(Points drops, Weighted rows, double[] radii, double critical) {
+    static Case of(Points drawn, SplittableRandom random) {
+      double[] weights = random.doubles(drawn.size(), 0.05, 0.7).map(Weighted::roundDown).toArray();
+      int subset = 1 << random.nextInt(drawn.size());
+      for (int more = random.nextInt(1, 5); more > 0; more--) {
+        subset |= 1 << random.nextInt(drawn.size());
+      }
+      double critical = BruteForce.oneSiteRadii(drawn)[subset];
+      Weighted rows = Weighted.of(drawn.embed(), weights, critical * random.nextDouble(0.1, 2));
+      Points drops = drawn.select(rows.tiling().sources());
+      return new Case(drops, rows, BruteForce.oneSiteRadii(drops), critical);
+    }
+
+    boolean usable() {
+      return critical > (drops.space() == Space.GEO ? 1 : 0)
+          && critical < CircleSweep.longestRadius(drops.space()) / 1.1;
+    }
+
+    double heaviest(double[] weights, double radius) {
+      return IntStream.range(0, radii.length)
+          .filter(set -> radii[set] <= radius)
+          .mapToDouble(set ->
+              IntStream.range(0, weights.length).mapToDouble(i -> weights[i] * (set >> i & 1)).sum())
+          .max()
+          .orElseThrow();
+    }
+
+    Weighted shaved(double radius) {
+      Workers workers = Efforts.tireless(1);
+      return drops.space().axes() == 2
+          ? new SweepOracle(drops.space(), workers).shave(rows, radius).rows()
+          : new BoxOracle(drops.space(), workers).shave(rows, radius, radius / 500).rows();
+    }
+  }
+
+  @Property(seed = "1", tries = 400)
+  void noBallIsOverloadedAfterAShave(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Case given = Case.of(Shapes.awkward(Shapes.anySpace(random), 8, random), random);
+    if (given.usable()) {
+      double radius = given.critical() * (1 + 1e-12);
+      assertThat(given.heaviest(given.shaved(radius).weights(), radius)).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Property(seed = "2", tries = 200)
+  void aShaveSparesWeightsThatOverloadNothing(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Case given = Case.of(plain(Shapes.anySpace(random), random), random);
+    if (given.usable()) {
+      double[] weights = given.rows().weights();
+      double scale = 1 / given.heaviest(weights, given.critical() * 0.999);
+      Arrays.setAll(weights, row -> Weighted.roundDown(weights[row] * scale));
+      assertThat(given.shaved(given.critical() * 0.99).weights()).containsExactly(weights);
+    }
+  }
+
+  @Property(seed = "3", tries = 300)
+  void theSweepFindsTheHeaviestBallExactly(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = random.nextBoolean() ? Space.GEO : Space.EUCLIDEAN_2;
+    Case given = Case.of(plain(space, random), random);
+    if (given.usable()) {
+      double radius = given.critical() * (random.nextBoolean() ? 1 + 1e-7 : 1 - 1e-7);
+      var sweep = new CircleSweep(space, radius);
+      var near = new Neighbours();
+      given.rows().tiling().gather(given.rows().tiling().box(), radius, near);
+      near.weigh(given.rows().weights());
+      double heaviest = 0;
+      for (int anchor = 0; anchor < given.rows().size(); anchor++) {
+        heaviest = sweep.heaviest(given.rows().values(), anchor, near, heaviest);
+      }
+      assertThat(heaviest).isEqualTo(given.heaviest(given.rows().weights(), radius));
+    }
+  }
+
+  /// Doubles are 1/8 apart at 1e15, so the only centre that holds both rows cannot be written down.
+  @Test
+  void aBallIsFoundWhoseCentreNoDoubleNames() {
+    for (Space space : new Space[] {Space.EUCLIDEAN_2, Space.EUCLIDEAN_3, Space.EUCLIDEAN_4}) {
+      var coordinates = new double[2 * space.axes()];
+      Arrays.fill(coordinates, 1e15);
+      coordinates[0] += 0.125;
+      Points drops = Points.of(space, coordinates);
+      var given =
+          new Case(drops, Weighted.of(drops.embed(), new double[] {1, 1}, 1), new double[0], 0);
+      assertThat(given.shaved(0.0625).total()).isLessThanOrEqualTo(1);
+      assertThat(given.shaved(0.062).total()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aCapLargerThanAHemisphereIsSwept() {
+    // A regular tetrahedron: three corners fit within 70.5°, and all four within 109.5°.
+    double south = -Math.toDegrees(Math.asin(1 / 3.0));
+    Points drops = Points.of(Space.GEO, 90, 0, south, 0, south, 120, south, -120);
+    double[] weights = {0.3125, 0.3125, 0.3125, 0.3125};
+    var given = new Case(drops, Weighted.of(drops.embed(), weights, 1), new double[0], 0);
+    double all = drops.distance(0, drops, 1);
+    assertThat(given.shaved(all * (1 - 1e-6)).total()).isEqualTo(1.25);
+    assertThat(given.shaved(all).total()).isLessThanOrEqualTo(1);
+  }
+
+  /// Eight points in general position, within one hemisphere.
+  private static Points plain(Space space, SplittableRandom random) {
+    return Points.of(space, random.doubles(8L * space.axes(), -40, 40).toArray());
+  }
+}

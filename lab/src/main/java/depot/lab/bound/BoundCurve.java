@@ -1,0 +1,126 @@
+package depot.lab.bound;
+
+import depot.bound.BoundSearch;
+import depot.bound.Certificate;
+import depot.bound.Witnesses;
+import depot.geometry.Points;
+import depot.index.Segment;
+import depot.lab.plans.Generated;
+import depot.lab.solver.Terrain;
+import depot.plan.Cut;
+import depot.plan.Drops;
+import depot.plan.Holding;
+import depot.plan.LocalDrops;
+import depot.plan.Nets;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Problem;
+import depot.search.Siting;
+import depot.solver.FarthestFirst;
+import depot.verify.CertificateCheck;
+import depot.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// Runs the search for bounds alone, and has `depot verify`'s check confirm what it ends with.
+@Command(
+    name = "bound",
+    description = "Prints the lower bound against time, for standard workloads or terrains.",
+    mixinStandardHelpOptions = true)
+public final class BoundCurve implements Runnable {
+  private static final int PARTITIONS = 16;
+
+  @Parameters(defaultValue = "courier", description = "Workloads, or terrains such as heavy-tail.")
+  private List<String> workloads;
+
+  @Option(names = "--points", defaultValue = "10000000")
+  private int points;
+
+  @Option(names = "-k", split = ",", defaultValue = "2000")
+  private List<Integer> ks;
+
+  @Option(names = "--seconds", split = ",", defaultValue = "1,10")
+  private List<Double> waits;
+
+  @Option(names = "--threads", defaultValue = "8")
+  private int threads;
+
+  @Option(names = "--seed", defaultValue = "1")
+  private long seed;
+
+  @Option(names = "--warm", description = "Starts each search from the one before.")
+  private boolean warm;
+
+  @Override
+  public void run() {
+    for (String workload : workloads) {
+      Drops drops = drops(workload);
+      Deadline clock = Deadline.after(600, System::nanoTime);
+      var cut = new Cut(drops, drops.pin(clock), clock, 600);
+      for (int k : ks) {
+        var problem = new Problem(drops.space(), k, Siting.ANYWHERE);
+        Points net = new Nets(cut).sample(0, Math.clamp(64L * k, 16_384, 1 << 20)).points();
+        Points picks = FarthestFirst.traverse(net, k + 1);
+        Points sites = picks.select(IntStream.range(0, Math.min(k, picks.size())).toArray());
+        double radius = cut.audit(sites, 0).radius();
+        Certificate start = Witnesses.of(picks, k);
+        for (double seconds : waits) {
+          System.out.printf("%s, k %s, %s s: %.6g", workload, k, seconds, start.lowerBound());
+          Certificate best = search(problem, start, radius, cut, seconds);
+          start = warm ? best : start;
+        }
+      }
+    }
+  }
+
+  private Certificate search(
+      Problem problem, Certificate start, double radius, Cut cut, double seconds) {
+    var found = new ArrayList<>(List.of(start));
+    Deadline deadline = Deadline.after(seconds, System::nanoTime);
+    double[] shown = {0};
+    BoundSearch.improve(
+        problem,
+        start,
+        () -> radius,
+        new Nets(cut),
+        new Effort(threads, deadline, seed++),
+        better -> {
+          found.set(0, better);
+          if (deadline.secondsElapsed() > 1.5 * shown[0]) {
+            shown[0] = deadline.secondsElapsed();
+            System.out.printf(", %.6g at %.2f", better.lowerBound(), shown[0]);
+          }
+        });
+    double took = deadline.secondsElapsed();
+    Certificate best = found.getFirst();
+    String verdict = CertificateCheck.objection(best, problem.k(), threads).orElse("confirmed");
+    System.out.printf(
+        "; ends with %.6g at %.2f, %s rows, %s in %.1f s%n",
+        best.lowerBound(), took, best.rows().size(), verdict, deadline.secondsElapsed() - took);
+    return best;
+  }
+
+  private Drops drops(String name) {
+    if (Workload.NAMES.contains(name)) {
+      return Generated.drops(Workload.named(name, points, 96, seed, ks.getFirst()));
+    }
+    Terrain terrain = Terrain.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+    List<Holding> holdings =
+        IntStream.range(0, PARTITIONS)
+            .parallel()
+            .mapToObj(partition -> {
+              var random = new SplittableRandom(seed * PARTITIONS + partition);
+              Points drawn = terrain.draw(points / PARTITIONS, random);
+              return Holding.of(partition, 1, List.of(Segment.of(drawn)));
+            })
+            .toList();
+    return new LocalDrops(terrain.space(), holdings, ForkJoinPool.commonPool());
+  }
+}
