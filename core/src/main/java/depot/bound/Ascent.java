@@ -4,16 +4,16 @@ import depot.search.Deadline;
 
 /// Raises the bound in stages, each several times as long as the last and ending in a proof.
 ///
-/// A stage first lets the [Programme] *grow*, and steers the radius until the total weight exceeds k
-/// by what it is expected to lose. Then the weights *settle*: the radius and the rows stay fixed and
-/// the pace falls, so that the overloaded balls are found faster than new ones arise. Last, whatever
-/// overload is left is *shaved* off. If more than k remains, that is a certificate.
+/// A stage first lets the [Programme] *grow*, and steers the radius until the total weight exceeds
+/// k by what it is expected to lose. Then the weights *settle*: the radius and the rows stay fixed
+/// and the pace falls, so that the overloaded balls are found faster than new ones arise. Last,
+/// whatever overload is left is *shaved* off. If more than k remains, that is a certificate.
 final class Ascent {
-  private static final double STAGE_RATIO = T.p("ratio", 4);
-  private static final double SHORTEST_STAGE_SECONDS = T.p("first", 0.35);
+  private static final double STAGE_RATIO = 4;
+  private static final double SHORTEST_STAGE_SECONDS = 0.35;
 
   /// The part of a stage for growing, and of the rest for settling before the first proof.
-  private static final double GROWING = T.p("gf", 0.62);
+  private static final double GROWING = 0.62;
 
   private static final double SETTLING = 0.7;
 
@@ -25,11 +25,11 @@ final class Ascent {
   private static final int MOST_PROOFS = 8;
 
   /// Settling ends at this part of the growing pace.
-  private static final double CALMEST = T.p("decay", 0.03);
+  private static final double CALMEST = 0.03;
 
   /// Parts of k: the most that is held back for the last shave, and the risk above which the total
   /// weight says nothing about the radius.
-  private static final double MOST_RESERVE = T.p("res", 0.001);
+  private static final double MOST_RESERVE = 0.001;
 
   private static final double WILD = 0.08;
 
@@ -45,7 +45,13 @@ final class Ascent {
   private double pace;
   private double reserve;
 
-  Ascent(int k, Programme programme, Tactics tactics, Steering steering, Ledger ledger, Deadline deadline) {
+  Ascent(
+      int k,
+      Programme programme,
+      Tactics tactics,
+      Steering steering,
+      Ledger ledger,
+      Deadline deadline) {
     this.k = k;
     this.programme = programme;
     this.tactics = tactics;
@@ -61,40 +67,39 @@ final class Ascent {
     double shortest = SHORTEST_STAGE_SECONDS;
     if (warm) {
       shortest = Math.max(shortest, tactics.resume(steering.radius()));
-      pace /= T.p("wp", 16);
+      pace /= 16;
     }
     for (int done = 0; done < MOST_STAGES && !ledger.closed(); done++) {
       double left = deadline.secondsLeft();
       int stages = 1 + (int) Math.max(0, Math.log(left / shortest) / Math.log(STAGE_RATIO));
-      Deadline stage = deadline.fromNow(left * (STAGE_RATIO - 1) / (Math.pow(STAGE_RATIO, stages) - 1));
+      Deadline stage =
+          deadline.fromNow(left * (STAGE_RATIO - 1) / (Math.pow(STAGE_RATIO, stages) - 1));
       shortest = (STAGE_RATIO - 1) * stage.secondsLeft();
       tactics.beginStage(stage.secondsLeft(), steering.radius());
       Inspection last = grow(stage);
       settle(stage.fromNow(stage.secondsLeft()), last.proofSeconds());
       prove(stage);
       steering.refine();
-      T.info += " |";
     }
   }
 
   private Inspection grow(Deadline stage) {
     double risk = 0;
     for (int round = 0; ; round++) {
-      T.lap(-1);
       double before = programme.rows().total();
       Inspection found = tactics.grow(steering.radius(), pace);
       pace = Math.min(tactics.pace(), 2 * pace);
       risk = round == 0 ? found.risk() : Math.min(1.5 * found.risk(), (risk + found.risk()) / 2);
       // A sudden gain is an illusion: balls have lost rows, and no inspection has seen it yet.
-      double ratio = Math.min(before + found.risk() / 2, programme.rows().total()) / (k + NOISE + reserve + Math.min(risk, WILD * k));
-      log("grow", found);
+      double ratio =
+          Math.min(before + found.risk() / 2, programme.rows().total())
+              / (k + NOISE + reserve + Math.min(risk, WILD * k));
       double late = Math.max(stage.fraction() / GROWING, (double) round / MOST_GROWING_ROUNDS);
-      late = Math.max(late, T.p("lp", 1.8) * found.proofSeconds() / stage.secondsLeft());
+      late = Math.max(late, 1.8 * found.proofSeconds() / stage.secondsLeft());
       if (round >= 3 && late > (ratio > 1 ? 1 : 1.15)) {
-        T.info += " R%.0f/%.0f".formatted(risk, programme.rows().total());
         return found;
       }
-      if (found.risk() < WILD * k || round > T.p("wr", 8)) {
+      if (found.risk() < WILD * k || round > 8) {
         steering.steer(ratio, tactics.inflation());
       }
     }
@@ -103,15 +108,12 @@ final class Ascent {
   private void settle(Deadline span, double proofSeconds) {
     for (int round = 0; programme.rows().total() > k; round++) {
       double progress = Math.max(span.fraction() / SETTLING, (double) round / MOST_SETTLING_ROUNDS);
-      if (progress >= 1 || span.secondsLeft() < T.p("sp", 1.7) * proofSeconds) {
+      if (progress >= 1 || span.secondsLeft() < 1.7 * proofSeconds) {
         return;
       }
-      T.lap(-1);
       Inspection found = tactics.inspect(steering.radius(), progress);
-      T.lap(2);
       programme.advance(found.balls(), steering.radius(), pace * Math.pow(CALMEST, progress));
       proofSeconds = found.proofSeconds();
-      log("settle", found);
     }
   }
 
@@ -119,10 +121,10 @@ final class Ascent {
     double radius = steering.radius();
     for (int proof = 0; proof < MOST_PROOFS && programme.rows().total() > k; proof++) {
       Shaved shaved = tactics.shave(radius);
-      T.info += " %.5g(%.1f/%.1f)".formatted(radius / tactics.inflation(), shaved.rows().total(), programme.rows().total());
       if (shaved.rows().total() > k) {
         ledger.offer(programme.drops(), shaved.rows(), radius / tactics.inflation());
-        reserve = Math.min(MOST_RESERVE * k, 4 * (programme.rows().total() - shaved.rows().total()));
+        reserve =
+            Math.min(MOST_RESERVE * k, 4 * (programme.rows().total() - shaved.rows().total()));
         return;
       }
       if (stage.passed() && proof >= 2) {
@@ -130,10 +132,5 @@ final class Ascent {
       }
       programme.advance(shaved.balls(), radius, pace * CALMEST);
     }
-    T.info += " low";
-  }
-
-  void log(String what, Inspection f) {
-    if (T.LOG) System.out.printf("%.3f %s L=%.6g/%.3f n=%d balls=%d W=%.1f Y=%.1f risk=%.1f proof=%.2f [%s]%n", deadline.secondsElapsed(), what, steering.radius(), tactics.inflation(), programme.rows().size(), programme.balls().size(), programme.rows().total(), programme.balls().total(), f.risk(), f.proofSeconds(), T.laps());
   }
 }

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /// The anytime search for weighted certificates.
 ///
-/// It opens with a [GreedyPacking], and then makes an [Ascent] on the linear [Programme]. The search
-/// itself is heuristic and proves nothing. A bound rests on one step alone: the shave of
+/// It opens with a [GreedyPacking], and then makes an [Ascent] on the linear [Programme]. The
+/// search itself is heuristic and proves nothing. A bound rests on one step alone: the shave of
 /// [SweepOracle] or [BoxOracle], which leaves no ball with more than 1, wherever it is centred.
 public final class BoundSearch {
   /// The size of the first net, for each site.
@@ -33,9 +33,16 @@ public final class BoundSearch {
       Sampler sampler,
       Effort effort,
       Consumer<Certificate> better) {
-    var ledger = new Ledger(problem, start, 0, bestRadius, better);
+    var translation = Translation.around(start.rows());
+    var ledger =
+        new Ledger(
+            problem,
+            translation.there(start),
+            0,
+            bestRadius,
+            found -> better.accept(translation.back(found)));
     if (start.lowerBound() > 0 && !ledger.closed()) {
-      Workers.run(effort, workers -> search(problem, sampler, ledger, workers));
+      Workers.run(effort, workers -> search(problem, translation.there(sampler), ledger, workers));
     }
   }
 
@@ -51,7 +58,8 @@ public final class BoundSearch {
     }
     double before = certificate.lowerBound();
     var ledger =
-        new Ledger(problem, Certificate.none(problem.space()), 0.6 * before, () -> 0.98 * before, _ -> {});
+        new Ledger(
+            problem, Certificate.none(problem.space()), 0.6 * before, () -> 0.98 * before, _ -> {});
     if (rows.length > problem.k() && !ledger.closed()) {
       var left = new Sampler.Sample(certificate.rows().select(rows), 0);
       Workers.run(effort, workers -> search(problem, (_, _) -> left, ledger, workers));
@@ -62,7 +70,8 @@ public final class BoundSearch {
   private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers workers) {
     Space space = problem.space();
     int k = problem.k();
-    var supply = new Supply(space, sampler, workers, (double) FIRST_CANDIDATES * k, ledger.lowest());
+    var supply =
+        new Supply(space, sampler, workers, (double) FIRST_CANDIDATES * k, ledger.lowest());
     boolean warm = ledger.best().rows().size() > k + 1;
     if (!warm) {
       double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
@@ -86,6 +95,8 @@ public final class BoundSearch {
   /// A certificate's weights on the scale where a ball may hold 1.
   private static double[] loads(Certificate certificate, int k) {
     double total = Arrays.stream(certificate.weights()).asDoubleStream().sum();
-    return Arrays.stream(certificate.weights()).mapToDouble(weight -> weight * (k / total)).toArray();
+    return Arrays.stream(certificate.weights())
+        .mapToDouble(weight -> weight * (k / total))
+        .toArray();
   }
 }

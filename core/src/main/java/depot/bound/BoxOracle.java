@@ -12,7 +12,7 @@ record BoxOracle(Space space, Workers workers) {
   private static final double SLACK = 1 + 1e-9;
 
   /// A sample errs, and a proof that falls short is worth nothing.
-  private static final double RISK_FOR_A_LOSS = T.p("vrisk", 0.7);
+  private static final double RISK_FOR_A_LOSS = 0.7;
 
   /// Looks at some regions, which are this share of them all.
   Inspection inspect(Weighted rows, double radius, double finest, List<Box> regions, double share) {
@@ -28,11 +28,14 @@ record BoxOracle(Space space, Workers workers) {
               busySeconds.add(began.secondsElapsed());
             });
     double loss = rows.rounded().total() - shaved.total();
-    return new Inspection(trimmed(done), RISK_FOR_A_LOSS * loss / share, busySeconds.sum() / workers.threads() / share);
+    return new Inspection(
+        trimmed(done),
+        RISK_FOR_A_LOSS * loss / share,
+        busySeconds.sum() / workers.threads() / share);
   }
 
-  /// The proof. Weights only fall, so a region that has been searched stays safe whatever happens in
-  /// the others.
+  /// The proof. Weights only fall, so a region that has been searched stays safe whatever happens
+  /// in the others.
   ///
   /// @param finest the side of a box that is shaved as if it were one ball
   Shaved shave(Weighted rows, double radius, double finest) {

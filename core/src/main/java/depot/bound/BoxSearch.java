@@ -152,7 +152,8 @@ final class BoxSearch {
       int row = open[at];
       double before = Math.abs(column[row] - centre[axis]);
       double after = Math.abs(column[row] - middle);
-      double least = nearest[at] - square(positive(before - whole)) + square(positive(after - whole / 2));
+      double least =
+          nearest[at] - square(positive(before - whole)) + square(positive(after - whole / 2));
       double most = farthest[at] - square(before + whole) + square(after + whole / 2);
       int inside = below(most, limit);
       open[end] = row;
@@ -193,7 +194,8 @@ final class BoxSearch {
     for (int at = from; at < to; at++) {
       double offset = column[open[at]] - centre[axis];
       double size = Math.abs(offset);
-      double most = farthest[at] - square(size + whole) + square(Math.abs(size - whole / 2) + whole / 2);
+      double most =
+          farthest[at] - square(size + whole) + square(Math.abs(size - whole / 2) + whole / 2);
       int votes = 1 + below(most, limit) - below(nearest[at] + across(offset, whole), limit);
       lean += Math.copySign(near.weights[open[at]] * votes, offset);
     }

@@ -11,21 +11,23 @@ import java.util.stream.IntStream;
 /// A net of drops from which rows are drawn by *pricing*: a drop that the priced balls cover less
 /// than once would raise the total weight if it had some.
 record Candidates(Points drops, Tiling tiling) {
-  private static final int TILE_SIZE = (int) T.p("ct", 48);
-  private static final int TRIED_IN_A_TILE = (int) T.p("ctry", 24);
+  private static final int TILE_SIZE = 48;
+  private static final int TRIED_IN_A_TILE = 24;
 
   /// Balls fade out over this part of their radius. One that just misses a drop would shift to take
   /// it as soon as it had weight.
-  private static final double SOFT_EDGE = T.p("soft", 0.04);
+  private static final double SOFT_EDGE = 0.04;
 
   /// Prices are noisy, so a drop that seems covered slightly more than once still gets its chance.
   private static final double WORTHLESS = 1.05;
 
   static Candidates of(Points drops, double chord) {
-    return new Candidates(drops, new Tiling(drops.embed(), chord * (drops.space().axes() - 1) / 2.0, TILE_SIZE));
+    return new Candidates(
+        drops, new Tiling(drops.embed(), chord * (drops.space().axes() - 1) / 2.0, TILE_SIZE));
   }
 
-  /// The least covered drop in each of about `count` random tiles, unless it is well covered or a row.
+  /// The least covered drop in each of about `count` random tiles, unless it is well covered or a
+  /// row.
   Points leastCovered(int count, Programme programme, double radius, Workers workers) {
     double chord = drops.space().toChord(radius);
     List<Tile> tiles = tiling.tiles();

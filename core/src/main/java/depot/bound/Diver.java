@@ -6,11 +6,12 @@ import depot.geometry.Vectors;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/// Proposes balls in a volume, cheaply and everywhere. Random ones keep the weights smooth where rows
-/// are dense. Greedy dives of a [BoxSearch] find the overlaps of heavy rows where they are sparse.
+/// Proposes balls in a volume, cheaply and everywhere. Random ones keep the weights smooth where
+/// rows are dense. Greedy dives of a [BoxSearch] find the overlaps of heavy rows where they are
+/// sparse.
 record Diver(Space space, Workers workers) {
-  private static final double RANDOM_BALLS_FOR_A_ROW = T.p("plain", 0.1);
-  private static final double DIVES_FOR_UNIT_WEIGHT = T.p("dives", 4);
+  private static final double RANDOM_BALLS_FOR_A_ROW = 0.1;
+  private static final double DIVES_FOR_UNIT_WEIGHT = 4;
 
   /// As parts of the radius: how far from its row a dive starts, and its first and last box.
   private static final double OFFSET = 0.8;

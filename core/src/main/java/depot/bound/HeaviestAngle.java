@@ -10,8 +10,6 @@ import java.util.Arrays;
 /// each bucket, and the few buckets that could beat the best so far are then searched exactly.
 /// Angles are *pseudo-angles* from 0 to 4, which need no trigonometry. For one thread.
 final class HeaviestAngle {
-  private static final int BUCKETS_FOR_AN_END = (int) T.p("bk", 1);
-
   /// An arc within a millionth of a radian of empty or whole is taken to be so. Otherwise rounding
   /// could swap its ends, and turn the one into the other.
   private static final double DEGENERATE = 1e-12;
@@ -34,9 +32,9 @@ final class HeaviestAngle {
       angles = new double[4 * mostArcs + 1];
       changes = new double[angles.length];
       nextInBucket = new int[angles.length];
-      firstInBucket = new int[BUCKETS_FOR_AN_END * angles.length];
-      gains = new double[firstInBucket.length];
-      losses = new double[firstInBucket.length];
+      firstInBucket = new int[angles.length];
+      gains = new double[angles.length];
+      losses = new double[angles.length];
     }
   }
 
@@ -62,7 +60,7 @@ final class HeaviestAngle {
   /// The greatest load of any direction, or `floor` if that is more. An arc holds its start but not
   /// its end.
   double heaviest(double floor) {
-    int buckets = BUCKETS_FOR_AN_END * ends + 1;
+    int buckets = ends + 1;
     deal(buckets);
     heaviest = Math.max(floor, loadAtZero);
     heaviestAngle = 0;

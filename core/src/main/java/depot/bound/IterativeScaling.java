@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /// Threads take blocks of neighbouring balls and share the weights without locks. A lost update
 /// costs a little accuracy, and no proof rests on this class.
 final class IterativeScaling {
-  private static final int BLOCKS_FOR_A_THREAD = (int) T.p("bl", 4);
+  private static final int BLOCKS_FOR_A_THREAD = 4;
 
   /// No weight falls below this part of the mean, from which it can still recover.
   private static final double FLOOR = 1e-3;
@@ -55,7 +55,6 @@ final class IterativeScaling {
           block.fill(own, balls, rows.tiling(), chord, near);
           block.open(balls.weights(), pace, cover);
         });
-    T.lap(3);
     double[] before = new double[weights.length];
     double floor = FLOOR * rows.total() / weights.length;
     for (int step = 0; step < steps; step++) {
@@ -75,7 +74,6 @@ final class IterativeScaling {
       workers.forEach(blocks.size(), index -> blocks.get(index).scale(weights));
     }
     workers.forEach(blocks.size(), index -> blocks.get(index).close(balls.weights(), pace));
-    T.lap(4);
   }
 
   private int share(int count, int block) {

@@ -4,10 +4,7 @@ import static depot.bound.Neighbours.square;
 
 import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 
 /// Thins drops to the one nearest each node of a body-centred cubic lattice. Balls then hold nearly
@@ -26,7 +23,6 @@ final class Lattice {
     Tiling tiling = candidates.tiling();
     double[] values = tiling.vectors().values();
     int axes = tiling.vectors().components();
-    double[] origin = tiling.box().low();
     List<Tile> tiles = tiling.tiles();
     var byNode = new ConcurrentHashMap<Long, Nearest>(1 << 18);
     workers.forEach(
@@ -49,7 +45,9 @@ final class Lattice {
           }
         });
     int[] slots = byNode.values().stream().mapToInt(Nearest::slot).sorted().toArray();
-    return candidates.drops().select(java.util.Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
+    return candidates
+        .drops()
+        .select(java.util.Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
   }
 
   /// Nodes are known by a hash alone: a collision would cost one row.

@@ -22,7 +22,11 @@ final class Ledger {
 
   /// @param least no bound below this is looked for
   Ledger(
-      Problem problem, Certificate start, double least, DoubleSupplier bestRadius, Consumer<Certificate> better) {
+      Problem problem,
+      Certificate start,
+      double least,
+      DoubleSupplier bestRadius,
+      Consumer<Certificate> better) {
     this.problem = problem;
     this.best = start;
     this.least = Math.max(least, problem.space() == Space.GEO ? SHORTEST_METRES : 0);

@@ -15,15 +15,15 @@ import java.util.stream.IntStream;
 /// It has a variable for every drop and a constraint for every centre, so only some of each are
 /// held at a time: the *rows* and the *balls*. Both come and go while the solution carries over.
 final class Programme {
-  private static final int STEPS = (int) T.p("ep", 5);
+  private static final int STEPS = 5;
 
   /// A new row starts at this part of the mean weight, and any row leaves below the second.
-  private static final double FRESH = T.p("w0", 0.3);
+  private static final double FRESH = 0.3;
 
   private static final double NEGLIGIBLE = 0.01;
 
   /// The chance that a ball without a price stays for another round.
-  private static final double PATIENCE = T.p("pat", 0.75);
+  private static final double PATIENCE = 0.75;
 
   private final Space space;
   private final Workers workers;
@@ -90,21 +90,13 @@ final class Programme {
 
   /// Takes in drops and balls, lets the lightest rows go to keep within `capacity`, and improves
   /// the weights by [IterativeScaling].
-  void advance(
-      Points freshDrops,
-      int capacity,
-      Vectors freshBalls,
-      double radius,
-      double pace) {
+  void advance(Points freshDrops, int capacity, Vectors freshBalls, double radius, double pace) {
     double chord = space.toChord(radius);
     SplittableRandom random = workers.random().split();
-    T.lap(0);
     Runnable[] revisions = {
-      () -> reviseRows(freshDrops, capacity, chord),
-      () -> reviseBalls(freshBalls, chord, random)
+      () -> reviseRows(freshDrops, capacity, chord), () -> reviseBalls(freshBalls, chord, random)
     };
     workers.forEach(revisions.length, index -> revisions[index].run());
-    T.lap(1);
     scaling.solve(rows, balls, chord, pace, STEPS);
   }
 

@@ -26,7 +26,8 @@ final class Regions {
     while (!pending.isEmpty()) {
       Box[] boxes = pending.toArray(Box[]::new);
       workers.forEach(
-          boxes.length, i -> boxes[i] = boxes[i].intersection(rows.boxOfTilesNear(boxes[i], radius)));
+          boxes.length,
+          i -> boxes[i] = boxes[i].intersection(rows.boxOfTilesNear(boxes[i], radius)));
       double side = radius * (regions.size() + boxes.length < WANTED ? NARROWEST : WIDEST);
       pending = new ArrayList<>();
       for (Box box : boxes) {
@@ -41,7 +42,8 @@ final class Regions {
   private static boolean split(Box box, double side, double radius, List<Box> halves) {
     int axis = box.longestAxis();
     double cut = box.cut(axis);
-    // Far from zero the ends of a side may be adjacent doubles, with nothing to cut at between them.
+    // Far from zero the ends of a side may be adjacent doubles, with nothing to cut at between
+    // them.
     boolean adjacent = cut >= box.high()[axis];
     if (box.side(axis) <= (adjacent ? WIDEST * radius : side)) {
       return false;

@@ -8,14 +8,14 @@ package depot.bound;
 /// turns, as in Riedmiller's Rprop.
 final class Steering {
   private static final double MOST_TRUST = 0.05;
-  private static final double DAMPING = T.p("gain", 0.2);
+  private static final double DAMPING = 0.2;
 
   /// No step is shorter than this part of the trust.
-  private static final double LEAST_STEP = 1 / T.p("ls", 16);
+  private static final double LEAST_STEP = 1.0 / 16;
 
   private final Ledger ledger;
   private double radius;
-  private double trust = T.p("tr", 0.01);
+  private double trust = 0.01;
   private double leastTrust = 0.004;
   private boolean rising = true;
 
@@ -34,8 +34,7 @@ final class Steering {
     rising = ratio > 1;
     double newton = Math.abs(DAMPING * Math.log(ratio));
     double step = Math.clamp(newton, LEAST_STEP * trust, trust);
-    radius =
-        allowed(radius * Math.exp(rising ? step : -step), inflation);
+    radius = allowed(radius * Math.exp(rising ? step : -step), inflation);
   }
 
   /// Allows finer steps from now on.

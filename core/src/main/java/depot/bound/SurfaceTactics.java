@@ -9,25 +9,25 @@ import depot.search.Problem;
 final class SurfaceTactics implements Tactics {
   /// More rows are worth more than more rounds, down to about this many rounds in a stage of one
   /// second. Longer stages do best with slightly more.
-  private static final double ROUNDS = T.p("rounds", 20);
+  private static final double ROUNDS = 20;
 
   /// Limits on the rows for each site. With fewer, the weights fit the known balls and no others;
   /// with more, a certificate gains little and is slow to verify.
-  private static final int FEWEST_ROWS = (int) T.p("few", 20);
+  private static final int FEWEST_ROWS = 20;
 
   private static final int MOST_ROWS = 400;
   private static final int MOST_ROWS_IN_ALL = 400_000;
 
   /// The part of the rows that is replaced in each round.
-  private static final double TURNOVER = T.p("add", 0.16);
+  private static final double TURNOVER = 0.16;
 
   private static final int CANDIDATES_FOR_A_ROW = 16;
 
   /// The part of the rows that is swept in a round, and the overload that is let pass.
-  private static final double SHARE = T.p("share", 0.3);
+  private static final double SHARE = 0.3;
 
-  private static final double SETTLING_SHARE = T.p("share2", 0.4);
-  private static final double TOLERANCE = T.p("tol", 0.007);
+  private static final double SETTLING_SHARE = 0.4;
+  private static final double TOLERANCE = 0.007;
 
   private final Problem problem;
   private final Programme programme;
@@ -49,7 +49,7 @@ final class SurfaceTactics implements Tactics {
   /// A certificate does not say which balls were full. One sweep finds them again.
   @Override
   public double resume(double radius) {
-    Inspection full = oracle.inspect(programme.rows(), radius, 4, T.p("wl", 0.995));
+    Inspection full = oracle.inspect(programme.rows(), radius, 4, 0.995);
     programme.advance(full.balls(), radius, pace() / 64);
     return ROUNDS * full.proofSeconds() * 4;
   }
@@ -66,7 +66,7 @@ final class SurfaceTactics implements Tactics {
 
   @Override
   public double pace() {
-    return T.p("eta", 0.7);
+    return 0.7;
   }
 
   @Override
@@ -75,10 +75,8 @@ final class SurfaceTactics implements Tactics {
     int rows = programme.rows().size();
     double share = rows < FEWEST_ROWS * problem.k() ? 2 * SHARE : SHARE;
     Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + TOLERANCE);
-    T.lap(2);
     double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + 0.7 * rows);
-    Points drops =
-        supply.candidates().leastCovered((int) wanted, programme, radius, workers);
+    Points drops = supply.candidates().leastCovered((int) wanted, programme, radius, workers);
     programme.advance(drops, (int) capacity, found.balls(), radius, pace);
     double haste = secondsForARound / Math.max(1e-9, round.secondsElapsed());
     capacity = allowed(programme.rows().size() * Math.clamp(Math.pow(haste, 0.3), 0.93, 1.2));

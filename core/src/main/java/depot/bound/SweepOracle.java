@@ -6,11 +6,12 @@ import depot.geometry.Vectors;
 import depot.search.Deadline;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ObjIntConsumer;
 
 /// Finds overloaded balls on a surface, by a [CircleSweep] around each row.
 record SweepOracle(Space space, Workers workers) {
   /// Measured: settling loses about this part of the weight that lies above the limit.
-  private static final double RISK_FOR_AN_EXCESS = T.p("caut", 0.36);
+  private static final double RISK_FOR_AN_EXCESS = 0.36;
 
   /// Some of the balls whose load is above `limit`. Rows are swept with a chance in proportion to
   /// their weight: heavy ones do the most harm, and have the fewest neighbours.
@@ -26,12 +27,19 @@ record SweepOracle(Space space, Workers workers) {
             (sweeper, row) -> {
               double weight = rows.weights()[row];
               double chance = Math.min(1, chanceByWeight * weight);
+              sweeper.pairs += sweeper.near.size;
               if (sweeper.random.nextDouble() < chance) {
+                sweeper.pairsSwept += sweeper.near.size;
                 sweeper.excess += sweeper.excess(row, limit) * weight / chance;
               }
             });
     double excess = done.stream().mapToDouble(sweeper -> sweeper.excess).sum();
-    return new Inspection(balls(done), RISK_FOR_AN_EXCESS * excess, 1.3 * began.secondsElapsed() / share);
+    long pairs = done.stream().mapToLong(sweeper -> sweeper.pairs).sum();
+    long pairsSwept = done.stream().mapToLong(sweeper -> sweeper.pairsSwept).sum();
+    return new Inspection(
+        balls(done),
+        RISK_FOR_AN_EXCESS * excess,
+        began.secondsElapsed() * (1 + pairs) / (1 + pairsSwept));
   }
 
   /// The proof. Each row in turn gives up the excess of the heaviest ball on whose rim it lies.
@@ -54,7 +62,7 @@ record SweepOracle(Space space, Workers workers) {
     return new Shaved(shaved, balls(done));
   }
 
-  private List<Sweeper> sweep(Weighted rows, double radius, java.util.function.ObjIntConsumer<Sweeper> visit) {
+  private List<Sweeper> sweep(Weighted rows, double radius, ObjIntConsumer<Sweeper> visit) {
     List<Tile> tiles = rows.tiling().tiles();
     return workers.forEach(
         tiles.size(),
@@ -81,6 +89,8 @@ record SweepOracle(Space space, Workers workers) {
     private final CircleSweep sweep;
     private final Centring centring;
     private double excess;
+    private long pairs;
+    private long pairsSwept;
 
     Sweeper(Weighted rows, double radius) {
       this.rows = rows.values();

@@ -84,7 +84,9 @@ final class Tiling {
   }
 
   private Box widened(Box found, Node node, Box box, double squaredReach) {
-    if (node.tile.box.squaredGap(box) > squaredReach || found.contains(node.tile.box) || found.contains(box)) {
+    if (node.tile.box.squaredGap(box) > squaredReach
+        || found.contains(node.tile.box)
+        || found.contains(box)) {
       return found;
     }
     return node.left != null && node.right != null

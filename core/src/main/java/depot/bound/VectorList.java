@@ -20,9 +20,16 @@ final class VectorList {
     return new Vectors(space.components(), all);
   }
 
+  static Vectors concat(Vectors first, Vectors second) {
+    int length = first.values().length;
+    double[] all = Arrays.copyOf(first.values(), length + second.values().length);
+    System.arraycopy(second.values(), 0, all, length, second.values().length);
+    return new Vectors(first.components(), all);
+  }
+
   void add(double[] vector) {
     if (length + vector.length > values.length) {
-      values = Arrays.copyOf(values, 2 * (length + vector.length));
+      values = Arrays.copyOf(values, 2 * values.length);
     }
     System.arraycopy(vector, 0, values, length, vector.length);
     length += vector.length;

@@ -9,8 +9,8 @@ record Weighted(Tiling tiling, double[] weights) {
   /// Proofs use weights that are multiples of this, whose sums a double holds exactly.
   static final double GRAIN = 0x1p-24;
 
-  private static final int TILE_SIZE = (int) T.p("ts", 40);
-  private static final double WIDTH = T.p("tw", 3);
+  private static final int TILE_SIZE = 40;
+  private static final double WIDTH = 3;
 
   static Weighted of(Vectors vectors, double[] weights, double chord) {
     var tiling = new Tiling(vectors, WIDTH * chord, TILE_SIZE);

@@ -13,8 +13,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-/// Holds the two proofs against the smallest ball of every subset of a few rows, at radii just above
-/// and just below the ones at which a subset starts to fit.
+/// Holds the two proofs against the smallest ball of every subset of a few rows, at radii just
+/// above and just below the ones at which a subset starts to fit.
 class OracleTest {
   private record Case(Points drops, Weighted rows, double[] radii, double critical) {
     static Case of(Points drawn, SplittableRandom random) {
@@ -38,7 +38,9 @@ class OracleTest {
       return IntStream.range(0, radii.length)
           .filter(set -> radii[set] <= radius)
           .mapToDouble(set ->
-              IntStream.range(0, weights.length).mapToDouble(i -> weights[i] * (set >> i & 1)).sum())
+              IntStream.range(0, weights.length)
+                  .mapToDouble(i -> weights[i] * (set >> i & 1))
+                  .sum())
           .max()
           .orElseThrow();
     }

@@ -29,10 +29,11 @@ class PartsTest {
     for (Tile tile : tiling.tiles()) {
       tiling.gather(tile.box(), reach, near);
       assertThat(Arrays.stream(near.slots, 0, near.size).boxed().toList())
-          .isEqualTo(IntStream.range(0, 300)
-              .filter(slot -> boxAt(tiling, slot).squaredGap(tile.box()) < reach * reach)
-              .boxed()
-              .toList());
+          .isEqualTo(
+              IntStream.range(0, 300)
+                  .filter(slot -> boxAt(tiling, slot).squaredGap(tile.box()) < reach * reach)
+                  .boxed()
+                  .toList());
     }
   }
 
@@ -40,7 +41,8 @@ class PartsTest {
   void theHeaviestAngleIsThatOfAScanOfArcStarts(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     int count = random.nextInt(1, 200);
-    double[] middles = random.doubles(count, 0, random.nextBoolean() ? 2 * Math.PI : 0.01).toArray();
+    double[] middles =
+        random.doubles(count, 0, random.nextBoolean() ? 2 * Math.PI : 0.01).toArray();
     double[] halves = random.doubles(count, 0.001, 3).toArray();
     var arcs = new HeaviestAngle();
     arcs.reset(count);
@@ -82,9 +84,11 @@ class PartsTest {
       grid.add(new double[] {i % 9, Math.floorDiv(i, 9) % 9, Math.floorDiv(i, 81)}, 0);
     }
     Points kept = Lattice.thin(Candidates.of(grid.build(), 4), 4, Efforts.tireless(1));
-    assertThat(IntStream.range(0, kept.size())
-            .filter(drop -> Arrays.stream(kept.at(drop)).allMatch(value -> value % 4 == 0)
-                || Arrays.stream(kept.at(drop)).allMatch(value -> value % 4 == 2)))
+    assertThat(
+            IntStream.range(0, kept.size())
+                .filter(drop ->
+                    Arrays.stream(kept.at(drop)).allMatch(value -> value % 4 == 0)
+                        || Arrays.stream(kept.at(drop)).allMatch(value -> value % 4 == 2)))
         .hasSize(27 + 8);
   }
 

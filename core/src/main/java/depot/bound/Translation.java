@@ -1,0 +1,80 @@
+package depot.bound;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.search.Sampler;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/// Moves drops that lie far from zero, for their spread, next to it. Out there the doubles are too
+/// sparse to name the centres of balls, and the search would not find the weights that it can
+/// prove.
+///
+/// By Sterbenz's lemma a difference is exact if neither number is over twice the other. Only such
+/// drops are moved, so no distance changes, and each comes back bit for bit.
+record Translation(double[] origin) {
+  /// An axis is moved if the drops span less than this part of their distance from zero.
+  private static final double FAR = 1e-3;
+
+  /// @param extremes drops that span about as much as all of them do
+  static Translation around(Points extremes) {
+    int axes = extremes.space().axes();
+    Box box = Box.around(extremes.coordinates(), axes, 0, extremes.size());
+    var origin = new double[axes];
+    for (int axis = 0; axis < axes && extremes.space() != Space.GEO; axis++) {
+      double low = box.low()[axis];
+      origin[axis] = box.side(axis) < FAR * Math.abs(low) ? low : 0;
+    }
+    return new Translation(origin);
+  }
+
+  Sampler there(Sampler sampler) {
+    return (error, budget) -> {
+      Sampler.Sample sample = sampler.sample(error, budget);
+      return new Sampler.Sample(there(sample.points()), sample.error());
+    };
+  }
+
+  Certificate there(Certificate certificate) {
+    return new Certificate(
+        there(certificate.rows()), certificate.weights(), certificate.lowerBound());
+  }
+
+  Certificate back(Certificate certificate) {
+    return new Certificate(
+        moved(certificate.rows(), 1), certificate.weights(), certificate.lowerBound());
+  }
+
+  /// Leaves out the drops that cannot be moved exactly.
+  private Points there(Points drops) {
+    if (isNone()) {
+      return drops;
+    }
+    return moved(
+        drops.select(IntStream.range(0, drops.size()).filter(drop -> exact(drops, drop)).toArray()),
+        -1);
+  }
+
+  private boolean exact(Points drops, int drop) {
+    for (int axis = 0; axis < origin.length; axis++) {
+      if (origin[axis] != 0 && Math.abs(drops.coordinate(drop, axis) / origin[axis] - 1) > 0.4) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Points moved(Points drops, int sign) {
+    double[] coordinates = drops.coordinates().clone();
+    for (int axis = 0; axis < origin.length; axis++) {
+      for (int at = axis; origin[axis] != 0 && at < coordinates.length; at += origin.length) {
+        coordinates[at] += sign * origin[axis];
+      }
+    }
+    return new Points(drops.space(), coordinates);
+  }
+
+  private boolean isNone() {
+    return Arrays.stream(origin).allMatch(value -> value == 0);
+  }
+}
