@@ -102,9 +102,13 @@ record Home(String group, Path directory) {
     }
   }
 
+  /// Also syncs the names that a killed process may have made and not synced.
   void reopen() throws IOException {
     Files.deleteIfExists(tombstone());
     Disk.createDirectories(log());
     Disk.deleteTree(directory.resolve("unfinished"));
+    for (Path parent : List.of(ratis(), directory, directory.resolveSibling(""))) {
+      Disk.sync(parent);
+    }
   }
 }

@@ -79,9 +79,16 @@ final class StoredLog {
   private void admit(LogFile file) throws IOException {
     LogFile.Content content = file.read();
     corrupt |= content.corrupt();
-    if (!content.entries().isEmpty()) {
+    if (!content.entries().isEmpty() && !outdated(Position.of(content.entries().getFirst()))) {
       runs.add(Run.of(file, content.entries()));
     }
+  }
+
+  /// Terms never fall along a log. A file where they do was deleted, and a power loss brought it
+  /// back.
+  private boolean outdated(Position first) {
+    return (!runs.isEmpty() && first.term() < runs.getLast().last.term())
+        || (first.index() > checkpoint.index() && first.term() < checkpoint.term());
   }
 
   /// Whether entries were lost that had been written in full.

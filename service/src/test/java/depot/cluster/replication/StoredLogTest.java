@@ -89,6 +89,13 @@ class StoredLogTest {
   }
 
   @Test
+  void aFileThatOutlivesAnUnsyncedDeletionIsNotSplicedOn() throws IOException {
+    LogFile.write(directory, entries(3, 1, 4));
+    LogFile.write(directory, entries(2, 5, 9));
+    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(3, 4));
+  }
+
+  @Test
   void mergingKeepsWhatAgreesAndReplacesTheRest() throws IOException {
     StoredLog log = open(Position.GENESIS);
     log.merge(entries(2, 1, 6));
