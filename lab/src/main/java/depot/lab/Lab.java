@@ -1,6 +1,9 @@
 package depot.lab;
 
+import depot.lab.benchmark.AtRest;
+import depot.lab.benchmark.Crowd;
 import depot.lab.benchmark.Failover;
+import depot.lab.benchmark.FirstPlan;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.Reach;
 import depot.lab.bound.BoundCurve;
@@ -35,6 +38,9 @@ import picocli.CommandLine.Command;
       MainBenchmark.class,
       Reach.class,
       Failover.class,
+      FirstPlan.class,
+      AtRest.class,
+      Crowd.class,
       FaultsCommand.class,
       SabotageCommand.class,
       LoadCommand.class,

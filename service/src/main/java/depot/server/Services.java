@@ -29,6 +29,7 @@ final class Services implements Tenant, AutoCloseable {
   private final PartitionHost partitions;
   private final PartitionRoutes partitionRoutes;
   private final Planning planning;
+  private final WarmUp warmUp;
 
   Services(Topology topology, Wire wire, Catalog catalog, Path directory) throws IOException {
     partitions =
@@ -38,6 +39,7 @@ final class Services implements Tenant, AutoCloseable {
     planning =
         new Planning(
             topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+    warmUp = new WarmUp(topology, partitions::dropsHeld);
   }
 
   void addTo(Router router) {
@@ -70,6 +72,7 @@ final class Services implements Tenant, AutoCloseable {
 
   @Override
   public void close() {
+    warmUp.close();
     planning.close();
     partitions.close();
   }

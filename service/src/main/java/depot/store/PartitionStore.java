@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -135,13 +136,19 @@ public final class PartitionStore implements AutoCloseable {
   /// version needs any more. Says whether it merged.
   ///
   /// @param roomBytes how much more disk it may take meanwhile
-  public boolean compact(LongSupplier roomBytes) throws IOException {
+  /// @param pace is run every few milliseconds of a merge, and may hold it up
+  public boolean compact(LongSupplier roomBytes, Runnable pace) throws IOException {
     Optional<Merge> merge = beginMerge(roomBytes);
     if (merge.isEmpty()) {
       return false;
     }
     try {
-      install(merge.get().writeInto(directory, () -> closed));
+      BooleanSupplier abandoned =
+          () -> {
+            pace.run();
+            return closed;
+          };
+      install(merge.get().writeInto(directory, abandoned));
       return true;
     } catch (CancellationException abandoned) {
       return false;

@@ -34,7 +34,7 @@ class PartitionStoreTest {
       for (int step = 0; step < 250; step++) {
         switch (script.nextInt(20)) {
           case 0, 1 -> pinned.add(pinAndCheck(rig));
-          case 2, 3, 4 -> rig.store.compact(() -> Long.MAX_VALUE);
+          case 2, 3, 4 -> rig.store.compact(() -> Long.MAX_VALUE, () -> {});
           case 5 -> rig.restore(rig.checkpoint());
           case 6 -> rig.pass(Duration.ofSeconds(script.nextInt(30)));
           case 7, 8 -> offerAgain(rig, script);
@@ -175,8 +175,8 @@ class PartitionStoreTest {
       for (int batch = 0; batch < 5; batch++) {
         rig.add(rig.draw(random, 50));
       }
-      assertThat(rig.store.compact(() -> 0)).isFalse();
-      assertThat(rig.store.compact(() -> 1 << 20)).isTrue();
+      assertThat(rig.store.compact(() -> 0, () -> {})).isFalse();
+      assertThat(rig.store.compact(() -> 1 << 20, () -> {})).isTrue();
     }
   }
 

@@ -63,7 +63,7 @@ final class StoreRig implements AutoCloseable {
   }
 
   void compactFully() throws IOException {
-    while (store.compact(() -> Long.MAX_VALUE)) {}
+    while (store.compact(() -> Long.MAX_VALUE, () -> {})) {}
   }
 
   void pass(Duration time) {

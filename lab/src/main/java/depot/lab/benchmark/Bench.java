@@ -21,10 +21,13 @@ import depot.workload.Traffic;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -155,6 +158,37 @@ final class Bench implements AutoCloseable {
   /// Starts the nodes that are down, and returns once all is healthy.
   void revive() throws IOException, InterruptedException {
     Depot.run("up", "--dir", directory);
+  }
+
+  /// Kills every node, and returns the seconds until all is healthy again.
+  double restart() throws IOException, InterruptedException {
+    Processes.kill(processes());
+    long startNanos = System.nanoTime();
+    revive();
+    return secondsSince(startNanos);
+  }
+
+  Collection<ProcessHandle> processes() throws IOException {
+    return Processes.running(Roster.read(directory)).values();
+  }
+
+  /// Of the nodes' directories, with a file of several names counted once.
+  long diskBytes() throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of("du", "-skc"));
+    roster.nodes().forEach(node -> command.add(node.dir()));
+    Process du = new ProcessBuilder(command).redirectError(Redirect.DISCARD).start();
+    try (var lines = du.inputReader()) {
+      String total = lines.lines().toList().getLast();
+      du.waitFor();
+      return 1_024 * Long.parseLong(total.split("\t", -1)[0]);
+    }
+  }
+
+  /// Reads the latest plan, without its certificate, and returns the seconds that it took.
+  double readLatest() throws IOException {
+    long startNanos = System.nanoTime();
+    connection.send(Request.get("/v1/plans/latest"));
+    return secondsSince(startNanos);
   }
 
   /// Checks a plan against drops made again from the seed, not against those that were stored.

@@ -68,7 +68,7 @@ public final class Failover implements Callable<Integer> {
         System.out.printf("%s; no write failed, and every plan was verified%n", setting);
         System.out.printf(
             "plan lateness with no death: %.3f s%n", calm.seconds() - setting.seconds);
-        print(
+        Figures.spread(
             "writes with no death",
             writes.stream()
                 .filter(write -> write.dueNanos() >= calmNanos && write.savedNanos() < stormNanos)
@@ -107,11 +107,12 @@ public final class Failover implements Callable<Integer> {
           death.writeSeconds(writes).max().orElse(0),
           death.plan.seconds() - setting.seconds);
     }
-    print(
+    Figures.spread(
         "writes to its partitions", deaths.stream().flatMapToDouble(it -> it.writeSeconds(writes)));
-    print(
+    Figures.spread(
         "write stall", deaths.stream().mapToDouble(it -> it.writeSeconds(writes).max().orElse(0)));
-    print("plan lateness", deaths.stream().mapToDouble(it -> it.plan.seconds() - setting.seconds));
+    Figures.spread(
+        "plan lateness", deaths.stream().mapToDouble(it -> it.plan.seconds() - setting.seconds));
   }
 
   private static Set<Integer> partitionsOf(String node, ClusterStatus status) {
@@ -123,19 +124,5 @@ public final class Failover implements Callable<Integer> {
 
   private static double seconds(Write write) {
     return (write.savedNanos() - write.dueNanos()) / 1e9;
-  }
-
-  private static void print(String what, DoubleStream seconds) {
-    double[] sorted = seconds.sorted().toArray();
-    int count = sorted.length;
-    if (count > 0) {
-      System.out.printf(
-          "%s: p50 %.3f s, p99 %.3f s, worst %.3f s, of %d%n",
-          what,
-          sorted[(count - 1) / 2],
-          sorted[Math.ceilDiv(count * 99, 100) - 1],
-          sorted[count - 1],
-          count);
-    }
   }
 }

@@ -1,5 +1,8 @@
 package depot.lab.benchmark;
 
+import static depot.lab.benchmark.Figures.describe;
+import static depot.lab.benchmark.Figures.print;
+
 import depot.cluster.membership.ClusterStatus;
 import depot.lab.benchmark.Bench.Timed;
 import java.io.IOException;
@@ -7,7 +10,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import picocli.CommandLine.Command;
@@ -82,22 +84,7 @@ public final class MainBenchmark implements Callable<Integer> {
         .id();
   }
 
-  private static void describe(Timed timed) {
-    var plan = timed.plan();
-    print(
-        "  after %.3f s: radius %.6g, bound %.6g, factor %.4f",
-        timed.seconds(), plan.radius(), plan.lowerBound(), plan.factor());
-    plan.steps()
-        .forEach(step ->
-            print("    %-10s %7.3f s %,13d bytes", step.name(), step.seconds(), step.bytesMoved()));
-  }
-
   private static double most(List<Run> runs, ToDoubleFunction<Run> figure) {
     return runs.stream().mapToDouble(figure).max().orElseThrow();
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod")
-  private static void print(String format, Object... values) {
-    System.out.println(String.format(Locale.ROOT, format, values));
   }
 }

@@ -110,7 +110,7 @@ public final class StoreBench implements Callable<Integer> {
 
   private void compact(PartitionStore store) throws IOException {
     long start = System.nanoTime();
-    while (store.compact(() -> Long.MAX_VALUE)) {}
+    while (store.compact(() -> Long.MAX_VALUE, () -> {})) {}
     mergeNanos += System.nanoTime() - start;
   }
 

@@ -113,6 +113,19 @@ public final class Archive {
         .toList();
   }
 
+  /// Takes a plan through the formats of publication, on a chain of its own that is thrown away.
+  public static Listing rehearse(Plan plan) throws ArchiveUnavailableException {
+    var ledger = new PlanChain();
+    var chain = new Chain((_, command, _) -> Optional.of(ledger.apply(command)));
+    Body body = Body.of(plan);
+    var header = Header.of("rehearsal", body.plan(), body);
+    chain.submit(new Command.Attend("", true, List.of(new Turns.Place("", 0))), PATIENCE);
+    return chain
+        .submit(new Command.Publish(header, new long[0], List.of(), 0, 0), PATIENCE)
+        .first()
+        .orElseThrow();
+  }
+
   /// One round of scrubbing, repair and sweeping. Call it every few seconds, from one thread.
   public void tend() throws IOException {
     keeper.tend();

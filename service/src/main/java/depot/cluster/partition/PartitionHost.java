@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -35,6 +36,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   private final LongSupplier roomBytes;
   private final Map<Integer, Hosted> hosted = new ConcurrentHashMap<>();
   private final Leaders leaders;
+  private final RightOfWay plans = new RightOfWay(System::nanoTime, LockSupport::parkNanos);
   private final Upkeep upkeep;
 
   /// Starts with no replica.
@@ -52,7 +54,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
     this.clock = clock;
     this.roomBytes = roomBytes;
     this.leaders = new Leaders(topology, wire, this::find);
-    this.upkeep = new Upkeep(hosted.values());
+    this.upkeep = new Upkeep(hosted.values(), plans);
   }
 
   /// Takes on a replica.
@@ -88,6 +90,14 @@ public final class PartitionHost implements Partitions, AutoCloseable {
     return find(partition).flatMap(here -> here.machine().store()).map(PartitionStore::statistics);
   }
 
+  /// In all of this node's replicas.
+  public long dropsHeld() {
+    return hosted.keySet().stream()
+        .flatMap(partition -> statistics(partition).stream())
+        .mapToLong(PartitionStore.Statistics::drops)
+        .sum();
+  }
+
   /// Has the partition's leader save a batch, from any node. Never answers [Kind#ELSEWHERE].
   ///
   /// @param patience for each part of the batch
@@ -104,6 +114,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
 
   @Override
   public Optional<Coverage.Entry> pin(int partition, Duration patience) {
+    plans.claim();
     Deadline deadline = after(patience);
     try {
       Answer answer = leaders.submit(new Command.Pin(partition), deadline);
@@ -122,6 +133,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
 
   @Override
   public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+    plans.claim();
     return find(partition).flatMap(here -> here.read(version, reader));
   }
 

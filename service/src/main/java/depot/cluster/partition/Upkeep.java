@@ -31,10 +31,10 @@ final class Upkeep implements AutoCloseable {
   private volatile boolean closed;
 
   /// @param replicas a live view, safe for threads
-  Upkeep(Collection<Hosted> replicas) {
+  Upkeep(Collection<Hosted> replicas, RightOfWay plans) {
     this.replicas = replicas;
     for (int i = 0; i < MERGE_THREADS; i++) {
-      start("merge-" + i, MERGE_REST, hosted -> store -> compact(hosted, store));
+      start("merge-" + i, MERGE_REST, hosted -> store -> compact(hosted, store, plans));
     }
     start("scrub", SCRUB_REST, _ -> this::scrub);
   }
@@ -75,8 +75,9 @@ final class Upkeep implements AutoCloseable {
     }
   }
 
-  private static Optional<Boolean> compact(Hosted hosted, PartitionStore store) throws IOException {
-    boolean merged = store.compact(hosted.roomBytes());
+  private static Optional<Boolean> compact(Hosted hosted, PartitionStore store, RightOfWay plans)
+      throws IOException {
+    boolean merged = store.compact(hosted.roomBytes(), plans.giveWay());
     if (!merged && store.wantsCheckpoint()) {
       hosted.replica().requestCheckpoint();
     }

@@ -1,12 +1,14 @@
 package depot.cluster.planning;
 
 import depot.client.format.QuestionJson;
+import depot.cluster.archive.Listing;
 import depot.cluster.wire.Wire;
 import depot.plan.Progress;
 import depot.plan.Question;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -71,6 +73,19 @@ public final class Desk {
   public void serve(Wire wire) {
     JsonMapper json = JsonMapper.shared();
     wire.handle(METHOD, in -> json.writeValueAsBytes(answer(json.readValue(in, Enquiry.class))));
+  }
+
+  /// Takes a request and its answer through their formats.
+  public static void rehearse(Question question, Listing answer) {
+    JsonMapper json = JsonMapper.shared();
+    var enquiry = new Enquiry("", QuestionJson.write(question), 0, Wish.START);
+    QuestionJson.read(json.readValue(json.writeValueAsBytes(enquiry), Enquiry.class).question());
+    for (RequestState state :
+        List.of(
+            new RequestState.Working("", new Progress(0, 0, 0)),
+            new RequestState.Published(answer))) {
+      json.readValue(json.writeValueAsBytes(state), RequestState.class);
+    }
   }
 
   private RequestState answer(Enquiry enquiry) throws InterruptedException {
