@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 public record NetSurvey(Space space, int level, int budget, Coverage known, Slice slice)
     implements Survey<Net> {
   /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
-  public static final int MOST_CELLS = 4_000_000;
+  public static final int MOST_CELLS = 1 << 22;
 
   public NetSurvey {
     if (level < 0 || level > Grid.FINEST || budget < 1 || budget > MOST_CELLS) {

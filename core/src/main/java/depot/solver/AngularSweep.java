@@ -14,7 +14,6 @@ import java.util.SplittableRandom;
 final class AngularSweep implements Placer {
   private static final double INSIDE = 1 - 1e-7;
   private static final double TICKS = 1 << 28;
-  private static final double STEP = Tune.of("step", 0.5);
 
   private final Space space;
   private final SplittableRandom random;
@@ -22,7 +21,7 @@ final class AngularSweep implements Placer {
   private double[] hole = {};
   private double[] up = {};
   private double radius;
-  private double boldness;
+  private Manner manner = Manner.BOLD;
 
   AngularSweep(Space space, SplittableRandom random) {
     this.space = space;
@@ -30,9 +29,9 @@ final class AngularSweep implements Placer {
   }
 
   @Override
-  public void aim(double[] hole, double radius, double boldness) {
+  public void aim(double[] hole, double radius, Manner manner) {
     this.hole = hole;
-    this.boldness = boldness;
+    this.manner = manner;
     this.radius = radius * INSIDE;
     up = Arrows.normal(space, hole);
   }
@@ -54,7 +53,7 @@ final class AngularSweep implements Placer {
     if (weight <= toBeat) {
       return new Placement(site, weight);
     }
-    double[] at = Arrows.plus(hole, 1 - boldness * STEP * room(stakes, offset), offset);
+    double[] at = Arrows.plus(hole, 1 - manner.boldness * room(stakes, offset) / 2, offset);
     return new Placement(Arrows.grounded(space, at), weight);
   }
 
@@ -84,15 +83,16 @@ final class AngularSweep implements Placer {
     events[count++] = event(1, 0);
     Arrays.sort(events, 0, count);
     double best = 0;
+    double toll = 1 + manner.toll;
     double heaviest = Double.NEGATIVE_INFINITY;
     double from = -1;
     long weight = 0;
     for (int i = 0; i < count; i++) {
       double to = (events[i] >> 32) / TICKS;
       double nearest = Math.max(from, Math.min(to, 0));
-      double middle = nearest + boldness * ((from + to) / 2 - nearest);
-      if (to > from && weight - Math.abs(middle) > heaviest) {
-        heaviest = weight - Math.abs(middle);
+      double middle = nearest + manner.boldness * ((from + to) / 2 - nearest);
+      if (to > from && weight - toll * Math.abs(middle) > heaviest) {
+        heaviest = weight - toll * Math.abs(middle);
         best = middle;
       }
       weight += (int) events[i];

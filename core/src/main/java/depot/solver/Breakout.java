@@ -1,42 +1,39 @@
 package depot.solver;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 
 /// One thread of Morris's breakout method, applied to a [Cover].
 ///
 /// A step picks an uncovered drop, the *hole*, and looks for a move that covers it and raises the
 /// covered weight: of a site nearby, or of one anywhere that is hardly needed. If there is none,
-/// the hole gets heavier. So holes wander, and weight builds up where sites are short, until that
+/// the hole gets heavier. So holes wander, and weight builds up where sites are short, until it
 /// draws one in from where they are plenty.
+///
+/// Most drops weigh nothing, and cost no time, until one is the deepest in a hole.
 final class Breakout {
-  static final int UNIT = (int) Tune.of("unit", 8);
-  private static final int BUMP = (int) Tune.of("bump", 8);
-  private static final int NEARBY_SITES = (int) Tune.of("nearby", 3);
-  private static final double JUMP = Tune.of("jump", 0);
-  private static final double GATHER = Tune.of("gather", 2);
-  private static final int WINDOW = (int) Tune.of("window", 1e6);
-  private static final int TABU = (int) Tune.of("tabu", 1);
+  private static final int NEARBY_SITES = 4;
+
+  /// A hole that no move pays for gains this weight, and this share of what the best move lacks.
+  private static final int LEAST_GAIN = 2;
+
+  private static final double SHARE_OF_SHORTFALL = 0.3;
+
+  /// Holes are picked among so many of the latest, whose surroundings are still in the cache.
+  private static final int LATEST_HOLES = 8;
 
   private final Cover cover;
   private final Placer placer;
   private final SplittableRandom random;
+  private final Surroundings surroundings;
   private final Ints open = new Ints();
-  private final Ints near = new Ints();
-  private final Ints owners = new Ints();
-  private final Stakes uncovered = new Stakes();
-  private final List<Stakes> owned = new ArrayList<>();
-  private final int[] culprits;
-  double boldness = 1;
-  long steps, moves, leaps, wakes;
 
-  /// @param culprits for each bucket, the site whose move opened it last
-  Breakout(Cover cover, Placer placer, int[] culprits, SplittableRandom random) {
+  private record Move(int site, double[] from, double[] to, long gain) {}
+
+  Breakout(Cover cover, Placer placer, SplittableRandom random) {
     this.cover = cover;
     this.placer = placer;
-    this.culprits = culprits;
     this.random = random;
+    surroundings = new Surroundings(cover);
   }
 
   /// The buckets that this thread must close.
@@ -44,152 +41,98 @@ final class Breakout {
     return open;
   }
 
+  /// Works on one open bucket, and says whether that came to weighing moves.
+  ///
   /// @param idle sites that had little to lose a moment ago
-  void step(int[] idle) {
-    int slot = open.size() - 1 - random.nextInt(Math.min(open.size(), WINDOW));
+  boolean step(int[] idle, Manner manner) {
+    int slot = open.size() - 1 - random.nextInt(Math.min(open.size(), LATEST_HOLES));
     int bucket = open.get(slot);
-    int drop = weightedHole(bucket);
+    int drop = weightedHole(cover.tallies(bucket));
     if (drop >= 0) {
-      steps++;
-      mend(bucket, drop, idle[random.nextInt(idle.length)], idle[random.nextInt(idle.length)]);
-    } else if (cover.close(bucket)) {
+      Move best = bestMove(Arrows.at(cover.known().bucket(bucket).vectors(), drop), idle, manner);
+      if (best.gain() > 0) {
+        cover.move(best.site(), best.from(), best.to(), open);
+      } else {
+        cover.addWeight(bucket, drop, LEAST_GAIN - (long) (SHARE_OF_SHORTFALL * best.gain()));
+      }
+    } else if (cover.tallies(bucket).close()) {
       open.removeAt(slot);
     } else {
-      wakes++;
       weighDeepest(bucket);
     }
+    return drop >= 0;
   }
 
-  private int weightedHole(int bucket) {
-    long[] tallies = cover.tallies(bucket);
+  /// Any uncovered drop that has a weight, or -1.
+  private int weightedHole(Tallies tallies) {
     int hole = -1;
     int seen = 0;
-    for (int drop : cover.weighted(bucket)) {
-      if (Cover.count(tallies[drop]) == 0 && random.nextInt(++seen) == 0) {
+    for (int drop : tallies.weighted()) {
+      if (Tally.count(tallies.get(drop)) == 0 && random.nextInt(++seen) == 0) {
         hole = drop;
       }
     }
     return hole;
   }
 
-  /// Most drops weigh nothing, and cost no time, until one is the deepest in a hole.
   private void weighDeepest(int index) {
     Bucket bucket = cover.known().bucket(index);
-    gather(bucket.centre(), bucket.reach() + cover.radius() / 2);
-    long[] tallies = cover.tallies(index);
+    surroundings.gather(bucket.centre(), bucket.reach() + cover.radius() / 2);
     int deepest = -1;
     double greatest = -1;
-    for (int drop = 0; drop < tallies.length; drop++) {
-      if (Cover.count(tallies[drop]) == 0) {
-        double square = Double.MAX_VALUE;
-        for (int i = 0; i < owners.size(); i++) {
-          square = Math.min(square, bucket.squaredChord(drop, cover.site(owners.get(i))));
-        }
-        if (square > greatest) {
-          greatest = square;
-          deepest = drop;
-        }
+    for (int drop = 0; drop < bucket.size(); drop++) {
+      if (Tally.count(cover.tallies(index).get(drop)) == 0 && depth(bucket, drop) > greatest) {
+        greatest = depth(bucket, drop);
+        deepest = drop;
       }
     }
     if (deepest >= 0) {
-      cover.addWeight(index, deepest, UNIT);
+      cover.addWeight(index, deepest, Cover.FIRST_WEIGHT);
     }
   }
 
-  private void mend(int bucket, int drop, int idle, int otherIdle) {
-    double[] hole = Arrows.at(cover.known().bucket(bucket).vectors(), drop);
-    gather(hole, GATHER * cover.radius());
-    placer.aim(hole, cover.radius(), boldness);
-    int mover = cover.loss(idle) <= cover.loss(otherIdle) ? idle : otherIdle;
-    int leaper = mover;
-    double[] from = cover.site(mover);
-    double[] to = hole;
-    long gain =
-        uncovered.weightWithin(new double[hole.length], cover.radius(), 0) - cover.loss(mover);
-    int tried = 0;
-    for (int rank = 0; rank < owners.size() && tried < NEARBY_SITES; rank++) {
-      int slot = nearestUntried(hole);
-      int site = owners.get(slot);
-      Stakes stakes = owned.get(slot);
-      done[slot] = true;
-      if (TABU > 0 && site == culprits[bucket]) {
-        continue;
-      }
-      tried++;
-      stakes.addAll(uncovered);
+  private double depth(Bucket bucket, int drop) {
+    Ints sites = surroundings.owners();
+    double square = Double.MAX_VALUE;
+    for (int i = 0; i < sites.size(); i++) {
+      square = Math.min(square, bucket.squaredChord(drop, cover.site(sites.get(i))));
+    }
+    return square;
+  }
+
+  /// A ball that covers the hole reaches at most two radii from it.
+  private Move bestMove(double[] hole, int[] idle, Manner manner) {
+    surroundings.gather(hole, 2 * cover.radius());
+    placer.aim(hole, cover.radius(), manner);
+    Move best = leap(hole, idle, manner);
+    for (int rank = 0; rank < Math.min(surroundings.owners().size(), NEARBY_SITES); rank++) {
+      int site = surroundings.owners().get(rank);
+      Stakes stakes = surroundings.stakesOf(site);
+      stakes.addAll(surroundings.uncovered());
       long loss = cover.loss(site);
-      long toBeat = loss + (JUMP > 0 ? gain : Math.max(0, gain));
-      if (stakes.total() > toBeat) {
-        double[] at = cover.site(site);
-        Placer.Placement placement = placer.place(at, stakes, toBeat);
-        if (placement.weight() > toBeat) {
-          mover = site;
-          from = at;
-          to = placement.at();
-          gain = placement.weight() - loss;
+      if (stakes.total() - loss > best.gain()) {
+        double[] from = cover.site(site);
+        Placer.Placement placement = placer.place(from, stakes, loss + best.gain());
+        long gain = placement.weight() - loss - toll(from, placement.at(), manner);
+        if (gain > best.gain()) {
+          best = new Move(site, from, placement.at(), gain);
         }
       }
     }
-    int before = open.size();
-    if (gain <= 0) {
-      cover.addWeight(bucket, drop, BUMP + (int) (-gain * JUMP));
-      if (TABU == 1) culprits[bucket] = -1;
-    } else if (cover.move(mover, from, to, near, open)) {
-      moves++;
-      leaps += mover == leaper ? 1 : 0;
-      for (int i = before; i < open.size(); i++) {
-        culprits[open.get(i)] = mover;
-      }
-    }
+    return best;
   }
 
-  private boolean[] done = new boolean[16];
-
-  private int nearestUntried(double[] hole) {
-    int nearest = -1;
-    double least = Double.POSITIVE_INFINITY;
-    for (int slot = 0; slot < owners.size(); slot++) {
-      double square = Arrows.squaredChord(cover.site(owners.get(slot)), hole);
-      if (!done[slot] && square < least) {
-        least = square;
-        nearest = slot;
-      }
-    }
-    return nearest;
+  /// The idler of two sites gives up all it has, and stands on the hole.
+  private Move leap(double[] hole, int[] idle, Manner manner) {
+    int one = idle[random.nextInt(idle.length)];
+    int other = idle[random.nextInt(idle.length)];
+    int site = cover.loss(one) <= cover.loss(other) ? one : other;
+    long won = surroundings.uncovered().weightWithin(new double[hole.length], cover.radius(), 0);
+    return new Move(site, cover.site(site), hole, won - cover.loss(site) - manner.toll);
   }
 
-  /// Sorts the weighted drops in a ball into the uncovered, and those that hang on one site.
-  private void gather(double[] centre, double chord) {
-    uncovered.clear();
-    owners.clear();
-    cover.known().bucketsNear(centre, chord, near);
-    for (int i = 0; i < near.size(); i++) {
-      int index = near.get(i);
-      Bucket bucket = cover.known().bucket(index);
-      long[] tallies = cover.tallies(index);
-      for (int drop : cover.weighted(index)) {
-        long tally = tallies[drop];
-        if (Cover.count(tally) <= 1 && bucket.squaredChord(drop, centre) <= chord * chord) {
-          Stakes stakes = Cover.count(tally) == 0 ? uncovered : stakesOf(Cover.owner(tally));
-          stakes.add(bucket.vectors().values(), drop * centre.length, centre, Cover.weight(tally));
-        }
-      }
-    }
-    done = new boolean[owners.size()];
-  }
-
-  private Stakes stakesOf(int site) {
-    for (int slot = owners.size() - 1; slot >= 0; slot--) {
-      if (owners.get(slot) == site) {
-        return owned.get(slot);
-      }
-    }
-    if (owned.size() == owners.size()) {
-      owned.add(new Stakes());
-    }
-    Stakes stakes = owned.get(owners.size());
-    owners.add(site);
-    stakes.clear();
-    return stakes;
+  private long toll(double[] from, double[] to, Manner manner) {
+    double radii = Math.sqrt(Arrows.squaredChord(from, to)) / cover.radius();
+    return (long) (manner.toll * Math.min(1, radii));
   }
 }

@@ -1,18 +1,20 @@
 package depot.solver;
 
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.geometry.Vectors;
 import java.util.Arrays;
 
 /// Drops that lie close together, and a ball that holds them all.
 ///
-/// @param spacing for each drop, the error of the coarsest net that it belongs to
-record Bucket(Points drops, Vectors vectors, double[] spacing, double[] centre, double reach) {
-  /// Covers the rounding of the few chords that are compared with a reach.
-  private static final double SLACK = 1 + 1e-9;
+/// @param landmarks for each drop, whether a search should always keep an eye on it
+/// @param reach the radius of the ball
+record Bucket(Points drops, Vectors vectors, boolean[] landmarks, double[] centre, double reach) {
+  /// Covers the rounding of a chord that is compared with a sum of others.
+  static final double SLACK = 1 + 1e-9;
 
-  static Bucket of(Points drops, double[] spacing) {
-    Vectors vectors = drops.embed();
+  static Bucket of(Points drops, boolean[] landmarks) {
+    Vectors vectors = embed(drops);
     var centre = new double[vectors.components()];
     for (int component = 0; component < centre.length; component++) {
       double low = Double.POSITIVE_INFINITY;
@@ -23,19 +25,26 @@ record Bucket(Points drops, Vectors vectors, double[] spacing, double[] centre, 
       }
       centre[component] = (low + high) / 2;
     }
-    return around(centre, drops, vectors, spacing);
+    return around(centre, drops, vectors, landmarks);
   }
 
-  private static Bucket around(double[] centre, Points drops, Vectors vectors, double[] spacing) {
+  /// In a flat space one array serves as both, which halves the memory of a working set.
+  private static Vectors embed(Points drops) {
+    Space space = drops.space();
+    return space == Space.GEO ? drops.embed() : new Vectors(space.axes(), drops.coordinates());
+  }
+
+  private static Bucket around(
+      double[] centre, Points drops, Vectors vectors, boolean[] landmarks) {
     double square = 0;
-    for (int drop = 0; drop < spacing.length; drop++) {
+    for (int drop = 0; drop < landmarks.length; drop++) {
       square = Math.max(square, vectors.squaredChord(drop, centre, 0));
     }
-    return new Bucket(drops, vectors, spacing, centre, Math.sqrt(square) * SLACK);
+    return new Bucket(drops, vectors, landmarks, centre, Math.sqrt(square) * SLACK);
   }
 
   int size() {
-    return spacing.length;
+    return landmarks.length;
   }
 
   double squaredChord(int drop, double[] to) {
@@ -52,13 +61,11 @@ record Bucket(Points drops, Vectors vectors, double[] spacing, double[] centre, 
     return Math.sqrt(Arrows.squaredChord(centre, vector)) / SLACK - reach;
   }
 
-  /// The same centre and the same drops, followed by one more.
-  Bucket with(Points drop, double itsSpacing) {
-    Points all = drops.concat(drop);
-    double[] spacings = Arrays.copyOf(spacing, size() + 1);
-    spacings[size()] = itsSpacing;
-    double[] values = Arrays.copyOf(vectors.values(), spacings.length * centre.length);
-    drop.space().embed(drop.coordinates(), 0, values, size() * centre.length);
-    return around(centre, all, new Vectors(centre.length, values), spacings);
+  /// The same centre and the same drops, followed by more landmarks.
+  Bucket with(Points more) {
+    Points all = drops.concat(more);
+    boolean[] marks = Arrays.copyOf(landmarks, all.size());
+    Arrays.fill(marks, size(), marks.length, true);
+    return around(centre, all, embed(all), marks);
   }
 }

@@ -1,54 +1,40 @@
 package depot.solver;
 
 import depot.geometry.KdTree;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /// Which known drops the sites' balls cover, kept exact while many threads move sites at once.
 ///
-/// Each drop has one word, its *tally*: its weight, the number of balls that cover it, and the sum
-/// of their sites' indices, which names the site when there is just one. A word changes only by
-/// atomic addition, and whoever adds sees the word before and after. So each site's *loss*, the
-/// weight that it alone covers, is kept without a lock.
+/// A drop's [Tally] changes only by atomic addition, and whoever adds sees it before and after. So
+/// each site's *loss*, the weight that it alone covers, is kept without locking any region.
 final class Cover {
-  private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
-  private static final int COUNT_SHIFT = 22;
-  private static final int SITE_SHIFT = 43;
-  private static final long ONE_BALL = 1L << COUNT_SHIFT;
-
-  /// Leaves room in the weight's bits for the additions of racing threads.
-  static final int HEAVIEST = 1 << (COUNT_SHIFT - 2);
+  /// The weight with which a drop starts to matter.
+  static final int FIRST_WEIGHT = 8;
 
   private final WorkingSet known;
   private final Site[] sites;
   private final Tallies[] tallies;
-  private double radius;
+  private double radius = Double.NaN;
 
-  Cover(WorkingSet known, double[][] at) {
+  /// Gives a weighted drop its next weight.
+  interface Weighing {
+    int weight(Bucket bucket, int drop, long tally);
+  }
+
+  private static final class Site {
+    final AtomicLong loss = new AtomicLong();
+    volatile double[] at = {};
+  }
+
+  /// A [#recount] must follow.
+  Cover(WorkingSet known, int siteCount) {
     this.known = known;
-    sites = Arrays.stream(at).map(Site::new).toArray(Site[]::new);
+    sites = new Site[siteCount];
+    Arrays.setAll(sites, _ -> new Site());
     tallies = new Tallies[known.bucketCount()];
-    Arrays.setAll(tallies, _ -> new Tallies());
-  }
-
-  static int weight(long tally) {
-    return (int) (tally & (ONE_BALL - 1));
-  }
-
-  static int count(long tally) {
-    return (int) ((tally & ((1L << SITE_SHIFT) - 1)) >>> COUNT_SHIFT);
-  }
-
-  /// The site that covers a drop, if the count is one.
-  static int owner(long tally) {
-    return (int) (tally >>> SITE_SHIFT);
-  }
-
-  private static long ball(int site) {
-    return ((long) site << SITE_SHIFT) | ONE_BALL;
+    Arrays.fill(tallies, new Tallies(new long[0]));
   }
 
   WorkingSet known() {
@@ -75,202 +61,130 @@ final class Cover {
     return sites[site].loss.get();
   }
 
-  long[] tallies(int bucket) {
-    return tallies[bucket].words;
+  Tallies tallies(int bucket) {
+    return tallies[bucket];
   }
 
-  /// The drops of a bucket that have a weight.
-  int[] weighted(int bucket) {
-    return tallies[bucket].weighted;
+  int[] openBuckets() {
+    return IntStream.range(0, tallies.length).filter(bucket -> tallies[bucket].isOpen()).toArray();
   }
 
-  /// Puts the sites back where they were. A [#recount] must follow.
-  void restore(double[][] at) {
+  /// Puts the sites in place, takes in the drops that have become known, and counts afresh what may
+  /// have changed. Weights stay. Not while sites move.
+  void recount(double[][] at, double newRadius, Crew crew) {
+    boolean same = newRadius == radius && Arrays.deepEquals(at, sites());
+    radius = newRadius;
     for (int site = 0; site < at.length; site++) {
       sites[site].at = at[site];
     }
-  }
-
-  /// Counts afresh, for a new radius or new drops, and keeps the weights. Not while sites move.
-  ///
-  /// @return the buckets with an uncovered drop
-  int[] recount(double newRadius, Crew crew) {
-    radius = newRadius;
-    var tree = new KdTree(Arrows.pack(sites()));
-    Arrays.stream(sites).forEach(site -> site.loss.set(0));
-    crew.forEach(tallies.length, bucket -> recount(bucket, tree));
-    return java.util.stream.IntStream.range(0, tallies.length)
-        .filter(b -> tallies[b].open)
-        .toArray();
-  }
-
-  private void recount(int index, KdTree tree) {
-    Bucket bucket = known.bucket(index);
-    Tallies here = tallies[index];
-    long[] words =
-        here.words.length == bucket.size() ? here.words : Arrays.copyOf(here.words, bucket.size());
-    for (int drop = 0; drop < words.length; drop++) {
-      words[drop] = weight(words[drop]);
-    }
-    tree.within(
-        bucket.centre(),
-        0,
-        (radius + bucket.reach()) * (1 + 1e-9),
-        site -> {
-          double[] at = sites[site].at;
-          boolean all = bucket.farthestFrom(at) < radius;
-          for (int drop = 0; drop < words.length; drop++) {
-            words[drop] += all || bucket.squaredChord(drop, at) <= radius * radius ? ball(site) : 0;
+    var tree = new KdTree(Arrows.pack(at));
+    crew.forEach(
+        tallies.length,
+        bucket -> {
+          if (!same || tallies[bucket].size() < known.bucket(bucket).size()) {
+            tallies[bucket] = recount(known.bucket(bucket), tallies[bucket], tree);
           }
         });
-    here.words = words;
-    here.open = false;
-    for (long word : words) {
-      here.open |= count(word) == 0;
-      credit(word, 1);
+  }
+
+  private Tallies recount(Bucket bucket, Tallies old, KdTree tree) {
+    var words = new long[bucket.size()];
+    for (int drop = old.size(); drop < words.length; drop++) {
+      words[drop] = bucket.landmarks()[drop] ? FIRST_WEIGHT : 0;
+    }
+    for (int drop : old.weighted()) {
+      words[drop] = Tally.weight(old.get(drop));
+      credit(old.get(drop), -1);
+    }
+    double chord = (radius + bucket.reach()) * Bucket.SLACK;
+    tree.within(bucket.centre(), 0, chord, site -> count(bucket, site, words));
+    var counted = new Tallies(words);
+    for (int drop : counted.weighted()) {
+      credit(words[drop], 1);
+    }
+    return counted;
+  }
+
+  private void count(Bucket bucket, int site, long[] words) {
+    double[] at = sites[site].at;
+    double square = radius * radius;
+    boolean all = bucket.farthestFrom(at) < radius;
+    for (int drop = 0; drop < words.length; drop++) {
+      words[drop] += all || bucket.squaredChord(drop, at) <= square ? Tally.of(site) : 0;
     }
   }
 
   /// Moves a site, unless another thread has moved it since it stood at `from`.
   ///
-  /// @param opened takes the buckets that now have an uncovered drop and are on nobody's list
-  boolean move(int site, double[] from, double[] to, Ints near, Ints opened) {
-    Site moved = sites[site];
-    if (!moved.busy.compareAndSet(false, true)) {
-      return false;
-    }
-    boolean current = Arrays.equals(moved.at, from);
-    if (current) {
-      moved.at = to;
-      double step = Math.sqrt(Arrows.squaredChord(from, to));
-      if (step < radius) {
-        known.bucketsNear(from, radius + step, near);
-        shift(site, from, to, near, true, true, opened);
-      } else {
-        known.bucketsNear(to, radius, near);
-        shift(site, from, to, near, true, false, opened);
-        known.bucketsNear(from, radius, near);
-        shift(site, from, to, near, false, true, opened);
+  /// @param opened takes the buckets that this opens
+  void move(int site, double[] from, double[] to, Ints opened) {
+    synchronized (sites[site]) {
+      if (!Arrays.equals(sites[site].at, from)) {
+        return;
       }
-    }
-    moved.busy.set(false);
-    return current;
-  }
-
-  private void shift(
-      int site, double[] from, double[] to, Ints near, boolean enter, boolean leave, Ints opened) {
-    double square = radius * radius;
-    for (int i = 0; i < near.size(); i++) {
-      int index = near.get(i);
-      Bucket bucket = known.bucket(index);
-      if ((bucket.nearestTo(from) > radius && bucket.nearestTo(to) > radius)
-          || (bucket.farthestFrom(from) < radius && bucket.farthestFrom(to) < radius)) {
-        continue;
+      sites[site].at = to;
+      var near = new Ints();
+      known.bucketsNear(to, radius, near);
+      for (int i = 0; i < near.size(); i++) {
+        shift(near.get(i), to, from, Tally.of(site));
       }
-      for (int drop = 0, size = bucket.size(); drop < size; drop++) {
-        boolean was = bucket.squaredChord(drop, from) <= square;
-        boolean is = bucket.squaredChord(drop, to) <= square;
-        if (was != is && (is ? enter : leave)) {
-          if (count(add(index, drop, is ? ball(site) : -ball(site))) == 0
-              && tallies[index].claim()) {
-            opened.add(index);
-          }
+      known.bucketsNear(from, radius, near);
+      for (int i = 0; i < near.size(); i++) {
+        if (shift(near.get(i), from, to, -Tally.of(site)) && tallies[near.get(i)].open()) {
+          opened.add(near.get(i));
         }
       }
     }
   }
 
-  /// Takes a bucket off its list if all its drops are covered.
-  boolean close(int bucket) {
-    return tallies[bucket].close();
+  /// Changes the tallies of the drops in one ball and not in another, and says if that uncovers any.
+  private boolean shift(int index, double[] inside, double[] outside, long change) {
+    Bucket bucket = known.bucket(index);
+    if (bucket.farthestFrom(outside) < radius || bucket.nearestTo(inside) > radius) {
+      return false;
+    }
+    double square = radius * radius;
+    boolean uncovers = false;
+    for (int drop = 0, size = bucket.size(); drop < size; drop++) {
+      if (bucket.squaredChord(drop, outside) > square
+          && bucket.squaredChord(drop, inside) <= square) {
+        uncovers |= Tally.count(add(index, drop, change)) == 0;
+      }
+    }
+    return uncovers;
   }
 
-  void addWeight(int bucket, int drop, int more) {
-    if (weight(tallies[bucket].words[drop]) + more <= HEAVIEST
-        && weight(add(bucket, drop, more)) == more) {
+  /// @param more a positive weight, which is cut down to what the drop has room for
+  void addWeight(int bucket, int drop, long more) {
+    long added = Math.min(more, Tally.HEAVIEST - Tally.weight(tallies[bucket].get(drop)));
+    if (added > 0 && Tally.weight(add(bucket, drop, added)) == added) {
       tallies[bucket].list(drop);
     }
   }
 
-  /// Gives every drop a new weight. Not while sites move.
+  /// Not while sites move.
   void reweigh(Weighing weighing, Crew crew) {
     crew.forEach(
         tallies.length,
         bucket -> {
-          long[] words = tallies[bucket].words;
-          var weighted = new Ints();
-          for (int drop = 0; drop < words.length; drop++) {
-            int weight = weighing.weight(known.bucket(bucket), drop, words[drop]);
-            if (weight != weight(words[drop])) {
-              add(bucket, drop, weight - weight(words[drop]));
-            }
-            if (weight > 0) {
-              weighted.add(drop);
-            }
+          for (int drop : tallies[bucket].weighted()) {
+            long tally = tallies[bucket].get(drop);
+            add(bucket, drop, weighing.weight(known.bucket(bucket), drop, tally) - Tally.weight(tally));
           }
-          tallies[bucket].weighted = weighted.toArray();
+          tallies[bucket].unlistWeightless();
         });
   }
 
-  interface Weighing {
-    int weight(Bucket bucket, int drop, long tally);
-  }
-
   private long add(int bucket, int drop, long change) {
-    long before = (long) WORD.getAndAdd(tallies[bucket].words, drop, change);
+    long before = tallies[bucket].add(drop, change);
     credit(before, -1);
     credit(before + change, 1);
     return before + change;
   }
 
   private void credit(long tally, int sign) {
-    if (weight(tally) > 0 && count(tally) == 1) {
-      sites[owner(tally)].loss.addAndGet((long) sign * weight(tally));
-    }
-  }
-
-  private static final class Site {
-    final AtomicLong loss = new AtomicLong();
-    final AtomicBoolean busy = new AtomicBoolean();
-    volatile double[] at;
-
-    Site(double[] at) {
-      this.at = at;
-    }
-  }
-
-  /// The tallies of one bucket, which is *open*, and on one list, while a drop may be uncovered.
-  private static final class Tallies {
-    long[] words = {};
-    volatile int[] weighted = {};
-    volatile boolean open;
-
-    boolean claim() {
-      if (open) {
-        return false;
-      }
-      synchronized (this) {
-        boolean was = open;
-        open = true;
-        return !was;
-      }
-    }
-
-    synchronized boolean close() {
-      open = false;
-      for (int drop = 0; drop < words.length; drop++) {
-        if (count((long) WORD.getVolatile(words, drop)) == 0) {
-          open = true;
-          return false;
-        }
-      }
-      return true;
-    }
-
-    synchronized void list(int drop) {
-      int[] longer = Arrays.copyOf(weighted, weighted.length + 1);
-      longer[longer.length - 1] = drop;
-      weighted = longer;
+    if (Tally.weight(tally) > 0 && Tally.count(tally) == 1) {
+      sites[Tally.owner(tally)].loss.addAndGet((long) sign * Tally.weight(tally));
     }
   }
 }

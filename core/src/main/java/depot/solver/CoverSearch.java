@@ -4,31 +4,41 @@ import depot.search.Deadline;
 import depot.search.Siting;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 
 /// Looks for sites that cover every known drop at a given radius, with a [Breakout] on each thread.
+///
+/// The weights are what it has learnt of where sites are short. They outlast a change of radius,
+/// and fade as the search goes on.
 final class CoverSearch {
-  private static final int STEPS_IN_A_ROUND = (int) Tune.of("round", 400);
-  private static final int BASE = (int) Tune.of("cbase", 12);
-  private static final double FORGET = Tune.of("forget", 200);
-  private static final double KEEP = Tune.of("keep", 0.7);
-  private static final double IDLE = Tune.of("idle", 16);
+  private static final int STEPS_IN_A_ROUND = 400;
+  private static final int STEPS_BETWEEN_CLOCK_READINGS = 8;
+  private static final int SITES_FOR_AN_IDLE_ONE = 64;
+
+  /// After so many weighings of moves for each site, and some more, weights fade to a share.
+  private static final int MEMORY_FOR_A_SITE = 20;
+
+  private final int LEAST_MEMORY = (int) Tune.of("lm", 2000);
+  private static final double FADED = 0.4;
+
+  /// A drop this deep inside the one ball that covers it may lose all its weight. The others have
+  /// shown that they matter, and finding them again would cost more than watching them.
+  private static final double SAFE_DEPTH = 0.8;
 
   private final Cover cover;
   private final Crew crew;
   private final List<Breakout> threads = new ArrayList<>();
-  private final double baseSpacing;
+  private final LongAdder weighings = new LongAdder();
   private int[] open = {};
-  private long forgotAt;
-  private static final double GENTLE = Tune.of("gentle", 0.2), BOLD = Tune.of("bold", 1);
 
-  CoverSearch(
-      WorkingSet known, double[][] sites, Siting siting, Crew crew, SplittableRandom random) {
-    cover = new Cover(known, sites);
+  CoverSearch(WorkingSet known, int siteCount, Siting siting, Crew crew, SplittableRandom random) {
+    cover = new Cover(known, siteCount);
     this.crew = crew;
-    baseSpacing = known.spacingOf((long) BASE * sites.length);
-    var culprits = new int[known.bucketCount()];
     for (int thread = 0; thread < crew.size(); thread++) {
       SplittableRandom own = random.split();
       Placer placer =
@@ -36,80 +46,56 @@ final class CoverSearch {
             case Siting.Anywhere _, Siting.Among _ -> new AngularSweep(known.space(), own);
             case Siting.AtDrops _ -> new DropScan(known, own);
           };
-      threads.add(new Breakout(cover, placer, culprits, own));
+      threads.add(new Breakout(cover, placer, own));
     }
   }
 
+  /// Where the search has left the sites.
   double[][] sites() {
     return cover.sites();
   }
 
-  /// Sets the radius, and takes in the drops that have become known.
-  void aim(double radius) {
-    boolean first = cover.radius() == 0;
-    open = cover.recount(radius, crew);
-    if (first) {
-      forget();
-    }
+  /// The number of buckets that the search has left with an uncovered drop.
+  int openBuckets() {
+    return open.length;
+  }
+
+  /// Sets where the sites start and the radius of their balls, and takes in new drops.
+  void aim(double[][] start, double radius) {
+    cover.recount(start, radius, crew);
+    open = cover.openBuckets();
   }
 
   /// Searches until all is covered, and says whether that was in time.
-  boolean run(Deadline deadline, boolean gently) {
-    threads.forEach(thread -> thread.boldness = gently ? GENTLE : BOLD);
+  boolean run(Manner manner, Deadline deadline) {
     while (open.length > 0 && !deadline.passed()) {
-      round();
-      long steps = threads.stream().mapToLong(t -> t.steps).sum();
-      if (steps - forgotAt > FORGET * cover.siteCount()) {
-        forgotAt = steps;
-        forget();
+      round(manner, deadline);
+      if (weighings.sum() > LEAST_MEMORY + (long) MEMORY_FOR_A_SITE * cover.siteCount()) {
+        weighings.reset();
+        cover.reweigh(this::faded, crew);
       }
     }
     return open.length == 0;
   }
 
-  void restore(double[][] sites) {
-    cover.restore(sites);
-  }
-
-  String stats() {
-    return String.format(
-        "steps %d moves %d leaps %d wakes %d weighted %d idle %d",
-        threads.stream().mapToLong(t -> t.steps).sum(),
-        threads.stream().mapToLong(t -> t.moves).sum(),
-        threads.stream().mapToLong(t -> t.leaps).sum(),
-        threads.stream().mapToLong(t -> t.wakes).sum(),
-        Tune.LOG
-            ? java.util.stream.IntStream.range(0, cover.known().bucketCount())
-                .map(b -> cover.weighted(b).length)
-                .sum()
-            : 0,
-        cover.loss(idleSites()[0]));
-  }
-
-  private void forget() {
-    cover.reweigh(
-        (bucket, drop, tally) ->
-            Math.max(
-                (int) (Cover.weight(tally) * KEEP),
-                bucket.spacing()[drop] >= baseSpacing ? Breakout.UNIT : 0),
-        crew);
-  }
-
   /// Deals the open buckets out in Z-order, so that each thread keeps to its own places.
-  private void round() {
-    int[] idle = idleSites();
+  private void round(Manner manner, Deadline deadline) {
     int hands = Math.min(threads.size(), open.length);
     for (int i = 0; i < open.length; i++) {
       threads.get((int) ((long) i * hands / open.length)).open().add(open[i]);
     }
-    var over = new java.util.concurrent.atomic.AtomicBoolean();
+    int[] idle = idleSites();
+    var over = new AtomicBoolean();
     crew.forEach(
         hands,
         hand -> {
           Breakout thread = threads.get(hand);
-          for (int step = 0; thread.open().size() > 0 && !over.get(); step++) {
-            thread.step(idle);
-            if (step == STEPS_IN_A_ROUND) {
+          for (int step = 1; thread.open().size() > 0 && !over.get(); step++) {
+            if (thread.step(idle, manner)) {
+              weighings.increment();
+            }
+            if (step == STEPS_IN_A_ROUND
+                || (step % STEPS_BETWEEN_CLOCK_READINGS == 0 && deadline.passed())) {
               over.set(true);
             }
           }
@@ -118,16 +104,29 @@ final class CoverSearch {
     threads.forEach(thread -> thread.open().clear());
   }
 
+  /// The sites with the least to lose.
   private int[] idleSites() {
-    int count = (int) Math.min(cover.siteCount(), Math.max(2, cover.siteCount() * IDLE / 2000));
-    var queue = new java.util.PriorityQueue<Long>(java.util.Comparator.reverseOrder());
+    int count = 2 + cover.siteCount() / SITES_FOR_AN_IDLE_ONE;
+    var idlest = new PriorityQueue<Long>(Comparator.reverseOrder());
     for (int site = 0; site < cover.siteCount(); site++) {
-      long key = Math.min(cover.loss(site), Integer.MAX_VALUE) << 32 | site;
-      if (queue.size() < count || key < queue.element()) {
-        queue.add(key);
-        if (queue.size() > count) queue.remove();
+      long lossAndSite = (Math.min(cover.loss(site), Integer.MAX_VALUE) << 32) | site;
+      if (idlest.size() < count) {
+        idlest.add(lossAndSite);
+      } else if (lossAndSite < idlest.element()) {
+        idlest.remove();
+        idlest.add(lossAndSite);
       }
     }
-    return queue.stream().mapToInt(Long::intValue).toArray();
+    return idlest.stream().mapToInt(Long::intValue).toArray();
+  }
+
+  private int faded(Bucket bucket, int drop, long tally) {
+    int weight = Tally.weight(tally);
+    double depth = SAFE_DEPTH * cover.radius();
+    boolean safe =
+        Tally.count(tally) == 1
+            && bucket.squaredChord(drop, cover.site(Tally.owner(tally))) < depth * depth;
+    int least = safe ? 0 : Math.min(weight, Cover.FIRST_WEIGHT / 2);
+    return Math.max((int) (FADED * weight), bucket.landmarks()[drop] ? Cover.FIRST_WEIGHT : least);
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
@@ -17,6 +18,7 @@ final class Crew implements AutoCloseable {
   private final int size;
   private final ExecutorService others =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("solver-", 0).daemon().factory());
+  private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
   Crew(int size) {
     this.size = size;
@@ -26,24 +28,40 @@ final class Crew implements AutoCloseable {
     return size;
   }
 
-  /// Runs the task for every index below `count`, and returns when all have ended.
+  /// Whether a task has thrown. Long tasks should then end, so that the caller hears of it.
+  boolean hasFailed() {
+    return failure.get() != null;
+  }
+
+  /// Runs the task for every index below `count`, and returns when all have ended. Throws what the
+  /// first task to fail threw.
   void forEach(int count, IntConsumer task) {
-    int batch = Math.max(1, count / (size * BATCHES_FOR_A_THREAD));
     var next = new AtomicInteger();
-    Runnable share =
-        () -> {
-          for (int from = next.getAndAdd(batch); from < count; from = next.getAndAdd(batch)) {
-            for (int index = from; index < Math.min(count, from + batch); index++) {
-              task.accept(index);
-            }
-          }
-        };
     var shares = new ArrayList<CompletableFuture<Void>>();
     for (int thread = 1; thread < Math.min(size, count); thread++) {
-      shares.add(CompletableFuture.runAsync(share, others));
+      shares.add(CompletableFuture.runAsync(() -> takeTurns(next, count, task), others));
     }
-    share.run();
+    takeTurns(next, count, task);
     shares.forEach(CompletableFuture::join);
+    if (failure.get() instanceof Error error) {
+      throw error;
+    }
+    if (failure.get() instanceof RuntimeException exception) {
+      throw exception;
+    }
+  }
+
+  private void takeTurns(AtomicInteger next, int count, IntConsumer task) {
+    int batch = Math.max(1, count / (size * BATCHES_FOR_A_THREAD));
+    try {
+      for (int from = next.getAndAdd(batch); from < count; from = next.getAndAdd(batch)) {
+        for (int index = from; index < Math.min(count, from + batch); index++) {
+          task.accept(index);
+        }
+      }
+    } catch (RuntimeException | Error thrown) {
+      failure.compareAndSet(null, thrown);
+    }
   }
 
   /// The results of the task for every index below `count`, in order.
@@ -53,12 +71,6 @@ final class Crew implements AutoCloseable {
     return results;
   }
 
-  /// Starts a task that mostly waits, on a thread that does not count towards the size.
-  <T> CompletableFuture<T> inBackground(java.util.function.Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, others);
-  }
-
-  /// Does not wait for background tasks: the caller has a deadline to keep.
   @Override
   public void close() {
     others.shutdown();

@@ -1,161 +1,176 @@
 package depot.solver;
 
-import depot.geometry.Points;
 import depot.search.Auditor;
 import depot.search.Deadline;
-import depot.search.Problem;
-import depot.search.Siting;
-import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /// Lowers the radius step by step, each step a [CoverSearch] on the known drops.
+///
+/// The drops that a net leaves out make the true radius longer. So now and then, and before the
+/// deadline, the descent *settles*: it has the sites audited, gently covers what the audit finds,
+/// and repeats until an audit finds nothing that matters.
 final class Descent {
-  private static final double FIRST_STEP = Tune.of("step0", 0.04),
-      PACE = Tune.of("pace", 40),
-      GAPS = Tune.of("gaps", 8),
-      YIELD = Tune.of("yield", 0.1),
-      TOL = Tune.of("tol", 3e-4),
-      BEYOND = Tune.of("beyond", 0.995),
-      SWITCH = Tune.of("switch", 0.1),
-      FLOOR = Tune.of("sfloor", 0.001);
+  /// The descent goes on for so many times as long as it last took to settle.
+  private static final double WORK_FOR_A_SETTLING = 6;
 
-  private final Problem problem;
-  private final Referee referee;
-  private final Supply supply;
-  private final Crew crew;
-  private final SplittableRandom random;
+  /// The time kept for the last settling: so many audits, but at most this share of all.
+  private final double AUDITS_IN_RESERVE = Tune.of("ra", 40);
+
+  private final double GREATEST_RESERVE = Tune.of("rf", 0.4);
+
+  /// Sites are settled once the true radius is within this share of the known one.
+  private static final double TOLERANCE = 3e-4;
+
+  /// Audits also fetch the drops this near the rim, which the next move would uncover.
+  private static final double NEAR_THE_RIM = 0.995;
+
+  private final Venture venture;
+  private final Manner manner;
+  private final Predicate<double[][]> allowed;
   private final Deadline deadline;
-  private WorkingSet known;
   private CoverSearch search;
+
+  /// They cover the known drops within the radius.
   private double[][] sites;
+
+  /// Where the next step starts: a step that failed narrowly has not worked in vain.
+  private double[][] latest;
+
   private double radius;
-  private double step = FIRST_STEP;
   private boolean settled;
   private double settledAt;
-  private double settleSeconds;
-  private int failures;
+  private double settlingSeconds;
 
+  /// @param allowed the layouts that the descent may arrive at
   Descent(
-      Problem problem,
+      Venture venture,
       double[][] sites,
-      Referee referee,
-      Supply supply,
-      Crew crew,
-      SplittableRandom random,
+      Manner manner,
+      Predicate<double[][]> allowed,
       Deadline deadline) {
-    this.problem = problem;
+    this.venture = venture;
     this.sites = sites;
-    this.referee = referee;
-    this.supply = supply;
-    this.crew = crew;
-    this.random = random;
+    this.manner = manner;
+    this.allowed = allowed;
     this.deadline = deadline;
-    known = supply.first();
-    search = new CoverSearch(known, sites, problem.siting(), crew, random);
-    radius = known.radiusOf(sites, crew);
+    latest = sites;
+    search = venture.newCoverSearch();
+    radius = venture.radiusOf(sites);
   }
 
-  void run() {
-    while (!deadline.passed()) {
-      double reserve = reserve();
-      if (supply.hasFiner(known)
-          && (step < SWITCH * known.error() / radius || deadline.fraction() > 0.25)) {
-        refine();
-      } else if (!settled
-          && (deadline.secondsLeft() <= reserve
-              || deadline.secondsElapsed() - settledAt > GAPS * settleSeconds)) {
-        settle();
+  /// Goes straight for a radius that is thought to be within reach.
+  void goFor(double target) {
+    var _ = coverAtLeast(target, radius);
+  }
+
+  /// Descends until the deadline, and returns the last sites that covered the known drops.
+  double[][] run(double firstStep) {
+    var stride = new Stride(firstStep, deadline.secondsLeft());
+    while (!deadline.passed() && venture.referee().bestRadius() > 0) {
+      double spare = deadline.secondsLeft() - reserveSeconds();
+      boolean due = deadline.secondsElapsed() - settledAt >= WORK_FOR_A_SETTLING * settlingSeconds;
+      if (venture.refine()) {
+        stride = new Stride(startOnFineNet(), deadline.secondsLeft());
+      } else if (!settled && (due || spare <= 0)) {
+        settle(spare < reserveSeconds() ? TOLERANCE : Math.max(TOLERANCE, stride.length() / 2));
       } else {
-        lower(
-            deadline.secondsLeft() > reserve
-                ? deadline.secondsLeft() - reserve
-                : deadline.secondsLeft() / 3);
+        lower(stride, deadline.fromNow(spare > 0 ? spare : deadline.secondsLeft() / 3));
+        Tune.log("%.2f %.5g step %.4f", deadline.secondsElapsed(), radius, stride.length());
       }
     }
+    return sites;
   }
 
-  private double reserve() {
-    return Math.max(1.5 * settleSeconds, 6 * referee.auditSeconds());
+  private double reserveSeconds() {
+    double wanted = Math.max(1.5 * settlingSeconds, AUDITS_IN_RESERVE * auditSeconds());
+    return Math.min(wanted, GREATEST_RESERVE * secondsInAll());
   }
 
-  private void refine() {
-    known = supply.finest();
-    search = new CoverSearch(known, sites, problem.siting(), crew, random);
-    double coarse = radius;
-    radius = known.radiusOf(sites, crew);
-    step = Math.max(step, (1 - coarse / radius) / 2);
-    Tune.log(
-        "%.2f refine %d error %.4g r %.5g from %.5g",
-        deadline.secondsElapsed(), known.size(), known.error(), radius, coarse);
+  private double auditSeconds() {
+    return venture.referee().auditSeconds();
   }
 
-  private void lower(double seconds) {
-    double from = deadline.secondsElapsed();
-    double pace = (from + deadline.secondsLeft()) / PACE;
-    double target = radius * (1 - step);
-    search.aim(target);
-    if (search.run(deadline.fromNow(Math.min(seconds, pace * (1 + failures))), false)) {
-      sites = search.sites();
-      radius =
-          step > FLOOR && known.error() > 0
-              ? target
-              : Math.min(target, known.radiusOf(sites, crew));
+  private double secondsInAll() {
+    return deadline.secondsElapsed() + deadline.secondsLeft();
+  }
+
+  /// Returns the share by which the coarse net flattered the sites.
+  private double startOnFineNet() {
+    double flattering = radius;
+    search = venture.newCoverSearch();
+    latest = sites;
+    radius = venture.radiusOf(sites);
+    settlingSeconds = 0;
+    return radius > 0 ? 1 - flattering / radius : 0;
+  }
+
+  private void lower(Stride stride, Deadline span) {
+    double target = radius * (1 - stride.length());
+    search.aim(latest, target);
+    double overhead = span.secondsElapsed();
+    Deadline attempt = span.fromNow(Math.min(span.secondsLeft(), stride.patienceSeconds(overhead)));
+    boolean covered = search.run(manner, attempt);
+    boolean hopeless = search.openBuckets() > sites.length && stride.length() > Stride.SHORT;
+    boolean usable = !hopeless && allowed.test(search.sites());
+    latest = usable ? search.sites() : sites;
+    if (covered && usable) {
+      stride.succeeded(attempt.secondsElapsed(), overhead);
+      sites = latest;
+      radius = Math.min(target, venture.radiusOf(sites));
       settled = false;
-      failures = 0;
-      double took = deadline.secondsElapsed() - from;
-      step = Math.min(FIRST_STEP, step * (took < pace / 4 ? 1.5 : took > pace / 2 ? 0.7 : 1));
-      Tune.log("%.2f solved %.5g step %.4f %s", from + took, radius, step, search.stats());
     } else {
-      step = Math.max(1e-6, step / 2);
-      failures++;
+      stride.failed();
     }
   }
 
-  private void settle() {
+  private void settle(double tolerance) {
     double from = deadline.secondsElapsed();
-    if (radius < referee.bestChord()) {
-      boolean thorough = !supply.awaits(known);
-      for (int round = 0; !deadline.passed(); round++) {
-        Auditor.Findings findings = referee.audit(locate(), radius * BEYOND);
-        known.add(findings.worst(), radius * Tune.of("found", 0.1), crew);
-        double truth = findings.radius();
-        if (truth <= radius * (1 + TOL) || !thorough) {
-          break;
-        }
-        if (deadline.secondsLeft() < referee.auditSeconds()) {
-          radius = truth;
-          break;
-        }
-        double roundsLeft = deadline.secondsLeft() / (2 * referee.auditSeconds());
-        radius +=
-            (truth - radius) * Math.min(0.5, Math.max(YIELD * (1 + round / 4), 0.5 / roundsLeft));
-        search.restore(sites);
-        search.aim(radius);
-        while (!search.run(
-                deadline.fromNow(
-                    Math.min(deadline.secondsLeft() / 4, Math.max(referee.auditSeconds(), 0.01))),
-                true)
-            && !deadline.passed()) {
-          radius += Math.max(radius * TOL, (truth - radius) / 3);
-          search.aim(radius);
-        }
-        sites = search.sites();
-      }
-      settleSeconds = deadline.secondsElapsed() - from;
-    }
     settled = true;
-    settledAt = deadline.secondsElapsed();
+    if (radius < venture.referee().bestRadius()) {
+      boolean again = true;
+      while (again && !deadline.passed()) {
+        again = auditAndCover(tolerance);
+      }
+      settledAt = deadline.secondsElapsed();
+      settlingSeconds = settledAt - from;
+    }
   }
 
-  private Points locate() {
-    return switch (problem.siting()) {
-      case Siting.Anywhere _ -> Arrows.pack(sites).locate(problem.space());
-      case Siting.Among among -> among.nearestTo(Arrows.pack(sites));
-      case Siting.AtDrops _ -> {
-        var drops = new Points.Builder(problem.space(), sites.length);
-        crew.map(sites.length, site -> known.nearest(sites[site]))
-            .forEach(place -> drops.add(place.bucket().drops(), place.index()));
-        yield drops.build();
+  /// Says whether the sites have moved, and so need another audit.
+  private boolean auditAndCover(double tolerance) {
+    double truth =
+        venture.audit(sites, NEAR_THE_RIM * radius).map(Auditor.Findings::radius).orElse(radius);
+    if (truth <= radius * (1 + tolerance) || venture.canRefine()) {
+      radius = Math.max(radius, truth);
+      return false;
+    }
+    // With few audits left, the radius meets the true one part of the way.
+    double conceded = Math.min(0.5, Tune.of("yf", 1) * auditSeconds() / (deadline.secondsLeft() + 1e-9));
+    return coverAtLeast(radius + conceded * (truth - radius), truth);
+  }
+
+  /// Covers the known drops at a radius, or at ever longer ones while that takes too long.
+  ///
+  /// @param standing the radius of the sites as they stand
+  /// @return whether other sites did better than that
+  private boolean coverAtLeast(double least, double standing) {
+    latest = sites;
+    double concession = Math.max(TOLERANCE * least, (standing - least) / 16);
+    for (radius = least; radius < standing && !deadline.passed(); concession *= 2) {
+      double patience = Math.max(10 * auditSeconds(), secondsInAll() / Stride.STEPS);
+      search.aim(latest, radius);
+      boolean covered =
+          search.run(Manner.GENTLE, deadline.fromNow(Math.min(patience, deadline.secondsLeft() / 8)));
+      boolean usable = allowed.test(search.sites());
+      latest = usable ? search.sites() : sites;
+      if (covered && usable) {
+        sites = latest;
+        return true;
       }
-    };
+      radius += concession;
+    }
+    radius = standing;
+    latest = sites;
+    return false;
   }
 }

@@ -5,12 +5,11 @@ import java.util.SplittableRandom;
 /// Places a site at a known drop, by trying those that cover the hole: all of them if they are few,
 /// and otherwise those nearest to where the site stands.
 final class DropScan implements Placer {
-  private static final int TRIES = (int) Tune.of("tries", 64);
+  private final int TRIES = (int) Tune.of("tries", 64);
 
   private final WorkingSet known;
   private final SplittableRandom random;
   private final Ints near = new Ints();
-  private long[] order = {};
   private double[] hole = {};
   private double radius;
 
@@ -20,7 +19,7 @@ final class DropScan implements Placer {
   }
 
   @Override
-  public void aim(double[] hole, double radius, double boldness) {
+  public void aim(double[] hole, double radius, Manner manner) {
     this.hole = hole;
     this.radius = radius;
     known.bucketsNear(hole, radius, near);
@@ -33,12 +32,12 @@ final class DropScan implements Placer {
 
   @Override
   public Placement place(double[] site, Stakes stakes, long toBeat) {
-    sortBuckets(site);
+    near.sortBy(index -> Arrows.squaredChord(known.bucket(index).centre(), site));
     var best = new Placement(site, toBeat);
     var offset = new double[hole.length];
     int tries = 0;
     for (int i = 0; i < near.size() && tries < TRIES; i++) {
-      Bucket bucket = known.bucket((int) order[i]);
+      Bucket bucket = known.bucket(near.get(i));
       double[] values = bucket.vectors().values();
       int first = random.nextInt(bucket.size());
       for (int n = 0; n < bucket.size(); n++) {
@@ -56,16 +55,5 @@ final class DropScan implements Placer {
       }
     }
     return best;
-  }
-
-  private void sortBuckets(double[] site) {
-    if (order.length < near.size()) {
-      order = new long[2 * near.size()];
-    }
-    for (int i = 0; i < near.size(); i++) {
-      double square = Arrows.squaredChord(known.bucket(near.get(i)).centre(), site);
-      order[i] = Double.doubleToRawLongBits(square) >>> 32 << 32 | near.get(i);
-    }
-    java.util.Arrays.sort(order, 0, near.size());
   }
 }

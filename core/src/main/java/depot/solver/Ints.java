@@ -27,6 +27,18 @@ final class Ints {
     values[index] = values[--size];
   }
 
+  /// Sorts by the first twenty bits of a key that is not negative.
+  void sortBy(java.util.function.IntToDoubleFunction key) {
+    var keys = new long[size];
+    for (int i = 0; i < size; i++) {
+      keys[i] = (Double.doubleToRawLongBits(key.applyAsDouble(values[i])) >>> 32 << 32) | values[i];
+    }
+    Arrays.sort(keys);
+    for (int i = 0; i < size; i++) {
+      values[i] = (int) keys[i];
+    }
+  }
+
   void clear() {
     size = 0;
   }

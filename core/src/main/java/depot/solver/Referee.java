@@ -8,49 +8,59 @@ import depot.search.Layout;
 import java.util.function.Consumer;
 
 /// Has sites audited, reports each layout that beats all before it, and keeps track of what audits
-/// cost. Safe to share between threads.
-final class Referee {
+/// cost. Its lengths are chords. Safe to share between threads.
+final class Referee implements AutoCloseable {
   private final Auditor auditor;
-  private final Deadline clock;
+  private final Deadline deadline;
   private final Consumer<Layout> better;
   private final Space space;
-  private volatile Layout best;
-  private volatile double auditSeconds;
+  private Layout best;
+  private double auditSeconds;
+  private boolean closed;
 
-  Referee(Layout start, Auditor auditor, Deadline clock, Consumer<Layout> better) {
+  Referee(Layout start, Auditor auditor, Deadline deadline, Consumer<Layout> better) {
     this.auditor = auditor;
-    this.clock = clock;
+    this.deadline = deadline;
     this.better = better;
     space = start.sites().space();
     best = start;
   }
 
-  double bestChord() {
+  Deadline deadline() {
+    return deadline;
+  }
+
+  synchronized double bestRadius() {
     return space.toChord(best.radius());
   }
 
-  /// How long an audit has lately taken.
-  double auditSeconds() {
+  /// How long audits have lately taken.
+  synchronized double auditSeconds() {
     return auditSeconds;
   }
 
-  /// The findings, with the radius as a chord, as `beyond` is.
-  Auditor.Findings audit(Points sites, double beyond) {
-    double from = clock.secondsElapsed();
-    Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
-    double seconds = clock.secondsElapsed() - from;
-    auditSeconds = auditSeconds == 0 ? seconds : (auditSeconds + seconds) / 2;
-    offer(new Layout(sites, findings.radius()));
-    Tune.log(
-        "%.2f audit %.5g beyond %.5g found %d in %.3f",
-        from, findings.radius(), beyond, findings.worst().size(), seconds);
-    return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
+  Background<Auditor.Findings> startAudit(Points sites, double beyond) {
+    return new Background<>(
+        () -> {
+          double from = deadline.secondsElapsed();
+          Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
+          Tune.log("%.2f audit %.5g beyond %.5g found %d in %.3f", from, findings.radius(), beyond, findings.worst().size(), deadline.secondsElapsed() - from);
+          record(new Layout(sites, findings.radius()), deadline.secondsElapsed() - from);
+          return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
+        });
   }
 
-  private synchronized void offer(Layout layout) {
-    if (layout.radius() < best.radius()) {
+  private synchronized void record(Layout layout, double seconds) {
+    auditSeconds = auditSeconds == 0 ? seconds : (auditSeconds + seconds) / 2;
+    if (!closed && layout.radius() < best.radius()) {
       best = layout;
       better.accept(layout);
     }
+  }
+
+  /// Audits that are still under way will report nothing.
+  @Override
+  public synchronized void close() {
+    closed = true;
   }
 }

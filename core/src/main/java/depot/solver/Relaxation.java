@@ -1,0 +1,44 @@
+package depot.solver;
+
+import depot.search.Auditor;
+import depot.search.Deadline;
+import org.jspecify.annotations.Nullable;
+
+/// Anneals all sites together with a [HeavyBall] whose band narrows over the time allowed, while
+/// audits in the background add the drops that the net lacks.
+final class Relaxation {
+  private final double WIDEST = Tune.of("b0", 0.35), NARROWEST = Tune.of("b1", 0.012);
+
+  /// Until this share of the time, audits are kept to a small share of it.
+  private static final double ENDGAME = 0.75;
+
+  private static final double EARLY_AUDIT_SHARE = 0.1;
+
+  private final Venture venture;
+  private final HeavyBall ball;
+  private @Nullable Background<Auditor.Findings> audit;
+  private double auditedAt;
+
+  Relaxation(Venture venture, double[][] sites) {
+    this.venture = venture;
+    ball = venture.newHeavyBall(sites);
+  }
+
+  double[][] run(Deadline span) {
+    while (!span.passed()) {
+      var _ = venture.refine();
+      double band = WIDEST * Math.pow(NARROWEST / WIDEST, Math.pow(span.fraction(), 2));
+      ball.sweep(venture.known(), band);
+      if (audit != null && audit.isDone()) {
+        audit.await(span).ifPresent(findings -> venture.learn(findings.worst()));
+        audit = null;
+      }
+      double pause = span.fraction() < ENDGAME ? venture.referee().auditSeconds() / EARLY_AUDIT_SHARE : 0;
+      if (audit == null && span.secondsElapsed() - auditedAt >= pause) {
+        auditedAt = span.secondsElapsed();
+        audit = venture.referee().startAudit(venture.locate(ball.sites()), ball.radius() * (1 - band / 2));
+      }
+    }
+    return ball.sites();
+  }
+}

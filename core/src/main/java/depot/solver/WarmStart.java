@@ -1,0 +1,62 @@
+package depot.solver;
+
+import depot.geometry.KdTree;
+import depot.search.Deadline;
+import java.util.Arrays;
+
+/// Improves on an earlier plan's sites, and leaves most of them where they are.
+///
+/// In a layout that a search has worked on, hundreds of cells have nearly the same radius, and only
+/// a few have since outgrown it. So the cells tell the earlier radius. The search mends those few
+/// first, and then descends carefully from there.
+final class WarmStart {
+  /// The share of the cells that may have outgrown the earlier radius.
+  private static final double OUTGROWN = 0.05;
+
+  /// A site has moved if it is this share of the radius away from every earlier one.
+  private static final double MOVED = 0.1;
+
+  /// The share of the sites that may move, for each second allowed and at least one.
+  private static final double MOVES_A_SECOND = 0.08;
+
+  private final Venture venture;
+  private final double[][] earlier;
+  private final KdTree tree;
+
+  WarmStart(Venture venture, double[][] earlier) {
+    this.venture = venture;
+    this.earlier = earlier;
+    tree = new KdTree(Arrows.pack(earlier));
+  }
+
+  void run(Deadline deadline) {
+    double mostMoves = Math.ceil(earlier.length * MOVES_A_SECOND * Math.max(1, deadline.secondsLeft()));
+    // A few drops underrate the cells, so an audit beyond that figure finds all the large ones.
+    double large = earlierRadius(venture.known().onePerBucket(), 0);
+    double target =
+        venture.audit(earlier, large).map(found -> earlierRadius(Arrows.unpack(found.worst().embed()), large)).orElse(large);
+    var _ = venture.refine(deadline.fromNow(deadline.secondsLeft() / 2));
+    Tune.log("%.2f target %.5g", deadline.secondsElapsed(), target);
+    var descent = new Descent(venture, earlier, Manner.GENTLE, sites -> moves(sites) <= mostMoves, deadline.fromNow(deadline.secondsLeft()));
+    descent.goFor(target);
+    descent.run(Stride.SHORT);
+  }
+
+  private double earlierRadius(double[][] drops, double least) {
+    var radii = new double[earlier.length];
+    Arrays.fill(radii, least);
+    for (double[] drop : drops) {
+      int site = tree.nearest(drop, 0);
+      radii[site] = Math.max(radii[site], Math.sqrt(Arrows.squaredChord(drop, earlier[site])));
+    }
+    Arrays.sort(radii);
+    return radii[(int) ((1 - OUTGROWN) * radii.length)];
+  }
+
+  private long moves(double[][] sites) {
+    double far = MOVED * venture.referee().bestRadius();
+    return Arrays.stream(sites)
+        .filter(site -> Arrows.squaredChord(site, earlier[tree.nearest(site, 0)]) > far * far)
+        .count();
+  }
+}

@@ -1,0 +1,40 @@
+package depot.solver;
+
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.ZOrder;
+import depot.search.Deadline;
+import depot.summary.Net;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/// Inputs that the solver's tests share.
+final class Fixtures {
+  private Fixtures() {}
+
+  /// Drops strewn evenly over a cube, or over so many degrees each way.
+  static Points even(Space space, int size, double side, SplittableRandom random) {
+    return new Points(space, random.doubles((long) size * space.axes(), 0, side).toArray());
+  }
+
+  /// A working set of all the distinct drops.
+  static WorkingSet known(Points drops, int k, double radius, Crew crew) {
+    var sorted = new Net(Grid.FINEST, drops.select(ZOrder.of(drops)), true);
+    return WorkingSet.of(sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, crew);
+  }
+
+  /// Passes after so many readings, however fast the machine is.
+  static Deadline afterReadings(int readings) {
+    var nanos = new AtomicLong();
+    return Deadline.after(10, () -> nanos.addAndGet(10_000_000_000L / readings));
+  }
+
+  static double chord(double[] drop, double[][] sites) {
+    double square = Double.POSITIVE_INFINITY;
+    for (double[] site : sites) {
+      square = Math.min(square, Arrows.squaredChord(drop, site));
+    }
+    return Math.sqrt(square);
+  }
+}

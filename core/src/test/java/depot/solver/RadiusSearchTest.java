@@ -1,0 +1,178 @@
+package depot.solver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import depot.geometry.Points;
+import depot.geometry.Shapes;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.BruteForce;
+import depot.plan.Cut;
+import depot.plan.Holding;
+import depot.plan.LocalDrops;
+import depot.plan.Nets;
+import depot.search.Auditor;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Layout;
+import depot.search.Problem;
+import depot.search.Sampler;
+import depot.search.Siting;
+import depot.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RadiusSearchTest {
+  /// Drops with their real nets and audits.
+  private record Trial(Problem problem, Points drops, Sampler sampler, Auditor auditor) {
+    static Trial of(Points drops, int k, Siting siting) {
+      var holding = Holding.of(0, 1, List.of(Segment.of(drops)));
+      var local = new LocalDrops(drops.space(), List.of(holding), ForkJoinPool.commonPool());
+      var clock = Deadline.after(600, System::nanoTime);
+      var cut = new Cut(local, local.pin(clock), clock, 600);
+      return new Trial(new Problem(drops.space(), k, siting), drops, new Nets(cut), cut);
+    }
+
+    Trial auditedBy(Auditor other) {
+      return new Trial(problem, drops, sampler, other);
+    }
+
+    /// With no net finer than this.
+    Trial starvedTo(int cells) {
+      return new Trial(problem, drops, (error, _) -> sampler.sample(error, cells), auditor);
+    }
+
+    List<Layout> fresh(int threads, Deadline deadline) {
+      return from(FarthestFirst.traverse(drops, problem.k()), false, threads, deadline);
+    }
+
+    /// The start, then every layout reported.
+    List<Layout> from(Points sites, boolean warm, int threads, Deadline deadline) {
+      var start = new Layout(sites, Shapes.radius(drops, sites));
+      var layouts = new ArrayList<>(List.of(start));
+      var effort = new Effort(threads, deadline, 1);
+      RadiusSearch.improve(problem, start, warm, sampler, auditor, effort, layouts::add);
+      return layouts;
+    }
+
+    double best(int readings) {
+      return fresh(1, Fixtures.afterReadings(readings)).getLast().radius();
+    }
+  }
+
+  @Property(seed = "1", tries = 150)
+  void everyLayoutIsBetterTrueAndAllowed(
+      @ForAll long seed, @ForAll boolean atDrops, @ForAll boolean warm) {
+    var random = new SplittableRandom(seed);
+    Points drops = Shapes.awkward(Shapes.anySpace(random), random.nextInt(1, 800), random);
+    int k = 1 << random.nextInt(9);
+    Trial trial =
+        Trial.of(drops, k, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE)
+            .starvedTo(1 << random.nextInt(12));
+    Points start = FarthestFirst.traverse(drops, random.nextInt(1, k + 1));
+    List<Layout> layouts = trial.from(start, warm, random.nextInt(1, 4), Fixtures.afterReadings(600));
+    assertThat(layouts.stream().map(Layout::radius))
+        .isSortedAccordingTo(Comparator.reverseOrder())
+        .doesNotHaveDuplicates();
+    Layout last = layouts.getLast();
+    assertThat(last.sites().size()).isLessThanOrEqualTo(k);
+    assertThat(Shapes.radius(drops, last.sites())).isLessThanOrEqualTo(last.radius() * (1 + 1e-7));
+    assertThat(!atDrops || Shapes.radius(last.sites(), drops) == 0).isTrue();
+  }
+
+  @Property(seed = "2", tries = 40)
+  void aDozenDropsGetTheOptimum(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Points drops = Fixtures.even(Shapes.anySpace(random), 10, 40, random);
+    int k = random.nextInt(1, 5);
+    assertThat(Trial.of(drops, k, Siting.ANYWHERE).best(8_000) / BruteForce.optimum(drops, k))
+        .isBetween(1 - 1e-9, 1.005);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u1060, 10, 2273.08", "u1060, 60, 781.17", "rl1323, 20, 2016.40"})
+  void publishedRadiiAreMatched(String instance, int k, double published) throws IOException {
+    Path file = Path.of(System.getProperty("depot.root", ".."), "data", "tsplib", instance + ".csv");
+    double[] coordinates =
+        Files.readAllLines(file).stream()
+            .skip(1)
+            .flatMap(line -> Arrays.stream(line.split(",")))
+            .mapToDouble(Double::parseDouble)
+            .toArray();
+    assertThat(Trial.of(new Points(Space.EUCLIDEAN_2, coordinates), k, Siting.AT_DROPS).best(20_000))
+        .isCloseTo(published, within(0.01));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"planted-2d", "planted-3d", "planted-4d"})
+  void auditsMakeUpForACoarseNet(String workload) {
+    Points drops = Workload.named(workload, 20_000, 1, 1, 20).partition(0);
+    assertThat(Trial.of(drops, 20, Siting.ANYWHERE).starvedTo(1_000).best(3_000)).isBetween(1.0, 1.01);
+  }
+
+  @Test
+  void aWarmStartMendsAFarDropAndMovesFewSites() {
+    int k = 150;
+    Points drops = Fixtures.even(Space.EUCLIDEAN_2, 10_000, 1, new SplittableRandom(1));
+    Layout earlier = Trial.of(drops, k, Siting.ANYWHERE).fresh(1, Fixtures.afterReadings(2_000)).getLast();
+    Trial today = Trial.of(drops.concat(Points.of(drops.space(), 50, 50)), k, Siting.ANYWHERE);
+    var nanos = new java.util.concurrent.atomic.AtomicLong();
+    var aSecond = Deadline.after(1, () -> nanos.addAndGet(100_000));
+    Layout mended = today.from(earlier.sites(), true, 1, aSecond).getLast();
+    assertThat(mended.radius()).isLessThan(1.5 * earlier.radius());
+    assertThat(IntStream.range(0, k).filter(site -> Shapes.gap(mended.sites(), site, earlier.sites()) > mended.radius() / 10))
+        .hasSizeBetween(1, k / 10);
+  }
+
+  @Test
+  void aCancelledSearchLeavesAStuckAuditBehind() {
+    var asked = new AtomicBoolean();
+    var answer = new CompletableFuture<Auditor.Findings>();
+    Points drops = Fixtures.even(Space.GEO, 500, 10, new SplittableRandom(1));
+    Trial trial =
+        Trial.of(drops, 5, Siting.ANYWHERE)
+            .auditedBy((_, _) -> {
+              asked.set(true);
+              return answer.join();
+            });
+    List<Layout> layouts = trial.fresh(2, Deadline.after(600, System::nanoTime).orWhen(asked::get));
+    answer.complete(new Auditor.Findings(0, Points.of(Space.GEO)));
+    assertThat(asked).isTrue();
+    assertThat(layouts).hasSize(1);
+  }
+
+  @Test
+  void aFailedAuditEndsEveryRacerAndReachesTheCaller() {
+    var failure = new IllegalArgumentException("partition 3 is away");
+    var failed = new AtomicBoolean();
+    Trial sound = Trial.of(Fixtures.even(Space.GEO, 500, 10, new SplittableRandom(1)), 5, Siting.ANYWHERE);
+    Trial failsOnce =
+        sound.auditedBy((sites, beyond) -> {
+          if (!failed.getAndSet(true)) {
+            throw failure;
+          }
+          return sound.auditor().audit(sites, beyond);
+        });
+    var deadline = Deadline.after(600, System::nanoTime);
+    assertThatThrownBy(() -> failsOnce.fresh(3, deadline)).isSameAs(failure);
+    assertThat(deadline.passed()).isFalse();
+  }
+}
