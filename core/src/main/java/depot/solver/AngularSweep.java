@@ -57,6 +57,11 @@ final class AngularSweep implements Placer {
     return new Placement(Arrows.grounded(space, at), weight);
   }
 
+  @Override
+  public double[] nearest() {
+    return hole;
+  }
+
   /// Sweeps the half circle on the site's side, along which the sine of the angle rises.
   private double heaviestSine(
       Stakes stakes, double[] hub, double arm, double[] ahead, double[] aside) {

@@ -69,6 +69,12 @@ final class Arrows {
     return arrows;
   }
 
+  static double[][] concat(double[][] first, double[][] second) {
+    double[][] both = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, both, first.length, second.length);
+    return both;
+  }
+
   static Vectors pack(double[][] arrows) {
     int components = arrows[0].length;
     var values = new double[arrows.length * components];

@@ -122,13 +122,14 @@ final class Breakout {
     return best;
   }
 
-  /// The idler of two sites gives up all it has, and stands on the hole.
+  /// The idler of two sites gives up all it has, and goes as near to the hole as it may.
   private Move leap(double[] hole, int[] idle, Manner manner) {
     int one = idle[random.nextInt(idle.length)];
     int other = idle[random.nextInt(idle.length)];
     int site = cover.loss(one) <= cover.loss(other) ? one : other;
-    long won = surroundings.uncovered().weightWithin(new double[hole.length], cover.radius(), 0);
-    return new Move(site, cover.site(site), hole, won - cover.loss(site) - manner.toll);
+    double[] to = placer.nearest();
+    long won = surroundings.uncovered().weightWithin(Arrows.plus(to, -1, hole), cover.radius(), 0);
+    return new Move(site, cover.site(site), to, won - cover.loss(site) - manner.toll);
   }
 
   private long toll(double[] from, double[] to, Manner manner) {

@@ -15,6 +15,7 @@ final class Cover {
 
   private final WorkingSet known;
   private final Site[] sites;
+  private final double[][] fixed;
   private final Tallies[] tallies;
   private double radius = Double.NaN;
 
@@ -29,7 +30,10 @@ final class Cover {
   }
 
   /// A [#recount] must follow.
-  Cover(WorkingSet known, int siteCount) {
+  ///
+  /// @param fixed depots that cover drops as sites do, but never move
+  Cover(WorkingSet known, int siteCount, double[][] fixed) {
+    this.fixed = fixed;
     this.known = known;
     sites = new Site[siteCount];
     Arrays.setAll(sites, _ -> new Site());
@@ -77,7 +81,7 @@ final class Cover {
     for (int site = 0; site < at.length; site++) {
       sites[site].at = at[site];
     }
-    var tree = new KdTree(Arrows.pack(at));
+    var tree = new KdTree(Arrows.pack(Arrows.concat(at, fixed)));
     crew.forEach(
         tallies.length,
         bucket -> {
@@ -106,11 +110,12 @@ final class Cover {
   }
 
   private void count(Bucket bucket, int site, long[] words) {
-    double[] at = sites[site].at;
+    double[] at = site < sites.length ? sites[site].at : fixed[site - sites.length];
+    long share = site < sites.length ? Tally.of(site) : Tally.OF_A_FIXED_DEPOT;
     double square = radius * radius;
     boolean all = bucket.farthestFrom(at) < radius;
     for (int drop = 0; drop < words.length; drop++) {
-      words[drop] += all || bucket.squaredChord(drop, at) <= square ? Tally.of(site) : 0;
+      words[drop] += all || bucket.squaredChord(drop, at) <= square ? share : 0;
     }
   }
 

@@ -1,7 +1,7 @@
 package depot.solver;
 
 import depot.search.Deadline;
-import depot.search.Siting;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,7 +23,7 @@ final class CoverSearch {
   /// After so many weighings of moves for each site, and some more, weights fade to a share.
   private static final int MEMORY_FOR_A_SITE = 20;
 
-  private final int LEAST_MEMORY = (int) Tune.of("lm", 2000);
+  private static final int LEAST_MEMORY = 2_000;
   private static final double FADED = 0.4;
 
   /// A drop this deep inside the one ball that covers it may lose all its weight. The others have
@@ -36,17 +36,12 @@ final class CoverSearch {
   private final LongAdder weighings = new LongAdder();
   private int[] open = {};
 
-  CoverSearch(WorkingSet known, int siteCount, Siting siting, Crew crew, SplittableRandom random) {
-    cover = new Cover(known, siteCount);
+  CoverSearch(WorkingSet known, int siteCount, double[][] fixed, Function<SplittableRandom, Placer> placers, Crew crew, SplittableRandom random) {
+    cover = new Cover(known, siteCount, fixed);
     this.crew = crew;
     for (int thread = 0; thread < crew.size(); thread++) {
       SplittableRandom own = random.split();
-      Placer placer =
-          switch (siting) {
-            case Siting.Anywhere _, Siting.Among _ -> new AngularSweep(known.space(), own);
-            case Siting.AtDrops _ -> new DropScan(known, own);
-          };
-      threads.add(new Breakout(cover, placer, own));
+      threads.add(new Breakout(cover, placers.apply(own), own));
     }
   }
 

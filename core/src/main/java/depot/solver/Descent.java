@@ -13,10 +13,10 @@ final class Descent {
   /// The descent goes on for so many times as long as it last took to settle.
   private static final double WORK_FOR_A_SETTLING = 6;
 
-  /// The time kept for the last settling: so many audits, but at most this share of all.
-  private final double AUDITS_IN_RESERVE = Tune.of("ra", 40);
+  /// The time kept for the last settling: so many audits, but at most this share of the rest.
+  private static final double AUDITS_IN_RESERVE = 40;
 
-  private final double GREATEST_RESERVE = Tune.of("rf", 0.4);
+  private static final double GREATEST_RESERVE = 0.5;
 
   /// Sites are settled once the true radius is within this share of the known one.
   private static final double TOLERANCE = 3e-4;
@@ -38,8 +38,6 @@ final class Descent {
 
   private double radius;
   private boolean settled;
-  private double settledAt;
-  private double settlingSeconds;
 
   /// @param allowed the layouts that the descent may arrive at
   Descent(
@@ -66,24 +64,29 @@ final class Descent {
   /// Descends until the deadline, and returns the last sites that covered the known drops.
   double[][] run(double firstStep) {
     var stride = new Stride(firstStep, deadline.secondsLeft());
+    Deadline untilSettling = deadline.fromNow(workSeconds(0));
     while (!deadline.passed() && venture.referee().bestRadius() > 0) {
-      double spare = deadline.secondsLeft() - reserveSeconds();
-      boolean due = deadline.secondsElapsed() - settledAt >= WORK_FOR_A_SETTLING * settlingSeconds;
       if (venture.refine()) {
         stride = new Stride(startOnFineNet(), deadline.secondsLeft());
-      } else if (!settled && (due || spare <= 0)) {
-        settle(spare < reserveSeconds() ? TOLERANCE : Math.max(TOLERANCE, stride.length() / 2));
+      } else if (settled || !untilSettling.passed()) {
+        lower(stride, untilSettling.passed() ? deadline.fromNow(deadline.secondsLeft() / 2) : untilSettling);
       } else {
-        lower(stride, deadline.fromNow(spare > 0 ? spare : deadline.secondsLeft() / 3));
-        Tune.log("%.2f %.5g step %.4f", deadline.secondsElapsed(), radius, stride.length());
+        double from = deadline.secondsElapsed();
+        settle(Math.max(TOLERANCE, stride.length() / 3));
+        untilSettling = deadline.fromNow(workSeconds(deadline.secondsElapsed() - from));
       }
     }
     return sites;
   }
 
-  private double reserveSeconds() {
+  /// How long to descend before settling again.
+  private double workSeconds(double settlingSeconds) {
+    double left = deadline.secondsLeft();
     double wanted = Math.max(1.5 * settlingSeconds, AUDITS_IN_RESERVE * auditSeconds());
-    return Math.min(wanted, GREATEST_RESERVE * secondsInAll());
+    double spare = left - Math.min(wanted, Math.max(GREATEST_RESERVE * left, 2 * auditSeconds()));
+    double work = WORK_FOR_A_SETTLING * Math.max(settlingSeconds, 2 * auditSeconds());
+    // Two settlings close together at the end would be one too many.
+    return spare < 1.5 * work ? spare : work;
   }
 
   private double auditSeconds() {
@@ -100,7 +103,6 @@ final class Descent {
     search = venture.newCoverSearch();
     latest = sites;
     radius = venture.radiusOf(sites);
-    settlingSeconds = 0;
     return radius > 0 ? 1 - flattering / radius : 0;
   }
 
@@ -118,21 +120,16 @@ final class Descent {
       sites = latest;
       radius = Math.min(target, venture.radiusOf(sites));
       settled = false;
-    } else {
+    } else if (!usable || !span.passed()) {
       stride.failed();
     }
   }
 
   private void settle(double tolerance) {
-    double from = deadline.secondsElapsed();
     settled = true;
-    if (radius < venture.referee().bestRadius()) {
-      boolean again = true;
-      while (again && !deadline.passed()) {
-        again = auditAndCover(tolerance);
-      }
-      settledAt = deadline.secondsElapsed();
-      settlingSeconds = settledAt - from;
+    boolean again = radius < venture.referee().bestRadius();
+    while (again && !deadline.passed()) {
+      again = auditAndCover(tolerance);
     }
   }
 
@@ -145,7 +142,7 @@ final class Descent {
       return false;
     }
     // With few audits left, the radius meets the true one part of the way.
-    double conceded = Math.min(0.5, Tune.of("yf", 1) * auditSeconds() / (deadline.secondsLeft() + 1e-9));
+    double conceded = Math.min(0.5, auditSeconds() / (deadline.secondsLeft() + 1e-9));
     return coverAtLeast(radius + conceded * (truth - radius), truth);
   }
 
@@ -155,8 +152,8 @@ final class Descent {
   /// @return whether other sites did better than that
   private boolean coverAtLeast(double least, double standing) {
     latest = sites;
-    double concession = Math.max(TOLERANCE * least, (standing - least) / 16);
-    for (radius = least; radius < standing && !deadline.passed(); concession *= 2) {
+    double concession = TOLERANCE * least + Math.min(least / 100, (standing - least) / 16);
+    for (radius = least; 0 < radius && radius < standing && !deadline.passed(); concession *= 2) {
       double patience = Math.max(10 * auditSeconds(), secondsInAll() / Stride.STEPS);
       search.aim(latest, radius);
       boolean covered =

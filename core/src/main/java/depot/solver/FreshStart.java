@@ -1,34 +1,48 @@
 package depot.solver;
 
 import depot.search.Deadline;
-import depot.search.Siting;
 
 /// Finds sites from a rough layout, with the methods that suit the shape of the drops.
 ///
-/// On a map or any other surface, a [Descent] does best alone. Where drops fill a volume, a site
-/// has too many neighbours to get far by itself, so a [Relaxation] moves all of them at once.
+/// Where drops are patchy, as on a map, what counts is which site takes which patch, and a
+/// [Descent] does best alone. The more solidly they fill an area or a volume, the more each site is
+/// hemmed in by its neighbours, and the more of the time goes first to a [Relaxation], which moves
+/// them all at once.
 final class FreshStart {
-  private static final double VOLUME = 2.6;
+  /// Work on the coarse net is soon undone by the fine one, and slows its coming. So after a share
+  /// of the time, the search waits for it, for another share at most.
+  private static final double COARSE_SHARE = 0.1;
+
+  private static final double WAITING_SHARE = 0.3;
+
+  /// A relaxation leaves time for so many audits.
+  private static final int LAST_AUDITS = 5;
 
   private FreshStart() {}
 
-  static void run(Venture venture, double[][] rough, Siting siting, Deadline deadline) {
+  static void run(Venture venture, double[][] rough, Deadline deadline) {
     double[][] sites = rough;
     if (venture.awaitsFineNet()) {
-      sites = descend(venture, sites, share(Tune.of("pre", 0.1), deadline).orWhen(venture::canRefine));
-      var _ = venture.refine(share(Tune.of("wait", 0.3), deadline));
+      sites = descend(venture, sites, Stride.LONGEST, share(COARSE_SHARE, deadline).orWhen(venture::canRefine));
     }
-    Tune.log("%.2f dimension %.2f net %d", deadline.secondsElapsed(), venture.known().dimension(), venture.known().netSize());
-    if (venture.known().dimension() > Tune.of("dim", VOLUME)) {
-      double relaxed = siting instanceof Siting.Anywhere ? Tune.of("share", 0.9) : Tune.of("dshare", 0.5);
-      sites = new Relaxation(venture, sites).run(share(relaxed, deadline));
+    var _ = venture.refine(share(WAITING_SHARE, deadline));
+    double relaxed = shareOfRelaxation(venture.known().dimension()) * (venture.isAnywhere() ? 1 : 0.6);
+    double spare = deadline.secondsLeft() - LAST_AUDITS * venture.referee().auditSeconds();
+    double seconds = Math.min(relaxed * deadline.secondsLeft(), spare);
+    if (seconds > 0) {
+      sites = new Relaxation(venture, sites).run(deadline.fromNow(seconds));
       sites = Arrows.unpack(venture.locate(sites).embed());
     }
-    descend(venture, sites, deadline);
+    descend(venture, sites, seconds > 0 ? Stride.LONGEST / 4 : Stride.LONGEST, deadline);
   }
 
-  private static double[][] descend(Venture venture, double[][] sites, Deadline deadline) {
-    return new Descent(venture, sites, Manner.BOLD, _ -> true, deadline).run(Stride.LONGEST);
+  /// From races on even and clumpy drops in two to four dimensions.
+  private static double shareOfRelaxation(double dimension) {
+    return dimension < 1.92 ? 0 : Math.min(0.85, 0.55 * (dimension - 1.45));
+  }
+
+  private static double[][] descend(Venture venture, double[][] sites, double step, Deadline deadline) {
+    return new Descent(venture, sites, Manner.BOLD, _ -> true, deadline).run(step);
   }
 
   private static Deadline share(double share, Deadline deadline) {

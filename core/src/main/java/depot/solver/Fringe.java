@@ -9,9 +9,6 @@ import java.util.Arrays;
 final class Fringe {
   static final int RIVALS = 4;
 
-  /// Sites farther from a drop than this many times the fringe's distance are no rivals.
-  private static final double HORIZON = 1.5;
-
   /// So many of the sites nearest to a bucket are tried first, to turn most drops away cheaply.
   private static final int LIKELY_SITES = 8;
 
@@ -55,8 +52,7 @@ final class Fringe {
       return;
     }
     near.clear();
-    double horizon = Math.max(farthest, Math.min(farthest, HORIZON * beyond) + bucket.reach());
-    tree.within(bucket.centre(), 0, horizon, near::add);
+    tree.within(bucket.centre(), 0, farthest + bucket.reach(), near::add);
     near.sortBy(site -> Arrows.squaredChord(sites[site], bucket.centre()));
     if (nearSites.length < near.size() * components) {
       nearSites = new double[2 * near.size() * components];

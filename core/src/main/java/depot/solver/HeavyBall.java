@@ -1,6 +1,7 @@
 package depot.solver;
 
 import depot.geometry.KdTree;
+import depot.geometry.Space;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -13,7 +14,11 @@ import java.util.stream.Stream;
 /// wide, and dies away as it narrows.
 final class HeavyBall {
   private static final int STEPS_IN_A_SWEEP = 16;
-  private final double GAIN = Tune.of("gain", 4), PCT = Tune.of("pct", 0.7), DROPS_FOR_A_SITE = Tune.of("fb", 150);
+  private static final int DROPS_FOR_A_SITE = 150;
+
+  /// The stiffness is an upper bound, so several of the steps that it allows are safe at once.
+  private static final double GAIN = 4;
+
   private static final double MOMENTUM = 0.9;
 
   /// In bands: how far below the band drops are collected, and how far a site may go in one sweep.
@@ -21,8 +26,10 @@ final class HeavyBall {
   private static final double MARGIN = 0.2;
 
   private static final double LEASH = 0.5;
+  private static final double MOST_CELLS = 0.7;
   private static final int BUCKETS_IN_A_RUN = 64;
 
+  private final int movable;
   private final Crew crew;
   private final SplittableRandom random;
   private final Fringe[] fringes;
@@ -34,10 +41,12 @@ final class HeavyBall {
   private final double[] velocities;
   private double[][] sites;
   private double radius;
-  private int stride;
+  private int stride = 16;
 
-  HeavyBall(double[][] sites, double radius, Crew crew, SplittableRandom random) {
+  /// @param sites those that may move, then the fixed depots
+  HeavyBall(double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
     this.sites = sites;
+    this.movable = movable;
     this.radius = radius;
     this.crew = crew;
     this.random = random;
@@ -45,11 +54,11 @@ final class HeavyBall {
     pulls = Stream.generate(() -> new Pulls(sites.length)).limit(crew.size()).toArray(Pulls[]::new);
     positions = new double[4 * sites.length];
     velocities = new double[4 * sites.length];
-    stride = 16;
   }
 
+  /// The sites that may move.
   double[][] sites() {
-    return sites;
+    return Arrays.copyOf(sites, movable);
   }
 
   /// A radius that most cells keep.
@@ -66,12 +75,16 @@ final class HeavyBall {
     double free = radius * (1 - band);
     for (int step = 0; step < STEPS_IN_A_SWEEP; step++) {
       crew.forEach(pulls.length, share -> pulls[share].measure(fringes[share], positions, free, radius));
-      crew.forEach(sites.length, site -> advance(site, LEASH * band * radius));
+      crew.forEach(movable, site -> advance(site, LEASH * band * radius));
     }
+    conclude(known.space(), band);
+  }
+
+  private void conclude(Space space, double band) {
     var moved = new double[sites.length][];
     var reaches = new double[sites.length];
     for (int site = 0; site < sites.length; site++) {
-      moved[site] = Arrows.grounded(known.space(), Arrays.copyOfRange(positions, 4 * site, 4 * site + sites[site].length));
+      moved[site] = Arrows.grounded(space, Arrays.copyOfRange(positions, 4 * site, 4 * site + sites[site].length));
       for (Pulls share : pulls) {
         reaches[site] = Math.max(reaches[site], Math.sqrt(share.squaredReach(site)));
       }
@@ -79,7 +92,7 @@ final class HeavyBall {
     Arrays.sort(reaches);
     sites = moved;
     // Where a few sites decide the radius, the rest must not drag the band away from them.
-    radius = Math.max(reaches[(int) (PCT * reaches.length)], Math.max(free, reaches[reaches.length - 1] * (1 - Tune.of("hold", 2) * band)));
+    radius = Math.max(reaches[(int) (MOST_CELLS * reaches.length)], Math.max(radius * (1 - band), reaches[reaches.length - 1] * (1 - 2 * band)));
   }
 
   private void collect(WorkingSet known, double beyond) {

@@ -11,5 +11,8 @@ interface Placer {
   /// @param toBeat if no place covers more weight than this, any may be returned that claims no more
   Placement place(double[] site, Stakes stakes, long toBeat);
 
+  /// The place nearest to the hole.
+  double[] nearest();
+
   record Placement(double[] at, long weight) {}
 }

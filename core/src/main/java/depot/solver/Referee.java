@@ -14,6 +14,7 @@ final class Referee implements AutoCloseable {
   private final Deadline deadline;
   private final Consumer<Layout> better;
   private final Space space;
+  private final double madeAt;
   private Layout best;
   private double auditSeconds;
   private boolean closed;
@@ -24,6 +25,7 @@ final class Referee implements AutoCloseable {
     this.better = better;
     space = start.sites().space();
     best = start;
+    madeAt = deadline.secondsElapsed();
   }
 
   Deadline deadline() {
@@ -34,9 +36,9 @@ final class Referee implements AutoCloseable {
     return space.toChord(best.radius());
   }
 
-  /// How long audits have lately taken.
+  /// How long audits have lately taken; until the first is over, how long that has been under way.
   synchronized double auditSeconds() {
-    return auditSeconds;
+    return auditSeconds > 0 ? auditSeconds : deadline.secondsElapsed() - madeAt;
   }
 
   Background<Auditor.Findings> startAudit(Points sites, double beyond) {
@@ -44,7 +46,6 @@ final class Referee implements AutoCloseable {
         () -> {
           double from = deadline.secondsElapsed();
           Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
-          Tune.log("%.2f audit %.5g beyond %.5g found %d in %.3f", from, findings.radius(), beyond, findings.worst().size(), deadline.secondsElapsed() - from);
           record(new Layout(sites, findings.radius()), deadline.secondsElapsed() - from);
           return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
         });

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /// Anneals all sites together with a [HeavyBall] whose band narrows over the time allowed, while
 /// audits in the background add the drops that the net lacks.
 final class Relaxation {
-  private final double WIDEST = Tune.of("b0", 0.35), NARROWEST = Tune.of("b1", 0.012);
+  private static final double WIDEST = 0.35;
+  private static final double NARROWEST = 0.012;
 
   /// Until this share of the time, audits are kept to a small share of it.
   private static final double ENDGAME = 0.75;

@@ -14,6 +14,9 @@ final class Tally {
   /// Leaves room for the additions of racing threads.
   static final int HEAVIEST = 1 << (COUNT_SHIFT - 4);
 
+  /// A fixed depot counts twice, so that its drops are never at stake in a move.
+  static final long OF_A_FIXED_DEPOT = 2L << COUNT_SHIFT;
+
   private Tally() {}
 
   static int weight(long tally) {

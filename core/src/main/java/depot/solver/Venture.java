@@ -18,23 +18,26 @@ final class Venture {
   private final Crew crew;
   private final SplittableRandom random;
   private final Points.Builder foundWhileCoarse;
+  private final double[][] fixed;
+  private final @Nullable WorkingSet candidates;
   private WorkingSet known;
   private @Nullable Background<WorkingSet> fine;
 
   Venture(
       Problem problem,
-      WorkingSet coarse,
-      @Nullable Background<WorkingSet> fine,
+      Supplies supplies,
       Referee referee,
       Crew crew,
       SplittableRandom random) {
     this.problem = problem;
-    this.fine = fine;
+    fine = supplies.fine();
+    candidates = supplies.candidates();
+    fixed = Arrows.unpack(problem.fixed().embed());
     this.referee = referee;
     this.crew = crew;
     this.random = random;
     foundWhileCoarse = new Points.Builder(problem.space());
-    known = coarse.copy();
+    known = supplies.coarse().copy();
   }
 
   WorkingSet known() {
@@ -46,16 +49,34 @@ final class Venture {
   }
 
   CoverSearch newCoverSearch() {
-    return new CoverSearch(known, problem.k(), problem.siting(), crew, random);
+    return new CoverSearch(known, problem.k(), fixed, this::newPlacer, crew, random);
+  }
+
+  private Placer newPlacer(SplittableRandom own) {
+    return isAnywhere() ? new AngularSweep(problem.space(), own) : new PlaceScan(places(), own);
+  }
+
+  boolean isAnywhere() {
+    return problem.siting() instanceof Siting.Anywhere;
+  }
+
+  /// Where sites may stand, if not anywhere.
+  private WorkingSet places() {
+    return candidates == null ? known : candidates;
+  }
+
+  /// These sites, then the fixed depots.
+  double[][] withFixed(double[][] sites) {
+    return Arrows.concat(sites, fixed);
   }
 
   HeavyBall newHeavyBall(double[][] sites) {
-    return new HeavyBall(sites, radiusOf(sites), crew, random);
+    return new HeavyBall(withFixed(sites), sites.length, radiusOf(sites), crew, random);
   }
 
   /// The radius over the known drops.
   double radiusOf(double[][] sites) {
-    return known.radiusOf(sites, crew);
+    return known.radiusOf(withFixed(sites), crew);
   }
 
   boolean awaitsFineNet() {
@@ -101,16 +122,14 @@ final class Venture {
     return findings;
   }
 
-  /// The points at which these sites may stand: where they are, or at the nearest known drops.
+  /// The nearest points at which these sites may stand.
   Points locate(double[][] sites) {
-    return switch (problem.siting()) {
-      case Siting.Anywhere _ -> Arrows.pack(sites).locate(problem.space());
-      case Siting.AtDrops _ -> {
-        var drops = new Points.Builder(problem.space(), sites.length);
-        crew.map(sites.length, site -> known.nearest(sites[site]))
-            .forEach(place -> drops.add(place.bucket().drops(), place.index()));
-        yield drops.build();
-      }
-    };
+    if (isAnywhere()) {
+      return Arrows.pack(sites).locate(problem.space());
+    }
+    var points = new Points.Builder(problem.space(), sites.length);
+    crew.map(sites.length, site -> places().nearest(sites[site]))
+        .forEach(place -> points.add(place.bucket().drops(), place.index()));
+    return points.build();
   }
 }

@@ -21,12 +21,14 @@ final class WarmStart {
 
   private final Venture venture;
   private final double[][] earlier;
+  private final double[][] depots;
   private final KdTree tree;
 
   WarmStart(Venture venture, double[][] earlier) {
     this.venture = venture;
     this.earlier = earlier;
-    tree = new KdTree(Arrows.pack(earlier));
+    depots = venture.withFixed(earlier);
+    tree = new KdTree(Arrows.pack(depots));
   }
 
   void run(Deadline deadline) {
@@ -36,27 +38,25 @@ final class WarmStart {
     double target =
         venture.audit(earlier, large).map(found -> earlierRadius(Arrows.unpack(found.worst().embed()), large)).orElse(large);
     var _ = venture.refine(deadline.fromNow(deadline.secondsLeft() / 2));
-    Tune.log("%.2f target %.5g", deadline.secondsElapsed(), target);
-    var descent = new Descent(venture, earlier, Manner.GENTLE, sites -> moves(sites) <= mostMoves, deadline.fromNow(deadline.secondsLeft()));
+    var descent = new Descent(venture, earlier, Manner.GENTLE, sites -> moves(sites, MOVED * target) <= mostMoves, deadline.fromNow(deadline.secondsLeft()));
     descent.goFor(target);
     descent.run(Stride.SHORT);
   }
 
   private double earlierRadius(double[][] drops, double least) {
-    var radii = new double[earlier.length];
+    var radii = new double[depots.length];
     Arrays.fill(radii, least);
     for (double[] drop : drops) {
       int site = tree.nearest(drop, 0);
-      radii[site] = Math.max(radii[site], Math.sqrt(Arrows.squaredChord(drop, earlier[site])));
+      radii[site] = Math.max(radii[site], Math.sqrt(Arrows.squaredChord(drop, depots[site])));
     }
     Arrays.sort(radii);
     return radii[(int) ((1 - OUTGROWN) * radii.length)];
   }
 
-  private long moves(double[][] sites) {
-    double far = MOVED * venture.referee().bestRadius();
+  private long moves(double[][] sites, double far) {
     return Arrays.stream(sites)
-        .filter(site -> Arrows.squaredChord(site, earlier[tree.nearest(site, 0)]) > far * far)
+        .filter(site -> Arrows.squaredChord(site, depots[tree.nearest(site, 0)]) > far * far)
         .count();
   }
 }

@@ -25,7 +25,7 @@ class CoverTest {
     double radius = space == Space.GEO ? 25_000 : 0.1 * space.axes();
     try (var crew = new Crew(THREADS)) {
       WorkingSet known = Fixtures.known(drops, SITES, radius, crew);
-      var cover = new Cover(known, SITES);
+      var cover = new Cover(known, SITES, new double[0][]);
       cover.recount(Arrays.copyOf(places, SITES), radius, crew);
       for (int round = 0; round < 3; round++) {
         int[] dealt = cover.openBuckets();

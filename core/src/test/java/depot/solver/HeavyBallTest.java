@@ -44,7 +44,7 @@ class HeavyBallTest {
     double[][] rough = Arrows.unpack(FarthestFirst.traverse(drops, 8).embed());
     try (var crew = new Crew(2)) {
       WorkingSet known = Fixtures.known(drops, 8, 0.5, crew);
-      var ball = new HeavyBall(rough, known.radiusOf(rough, crew), crew, random);
+      var ball = new HeavyBall(rough, 8, known.radiusOf(rough, crew), crew, random);
       for (double band = 0.35; band > 0.01; band *= 0.98) {
         ball.sweep(known, band);
       }

@@ -68,7 +68,7 @@ class PlacerTest {
     Scene scene = Scene.of(Shapes.anySpace(random), random);
     try (var crew = new Crew(1)) {
       WorkingSet known = Fixtures.known(scene.points(), 3, scene.radius(), crew);
-      Placer.Placement placement = scene.place(new DropScan(known, random), Manner.BOLD);
+      Placer.Placement placement = scene.place(new PlaceScan(known, random), Manner.BOLD);
       long best =
           Arrays.stream(scene.drops()).filter(site -> scene.covers(site, 0)).mapToLong(scene::weightAt).max().orElseThrow();
       assertThat(Fixtures.chord(placement.at(), scene.drops())).isZero();

@@ -32,6 +32,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -51,6 +53,14 @@ class RadiusSearchTest {
       return new Trial(new Problem(drops.space(), k, siting), drops, new Nets(cut), cut);
     }
 
+    Trial withFixed(Points fixed) {
+      return new Trial(
+          new Problem(problem.space(), problem.k(), problem.siting(), fixed),
+          drops,
+          sampler,
+          (sites, beyond) -> auditor.audit(sites.concat(fixed), beyond));
+    }
+
     Trial auditedBy(Auditor other) {
       return new Trial(problem, drops, sampler, other);
     }
@@ -66,7 +76,7 @@ class RadiusSearchTest {
 
     /// The start, then every layout reported.
     List<Layout> from(Points sites, boolean warm, int threads, Deadline deadline) {
-      var start = new Layout(sites, Shapes.radius(drops, sites));
+      var start = new Layout(sites, Shapes.radius(drops, sites.concat(problem.fixed())));
       var layouts = new ArrayList<>(List.of(start));
       var effort = new Effort(threads, deadline, 1);
       RadiusSearch.improve(problem, start, warm, sampler, auditor, effort, layouts::add);
@@ -107,6 +117,32 @@ class RadiusSearchTest {
         .isBetween(1 - 1e-9, 1.005);
   }
 
+  @Property(seed = "3", tries = 40)
+  void theBestPairOfCandidatesJoinsTheFixedDepots(@ForAll long seed, @ForAll boolean warm) {
+    var random = new SplittableRandom(seed);
+    Space space = Shapes.anySpace(random);
+    Points drops = Fixtures.even(space, 100, 40, random);
+    Points candidates = Fixtures.even(space, 25, 40, random);
+    Points fixed = Fixtures.even(space, random.nextInt(4), 40, random);
+    double optimum = Double.POSITIVE_INFINITY;
+    for (int pair = 0; pair < 25 * 25; pair++) {
+      Points sites = candidates.select(pair / 25, pair % 25).concat(fixed);
+      optimum = Math.min(optimum, Shapes.radius(drops, sites));
+    }
+    Trial trial = Trial.of(drops, 2, new Siting.Among(candidates)).withFixed(fixed);
+    Layout best = trial.from(candidates.select(0), warm, 1, Fixtures.afterReadings(5_000)).getLast();
+    assertThat(Shapes.radius(best.sites(), candidates)).isZero();
+    assertThat(best.radius() / optimum).isCloseTo(1, within(1e-9));
+  }
+
+  @Test
+  void newSitesFillTheHalfOfACubeThatFixedDepotsLeave() {
+    Points drops = Fixtures.even(Space.EUCLIDEAN_3, 20_000, 4, new SplittableRandom(1));
+    Points fixed = Points.of(drops.space(), 1, 1, 1, 1, 1, 3, 1, 3, 1, 1, 3, 3);
+    assertThat(Trial.of(drops, 4, Siting.ANYWHERE).withFixed(fixed).best(3_000))
+        .isLessThan(Math.sqrt(3));
+  }
+
   @ParameterizedTest
   @CsvSource({"u1060, 10, 2273.08", "u1060, 60, 781.17", "rl1323, 20, 2016.40"})
   void publishedRadiiAreMatched(String instance, int k, double published) throws IOException {
@@ -134,7 +170,7 @@ class RadiusSearchTest {
     Points drops = Fixtures.even(Space.EUCLIDEAN_2, 10_000, 1, new SplittableRandom(1));
     Layout earlier = Trial.of(drops, k, Siting.ANYWHERE).fresh(1, Fixtures.afterReadings(2_000)).getLast();
     Trial today = Trial.of(drops.concat(Points.of(drops.space(), 50, 50)), k, Siting.ANYWHERE);
-    var nanos = new java.util.concurrent.atomic.AtomicLong();
+    var nanos = new AtomicLong();
     var aSecond = Deadline.after(1, () -> nanos.addAndGet(100_000));
     Layout mended = today.from(earlier.sites(), true, 1, aSecond).getLast();
     assertThat(mended.radius()).isLessThan(1.5 * earlier.radius());
@@ -144,18 +180,20 @@ class RadiusSearchTest {
 
   @Test
   void aCancelledSearchLeavesAStuckAuditBehind() {
-    var asked = new AtomicBoolean();
+    var asked = new AtomicInteger();
     var answer = new CompletableFuture<Auditor.Findings>();
     Points drops = Fixtures.even(Space.GEO, 500, 10, new SplittableRandom(1));
     Trial trial =
         Trial.of(drops, 5, Siting.ANYWHERE)
             .auditedBy((_, _) -> {
-              asked.set(true);
+              asked.incrementAndGet();
               return answer.join();
             });
-    List<Layout> layouts = trial.fresh(2, Deadline.after(600, System::nanoTime).orWhen(asked::get));
+    Points start = FarthestFirst.traverse(drops, 5);
+    var deadline = Deadline.after(600, System::nanoTime).orWhen(() -> asked.get() == 2);
+    List<Layout> layouts = trial.from(start, true, 2, deadline);
     answer.complete(new Auditor.Findings(0, Points.of(Space.GEO)));
-    assertThat(asked).isTrue();
+    assertThat(deadline.secondsElapsed()).isLessThan(600);
     assertThat(layouts).hasSize(1);
   }
 
@@ -166,7 +204,7 @@ class RadiusSearchTest {
     Trial sound = Trial.of(Fixtures.even(Space.GEO, 500, 10, new SplittableRandom(1)), 5, Siting.ANYWHERE);
     Trial failsOnce =
         sound.auditedBy((sites, beyond) -> {
-          if (!failed.getAndSet(true)) {
+          if (!sites.equals(FarthestFirst.traverse(sound.drops(), 5)) && !failed.getAndSet(true)) {
             throw failure;
           }
           return sound.auditor().audit(sites, beyond);

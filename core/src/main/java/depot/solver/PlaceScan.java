@@ -2,19 +2,19 @@ package depot.solver;
 
 import java.util.SplittableRandom;
 
-/// Places a site at a known drop, by trying those that cover the hole: all of them if they are few,
-/// and otherwise those nearest to where the site stands.
-final class DropScan implements Placer {
-  private final int TRIES = (int) Tune.of("tries", 64);
+/// Places a site at one of some given points, drops or candidates, by trying those that cover the
+/// hole: all of them if they are few, and otherwise those nearest to where the site stands.
+final class PlaceScan implements Placer {
+  private static final int TRIES = 64;
 
-  private final WorkingSet known;
+  private final WorkingSet places;
   private final SplittableRandom random;
   private final Ints near = new Ints();
   private double[] hole = {};
   private double radius;
 
-  DropScan(WorkingSet known, SplittableRandom random) {
-    this.known = known;
+  PlaceScan(WorkingSet places, SplittableRandom random) {
+    this.places = places;
     this.random = random;
   }
 
@@ -22,26 +22,32 @@ final class DropScan implements Placer {
   public void aim(double[] hole, double radius, Manner manner) {
     this.hole = hole;
     this.radius = radius;
-    known.bucketsNear(hole, radius, near);
+    places.bucketsNear(hole, radius, near);
     for (int i = near.size() - 1; i >= 0; i--) {
-      if (known.bucket(near.get(i)).nearestTo(hole) > radius) {
+      if (places.bucket(near.get(i)).nearestTo(hole) > radius) {
         near.removeAt(i);
       }
     }
   }
 
   @Override
+  public double[] nearest() {
+    WorkingSet.Place place = places.nearest(hole);
+    return Arrows.at(place.bucket().vectors(), place.index());
+  }
+
+  @Override
   public Placement place(double[] site, Stakes stakes, long toBeat) {
-    near.sortBy(index -> Arrows.squaredChord(known.bucket(index).centre(), site));
+    near.sortBy(index -> Arrows.squaredChord(places.bucket(index).centre(), site));
     var best = new Placement(site, toBeat);
     var offset = new double[hole.length];
     int tries = 0;
     for (int i = 0; i < near.size() && tries < TRIES; i++) {
-      Bucket bucket = known.bucket(near.get(i));
+      Bucket bucket = places.bucket(near.get(i));
       double[] values = bucket.vectors().values();
       int first = random.nextInt(bucket.size());
       for (int n = 0; n < bucket.size(); n++) {
-        int drop = first + n - (first + n < bucket.size() ? 0 : bucket.size());
+        int drop = (first + n) % bucket.size();
         if (bucket.squaredChord(drop, hole) <= radius * radius) {
           tries++;
           for (int component = 0; component < offset.length; component++) {
