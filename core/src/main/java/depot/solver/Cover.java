@@ -142,7 +142,8 @@ final class Cover {
     }
   }
 
-  /// Changes the tallies of the drops in one ball and not in another, and says if that uncovers any.
+  /// Changes the tallies of the drops in one ball and not in another, and says if that uncovers
+  /// any.
   private boolean shift(int index, double[] inside, double[] outside, long change) {
     Bucket bucket = known.bucket(index);
     if (bucket.farthestFrom(outside) < radius || bucket.nearestTo(inside) > radius) {
@@ -174,7 +175,10 @@ final class Cover {
         bucket -> {
           for (int drop : tallies[bucket].weighted()) {
             long tally = tallies[bucket].get(drop);
-            add(bucket, drop, weighing.weight(known.bucket(bucket), drop, tally) - Tally.weight(tally));
+            add(
+                bucket,
+                drop,
+                weighing.weight(known.bucket(bucket), drop, tally) - Tally.weight(tally));
           }
           tallies[bucket].unlistWeightless();
         });

@@ -1,7 +1,6 @@
 package depot.solver;
 
 import depot.search.Deadline;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /// Looks for sites that cover every known drop at a given radius, with a [Breakout] on each thread.
 ///
@@ -36,7 +36,13 @@ final class CoverSearch {
   private final LongAdder weighings = new LongAdder();
   private int[] open = {};
 
-  CoverSearch(WorkingSet known, int siteCount, double[][] fixed, Function<SplittableRandom, Placer> placers, Crew crew, SplittableRandom random) {
+  CoverSearch(
+      WorkingSet known,
+      int siteCount,
+      double[][] fixed,
+      Function<SplittableRandom, Placer> placers,
+      Crew crew,
+      SplittableRandom random) {
     cover = new Cover(known, siteCount, fixed);
     this.crew = crew;
     for (int thread = 0; thread < crew.size(); thread++) {

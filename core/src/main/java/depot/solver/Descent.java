@@ -69,7 +69,9 @@ final class Descent {
       if (venture.refine()) {
         stride = new Stride(startOnFineNet(), deadline.secondsLeft());
       } else if (settled || !untilSettling.passed()) {
-        lower(stride, untilSettling.passed() ? deadline.fromNow(deadline.secondsLeft() / 2) : untilSettling);
+        lower(
+            stride,
+            untilSettling.passed() ? deadline.fromNow(deadline.secondsLeft() / 2) : untilSettling);
       } else {
         double from = deadline.secondsElapsed();
         settle(Math.max(TOLERANCE, stride.length() / 3));
@@ -157,7 +159,8 @@ final class Descent {
       double patience = Math.max(10 * auditSeconds(), secondsInAll() / Stride.STEPS);
       search.aim(latest, radius);
       boolean covered =
-          search.run(Manner.GENTLE, deadline.fromNow(Math.min(patience, deadline.secondsLeft() / 8)));
+          search.run(
+              Manner.GENTLE, deadline.fromNow(Math.min(patience, deadline.secondsLeft() / 8)));
       boolean usable = allowed.test(search.sites());
       latest = usable ? search.sites() : sites;
       if (covered && usable) {

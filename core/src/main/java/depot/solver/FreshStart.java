@@ -23,10 +23,16 @@ final class FreshStart {
   static void run(Venture venture, double[][] rough, Deadline deadline) {
     double[][] sites = rough;
     if (venture.awaitsFineNet()) {
-      sites = descend(venture, sites, Stride.LONGEST, share(COARSE_SHARE, deadline).orWhen(venture::canRefine));
+      sites =
+          descend(
+              venture,
+              sites,
+              Stride.LONGEST,
+              share(COARSE_SHARE, deadline).orWhen(venture::canRefine));
     }
     var _ = venture.refine(share(WAITING_SHARE, deadline));
-    double relaxed = shareOfRelaxation(venture.known().dimension()) * (venture.isAnywhere() ? 1 : 0.6);
+    double relaxed =
+        shareOfRelaxation(venture.known().dimension()) * (venture.isAnywhere() ? 1 : 0.6);
     double spare = deadline.secondsLeft() - LAST_AUDITS * venture.referee().auditSeconds();
     double seconds = Math.min(relaxed * deadline.secondsLeft(), spare);
     if (seconds > 0) {
@@ -41,7 +47,8 @@ final class FreshStart {
     return dimension < 1.92 ? 0 : Math.min(0.85, 0.55 * (dimension - 1.45));
   }
 
-  private static double[][] descend(Venture venture, double[][] sites, double step, Deadline deadline) {
+  private static double[][] descend(
+      Venture venture, double[][] sites, double step, Deadline deadline) {
     return new Descent(venture, sites, Manner.BOLD, _ -> true, deadline).run(step);
   }
 

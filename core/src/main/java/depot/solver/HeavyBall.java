@@ -50,7 +50,10 @@ final class HeavyBall {
     this.radius = radius;
     this.crew = crew;
     this.random = random;
-    fringes = Stream.generate(() -> new Fringe(sites[0].length)).limit(crew.size()).toArray(Fringe[]::new);
+    fringes =
+        Stream.generate(() -> new Fringe(sites[0].length))
+            .limit(crew.size())
+            .toArray(Fringe[]::new);
     pulls = Stream.generate(() -> new Pulls(sites.length)).limit(crew.size()).toArray(Pulls[]::new);
     positions = new double[4 * sites.length];
     velocities = new double[4 * sites.length];
@@ -74,7 +77,8 @@ final class HeavyBall {
     }
     double free = radius * (1 - band);
     for (int step = 0; step < STEPS_IN_A_SWEEP; step++) {
-      crew.forEach(pulls.length, share -> pulls[share].measure(fringes[share], positions, free, radius));
+      crew.forEach(
+          pulls.length, share -> pulls[share].measure(fringes[share], positions, free, radius));
       crew.forEach(movable, site -> advance(site, LEASH * band * radius));
     }
     conclude(known.space(), band);
@@ -84,7 +88,9 @@ final class HeavyBall {
     var moved = new double[sites.length][];
     var reaches = new double[sites.length];
     for (int site = 0; site < sites.length; site++) {
-      moved[site] = Arrows.grounded(space, Arrays.copyOfRange(positions, 4 * site, 4 * site + sites[site].length));
+      moved[site] =
+          Arrows.grounded(
+              space, Arrays.copyOfRange(positions, 4 * site, 4 * site + sites[site].length));
       for (Pulls share : pulls) {
         reaches[site] = Math.max(reaches[site], Math.sqrt(share.squaredReach(site)));
       }
@@ -92,7 +98,10 @@ final class HeavyBall {
     Arrays.sort(reaches);
     sites = moved;
     // Where a few sites decide the radius, the rest must not drag the band away from them.
-    radius = Math.max(reaches[(int) (MOST_CELLS * reaches.length)], Math.max(radius * (1 - band), reaches[reaches.length - 1] * (1 - 2 * band)));
+    radius =
+        Math.max(
+            reaches[(int) (MOST_CELLS * reaches.length)],
+            Math.max(radius * (1 - band), reaches[reaches.length - 1] * (1 - 2 * band)));
   }
 
   private void collect(WorkingSet known, double beyond) {
@@ -105,7 +114,8 @@ final class HeavyBall {
           fringes[share].clear();
           for (int bucket = 0; bucket < known.bucketCount(); bucket++) {
             if (bucket / BUCKETS_IN_A_RUN % fringes.length == share) {
-              fringes[share].collect(known.bucket(bucket), own.nextInt(stride), stride, beyond, sites, tree);
+              fringes[share].collect(
+                  known.bucket(bucket), own.nextInt(stride), stride, beyond, sites, tree);
             }
           }
         });

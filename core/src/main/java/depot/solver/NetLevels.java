@@ -55,7 +55,8 @@ final class NetLevels {
       }
     }
     starts.add(net.size());
-    return crew.map(starts.size() - 1, at -> bucket(starts.get(at), starts.get(at + 1), landmarkLevel))
+    return crew.map(
+            starts.size() - 1, at -> bucket(starts.get(at), starts.get(at + 1), landmarkLevel))
         .toArray(Bucket[]::new);
   }
 

@@ -8,7 +8,8 @@ interface Placer {
   /// A place that covers the hole and as much weight as can be found.
   ///
   /// @param site where the site stands now
-  /// @param toBeat if no place covers more weight than this, any may be returned that claims no more
+  /// @param toBeat if no place covers more weight than this, any may be returned that claims no
+  ///   more
   Placement place(double[] site, Stakes stakes, long toBeat);
 
   /// The place nearest to the hole.

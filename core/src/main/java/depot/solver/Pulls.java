@@ -66,7 +66,13 @@ final class Pulls {
           double share = 1 - (squares[rank] - least) * scale / (EARSHOT * (excess - CALL_FOR_HELP));
           if (share > 0 && fringe.rival(drop, rank) != owner) {
             share *= share;
-            pull(drops, drop, sites, fringe.rival(drop, rank), share * cube * excess, share * stiffness);
+            pull(
+                drops,
+                drop,
+                sites,
+                fringe.rival(drop, rank),
+                share * cube * excess,
+                share * stiffness);
           }
         }
       }

@@ -45,12 +45,15 @@ public final class RadiusSearch {
       Supplies.fetch(problem, start.radius(), warm, sampler, effort)
           .ifPresent(supplies -> {
             int racers = Math.max(1, crew.size() / Math.ceilDiv(problem.k(), SITES_FOR_A_THREAD));
-            crew.forEach(racers, racer -> {
-              try (var own = new Crew((crew.size() + racer) / racers)) {
-                var random = new SplittableRandom(effort.seed() + racer);
-                race(new Venture(problem, supplies, referee, own, random), problem, start, warm);
-              }
-            });
+            crew.forEach(
+                racers,
+                racer -> {
+                  try (var own = new Crew((crew.size() + racer) / racers)) {
+                    var random = new SplittableRandom(effort.seed() + racer);
+                    race(
+                        new Venture(problem, supplies, referee, own, random), problem, start, warm);
+                  }
+                });
           });
     }
   }

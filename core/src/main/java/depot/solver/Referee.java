@@ -42,13 +42,12 @@ final class Referee implements AutoCloseable {
   }
 
   Background<Auditor.Findings> startAudit(Points sites, double beyond) {
-    return new Background<>(
-        () -> {
-          double from = deadline.secondsElapsed();
-          Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
-          record(new Layout(sites, findings.radius()), deadline.secondsElapsed() - from);
-          return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
-        });
+    return new Background<>(() -> {
+      double from = deadline.secondsElapsed();
+      Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
+      record(new Layout(sites, findings.radius()), deadline.secondsElapsed() - from);
+      return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
+    });
   }
 
   private synchronized void record(Layout layout, double seconds) {

@@ -34,10 +34,14 @@ final class Relaxation {
         audit.await(span).ifPresent(findings -> venture.learn(findings.worst()));
         audit = null;
       }
-      double pause = span.fraction() < ENDGAME ? venture.referee().auditSeconds() / EARLY_AUDIT_SHARE : 0;
+      double pause =
+          span.fraction() < ENDGAME ? venture.referee().auditSeconds() / EARLY_AUDIT_SHARE : 0;
       if (audit == null && span.secondsElapsed() - auditedAt >= pause) {
         auditedAt = span.secondsElapsed();
-        audit = venture.referee().startAudit(venture.locate(ball.sites()), ball.radius() * (1 - band / 2));
+        audit =
+            venture
+                .referee()
+                .startAudit(venture.locate(ball.sites()), ball.radius() * (1 - band / 2));
       }
     }
     return ball.sites();

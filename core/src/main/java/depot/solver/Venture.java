@@ -23,12 +23,7 @@ final class Venture {
   private WorkingSet known;
   private @Nullable Background<WorkingSet> fine;
 
-  Venture(
-      Problem problem,
-      Supplies supplies,
-      Referee referee,
-      Crew crew,
-      SplittableRandom random) {
+  Venture(Problem problem, Supplies supplies, Referee referee, Crew crew, SplittableRandom random) {
     this.problem = problem;
     fine = supplies.fine();
     candidates = supplies.candidates();

@@ -32,13 +32,23 @@ final class WarmStart {
   }
 
   void run(Deadline deadline) {
-    double mostMoves = Math.ceil(earlier.length * MOVES_A_SECOND * Math.max(1, deadline.secondsLeft()));
+    double mostMoves =
+        Math.ceil(earlier.length * MOVES_A_SECOND * Math.max(1, deadline.secondsLeft()));
     // A few drops underrate the cells, so an audit beyond that figure finds all the large ones.
     double large = earlierRadius(venture.known().onePerBucket(), 0);
     double target =
-        venture.audit(earlier, large).map(found -> earlierRadius(Arrows.unpack(found.worst().embed()), large)).orElse(large);
+        venture
+            .audit(earlier, large)
+            .map(found -> earlierRadius(Arrows.unpack(found.worst().embed()), large))
+            .orElse(large);
     var _ = venture.refine(deadline.fromNow(deadline.secondsLeft() / 2));
-    var descent = new Descent(venture, earlier, Manner.GENTLE, sites -> moves(sites, MOVED * target) <= mostMoves, deadline.fromNow(deadline.secondsLeft()));
+    var descent =
+        new Descent(
+            venture,
+            earlier,
+            Manner.GENTLE,
+            sites -> moves(sites, MOVED * target) <= mostMoves,
+            deadline.fromNow(deadline.secondsLeft()));
     descent.goFor(target);
     descent.run(Stride.SHORT);
   }

@@ -42,7 +42,8 @@ final class WorkingSet {
             Grid.levelFor(net.space(), 2 * radius));
     Bucket[] buckets =
         levels.buckets(level, levels.finestWith((long) LANDMARKS_FOR_A_SITE * k), crew);
-    Vectors centres = Arrows.pack(Arrays.stream(buckets).map(Bucket::centre).toArray(double[][]::new));
+    Vectors centres =
+        Arrows.pack(Arrays.stream(buckets).map(Bucket::centre).toArray(double[][]::new));
     return new WorkingSet(buckets, new KdTree(centres), net.size(), levels.dimension(64L * k));
   }
 
@@ -140,14 +141,15 @@ final class WorkingSet {
     var newcomers = new HashMap<Integer, Points.Builder>();
     for (int drop = 0; drop < drops.size(); drop++) {
       if (homes.get(drop) >= 0) {
-        newcomers.computeIfAbsent(homes.get(drop), _ -> new Points.Builder(space(), 1)).add(drops, drop);
+        newcomers
+            .computeIfAbsent(homes.get(drop), _ -> new Points.Builder(space(), 1))
+            .add(drops, drop);
       }
     }
-    newcomers.forEach(
-        (home, more) -> {
-          buckets[home] = buckets[home].with(more.build());
-          greatestReach = Math.max(greatestReach, buckets[home].reach());
-        });
+    newcomers.forEach((home, more) -> {
+      buckets[home] = buckets[home].with(more.build());
+      greatestReach = Math.max(greatestReach, buckets[home].reach());
+    });
   }
 
   /// The bucket that a new drop should join, or -1 for a known one, which is marked.

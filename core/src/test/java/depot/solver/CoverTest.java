@@ -52,7 +52,8 @@ class CoverTest {
       int site = random.nextInt(SITES);
       cover.move(site, cover.site(site), places[random.nextInt(places.length)], open);
       int bucket = random.nextInt(cover.known().bucketCount());
-      cover.addWeight(bucket, random.nextInt(cover.tallies(bucket).size()), 1L << random.nextInt(24));
+      cover.addWeight(
+          bucket, random.nextInt(cover.tallies(bucket).size()), 1L << random.nextInt(24));
       for (int slot = open.size() - 1; slot >= 0; slot--) {
         if (cover.tallies(open.get(slot)).close()) {
           open.removeAt(slot);
@@ -81,7 +82,9 @@ class CoverTest {
       }
       assertThat(tallies.weighted())
           .containsExactlyInAnyOrder(
-              IntStream.range(0, bucket.size()).filter(d -> Tally.weight(tallies.get(d)) > 0).toArray());
+              IntStream.range(0, bucket.size())
+                  .filter(d -> Tally.weight(tallies.get(d)) > 0)
+                  .toArray());
     }
     assertThat(IntStream.range(0, SITES).mapToLong(cover::loss).toArray()).isEqualTo(losses);
   }

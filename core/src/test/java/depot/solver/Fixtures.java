@@ -21,7 +21,8 @@ final class Fixtures {
   /// A working set of all the distinct drops.
   static WorkingSet known(Points drops, int k, double radius, Crew crew) {
     var sorted = new Net(Grid.FINEST, drops.select(ZOrder.of(drops)), true);
-    return WorkingSet.of(sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, crew);
+    return WorkingSet.of(
+        sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, crew);
   }
 
   /// Passes after so many readings, however fast the machine is.

@@ -18,7 +18,8 @@ class HeavyBallTest {
     var random = new SplittableRandom(seed);
     Space space = Shapes.anySpace(random);
     Points drops = Fixtures.even(space, 2000, 1, random);
-    double[][] sites = Arrows.unpack(Fixtures.even(space, random.nextInt(1, 40), 1, random).embed());
+    double[][] sites =
+        Arrows.unpack(Fixtures.even(space, random.nextInt(1, 40), 1, random).embed());
     try (var crew = new Crew(1)) {
       double beyond = random.nextDouble() * Fixtures.known(drops, 1, 1, crew).radiusOf(sites, crew);
       WorkingSet known = Fixtures.known(drops, sites.length, beyond, crew);
@@ -28,7 +29,10 @@ class HeavyBallTest {
         fringe.collect(known.bucket(bucket), 0, 1, beyond, sites, tree);
       }
       assertThat((long) fringe.size())
-          .isEqualTo(Arrays.stream(Arrows.unpack(drops.embed())).filter(drop -> Fixtures.chord(drop, sites) > beyond).count());
+          .isEqualTo(
+              Arrays.stream(Arrows.unpack(drops.embed()))
+                  .filter(drop -> Fixtures.chord(drop, sites) > beyond)
+                  .count());
       for (int row = 0; row < fringe.size(); row++) {
         double[] drop = Arrays.copyOfRange(fringe.drops(), 4 * row, 4 * row + space.components());
         assertThat(Math.sqrt(Arrows.squaredChord(drop, sites[fringe.rival(row, 0)])))

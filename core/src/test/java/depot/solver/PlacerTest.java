@@ -70,7 +70,11 @@ class PlacerTest {
       WorkingSet known = Fixtures.known(scene.points(), 3, scene.radius(), crew);
       Placer.Placement placement = scene.place(new PlaceScan(known, random), Manner.BOLD);
       long best =
-          Arrays.stream(scene.drops()).filter(site -> scene.covers(site, 0)).mapToLong(scene::weightAt).max().orElseThrow();
+          Arrays.stream(scene.drops())
+              .filter(site -> scene.covers(site, 0))
+              .mapToLong(scene::weightAt)
+              .max()
+              .orElseThrow();
       assertThat(Fixtures.chord(placement.at(), scene.drops())).isZero();
       assertThat(scene.weightAt(placement.at())).isEqualTo(placement.weight()).isEqualTo(best);
     }

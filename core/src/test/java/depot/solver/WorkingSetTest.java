@@ -21,12 +21,15 @@ class WorkingSetTest {
     Points net = Shapes.awkward(space, random.nextInt(1, 1500), random);
     Points found = Shapes.awkward(space, 30, random).concat(net.select(0));
     double[][] drops = Arrows.unpack(net.concat(found).embed());
-    double[][] sites = Arrows.unpack(Shapes.awkward(space, 5, random).concat(found.select(0, 1)).embed());
+    double[][] sites =
+        Arrows.unpack(Shapes.awkward(space, 5, random).concat(found.select(0, 1)).embed());
     try (var crew = new Crew(2)) {
-      WorkingSet known = Fixtures.known(net, sites.length, Math.pow(10, random.nextInt(-3, 7)), crew);
+      WorkingSet known =
+          Fixtures.known(net, sites.length, Math.pow(10, random.nextInt(-3, 7)), crew);
       known.add(found, crew);
       assertThat(known.radiusOf(sites, crew))
-          .isEqualTo(Arrays.stream(drops).mapToDouble(d -> Fixtures.chord(d, sites)).max().orElseThrow());
+          .isEqualTo(
+              Arrays.stream(drops).mapToDouble(d -> Fixtures.chord(d, sites)).max().orElseThrow());
       for (double[] site : sites) {
         WorkingSet.Place nearest = known.nearest(site);
         assertThat(Math.sqrt(nearest.bucket().squaredChord(nearest.index(), site)))
