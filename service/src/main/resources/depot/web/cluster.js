@@ -1,0 +1,46 @@
+// The API of the node that served this page.
+
+class Problem extends Error {
+  constructor(status, body) {
+    super(body.detail ?? `The node answered ${status}.`);
+    Object.assign(this, {status, body});
+  }
+}
+
+async function call(path, options = {}) {
+  const token = sessionStorage.getItem('token');
+  const response = await fetch(path, {...options, headers: {...options.headers, ...(token && {Authorization: `Bearer ${token}`})}});
+  if (response.status === 401) $('login').hidden = false;
+  if (!response.ok) throw new Problem(response.status, await response.json().catch(() => ({})));
+  return response;
+}
+
+const getJson = async (path) => (await call(path)).json();
+
+function downloadsOf(plan) {
+  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.lowerBound === undefined ? [] : ['certificate.csv'])];
+  const blobAt = (path) => async () => (await call(`/v1/plans/${plan.id}${path}`)).blob();
+  return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)])]);
+}
+
+function questionIn(form) {
+  const {k, seconds, sites, name, fresh, allowPartial} = form.elements;
+  return {
+    k: Number(k.value), seconds: Number(seconds.value), sites: sites.value,
+    fresh: fresh.checked, allowPartial: allowPartial.checked, ...(name.value && {name: name.value}),
+  };
+}
+
+/** Asks, and follows the request to its plan. The node holds each reply for a moment, so this does not spin. */
+async function ask(question, onAccepted, onProgress) {
+  const accepted = await call('/v1/plans', {
+    method: 'POST', body: JSON.stringify(question), headers: {'Content-Type': 'application/json', Prefer: 'respond-async'},
+  });
+  const path = accepted.headers.get('Location');
+  onAccepted(() => call(path, {method: 'DELETE'}));
+  for (;;) {
+    const reply = await getJson(path);
+    if (reply.state !== 'working') return reply;
+    onProgress(reply);
+  }
+}

@@ -1,0 +1,57 @@
+// From a plan's coordinates to the map's [longitude, latitude].
+
+const EARTH_METRES = 6371008.8;
+const RADIANS = Math.PI / 180;
+
+const turns = (steps) => Array.from({length: steps + 1}, (_, step) => 2 * Math.PI * step / steps);
+
+const sphere = {
+  toMap: ([lat, lon]) => [lon, Math.max(-85, Math.min(85, lat))],
+  fromMap: ([lon, lat]) => [lat, lon],
+  circle([lat, lon], metres, steps) {
+    const [phi, arc] = [lat * RADIANS, metres / EARTH_METRES];
+    return turns(steps).map((bearing) => {
+      const sine = Math.sin(phi) * Math.cos(arc) + Math.cos(phi) * Math.sin(arc) * Math.cos(bearing);
+      const east = Math.atan2(Math.sin(bearing) * Math.sin(arc) * Math.cos(phi), Math.cos(arc) - Math.sin(phi) * sine);
+      return this.toMap([Math.asin(sine) / RADIANS, lon + east / RADIANS]);
+    });
+  },
+  distance([latA, lonA], [latB, lonB]) {
+    const haversine = (degrees) => Math.sin(degrees * RADIANS / 2) ** 2;
+    const h = haversine(latA - latB) + Math.cos(latA * RADIANS) * Math.cos(latB * RADIANS) * haversine(lonA - lonB);
+    return 2 * EARTH_METRES * Math.asin(Math.min(1, Math.sqrt(h)));
+  },
+};
+
+/** A scatter plot of x and y: the sites' extent becomes one degree at the equator, where the map is flat. */
+function plane(plan) {
+  const [[left, bottom], [right, top]] = extent(plan.sites.map((site) => site.at));
+  const span = Math.max(right - left, top - bottom) + 2 * plan.radius || 1;
+  const [middleX, middleY] = [(left + right) / 2, (bottom + top) / 2];
+  return {
+    toMap: ([x, y]) => [(x - middleX) / span, (y - middleY) / span].map((value) => Math.max(-80, Math.min(80, value))),
+    fromMap: ([east, north]) => [middleX + east * span, middleY + north * span],
+    circle([x, y], radius, steps) {
+      return turns(steps).map((angle) => this.toMap([x + radius * Math.cos(angle), y + radius * Math.sin(angle)]));
+    },
+    distance: (a, b) => Math.hypot(...a.map((value, axis) => value - b[axis])),
+  };
+}
+
+const projectionOf = (plan) => (plan.space === 'geo' ? sphere : plane(plan));
+
+/** The corners of the points' box, leaving out a share of the points at each edge. */
+function extent(points, share = 0) {
+  const skipped = Math.floor(share * points.length);
+  const axes = [0, 1].map((axis) => Float64Array.from(points, (point) => point[axis]).sort());
+  return [axes.map((values) => values[skipped]), axes.map((values) => values.at(-1 - skipped))];
+}
+
+const feature = (type, coordinates, properties = {}) => ({type: 'Feature', properties, geometry: {type, coordinates}});
+const collection = (features) => ({type: 'FeatureCollection', features});
+
+/** An outline that crosses the antimeridian would otherwise be drawn right across the world. */
+function unwrapped(ring) {
+  let previous = ring[0][0];
+  return ring.map(([lon, lat]) => [previous = lon + 360 * Math.round((previous - lon) / 360), lat]);
+}

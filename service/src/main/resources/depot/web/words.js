@@ -1,0 +1,53 @@
+// Figures in plain words. As everywhere in depot, a radius rounds up and a bound down.
+
+const count = (number) => number.toLocaleString('en-US');
+const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
+
+function rounded(value, round) {
+  if (value === 0) return '0';
+  const unit = 10 ** (Math.floor(Math.log10(value)) - 3);
+  return String(Number((round(value / unit) * unit).toPrecision(4)));
+}
+
+function length(space, value, round = Math.ceil) {
+  if (space !== 'geo') return rounded(value, round);
+  return value >= 1000 ? `${rounded(value / 1000, round)} km` : `${rounded(value, round)} m`;
+}
+
+const factorText = (factor) => (factor ? (Math.ceil(factor * 1000) / 1000).toFixed(3) : '–');
+
+function headline(plan) {
+  const reach = `${plan.drops === 1 ? 'The one drop' : `Every one of ${count(plan.drops)} drops`} is within ` +
+    `${length(plan.space, plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
+  if (!plan.lowerBound) return reach;
+  return `${reach} No plan can do better than ${length(plan.space, plan.lowerBound, Math.floor)}, ` +
+    `so this is within ${(Math.ceil((plan.factor - 1) * 1000) / 10).toFixed(1)}% of the best.`;
+}
+
+function notes(plan) {
+  const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString()}.`];
+  if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
+  if (plan.movement) {
+    lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius since plan ${plan.movement.fromPlan}.`);
+  }
+  return lines;
+}
+
+/** What a reader must not overlook, as [style, sentence]. */
+function warnings(plan) {
+  const found = [];
+  if (!plan.complete) {
+    found.push(['alarm', `PARTIAL PLAN: the drops of partition${plan.missing.length === 1 ? '' : 's'} ` +
+      `${plan.missing.join(', ')} are left out, and may be far from every depot.`]);
+  }
+  if (plan.superseded) found.push(['', `SUPERSEDED: there is a newer plan${plan.name ? ` named “${plan.name}”` : ''}.`]);
+  return found;
+}
+
+function siteWords(plan, index) {
+  const site = plan.sites[index];
+  const place = `Depot ${index} at ${site.at.map((value) => Number(value.toPrecision(8))).join(', ')}.`;
+  if (site.drops === undefined) return place;
+  return `${place} It serves ${counted(site.drops, 'drop')} (${(100 * site.drops / plan.drops).toPrecision(2)}% of all), ` +
+    `the farthest ${length(plan.space, site.radius)} away.`;
+}
