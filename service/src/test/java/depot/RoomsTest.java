@@ -26,6 +26,7 @@ class RoomsTest {
       List.of(
           "cli",
           "server",
+          "web",
           "cluster",
           "store",
           "client",

@@ -25,7 +25,8 @@ public record DensitySurvey(Space space, double side, int budget) implements Sur
   public static Covered<Density> picture(Drops drops, Deadline patience) {
     Coverage cut = drops.pin(patience.fromNow(patience.secondsLeft() / 3));
     var sketch = new DensitySurvey(drops.space(), Density.FINEST_SIDE, SKETCH_SQUARES);
-    double side = Math.max(Density.FINEST_SIDE, drops.ask(cut, sketch, patience).result().side() / 32);
+    double side =
+        Math.max(Density.FINEST_SIDE, drops.ask(cut, sketch, patience).result().side() / 32);
     return drops.ask(cut, new DensitySurvey(drops.space(), side, PICTURE_SQUARES), patience);
   }
 
@@ -58,18 +59,24 @@ public record DensitySurvey(Space space, double side, int budget) implements Sur
   public byte[] encodeResult(Density result) {
     var encoded = new byte[Double.BYTES + SQUARE_BYTES * result.drops().size()];
     ByteBuffer bytes = ByteBuffer.wrap(encoded).putDouble(result.side());
-    result.drops().forEach((square, count) -> bytes.putDouble(square.first()).putDouble(square.second()).putLong(count));
+    result
+        .drops()
+        .forEach((square, count) ->
+            bytes.putDouble(square.first()).putDouble(square.second()).putLong(count));
     return encoded;
   }
 
   @Override
   public Density decodeResult(ByteBuffer bytes) {
-    if (bytes.remaining() % SQUARE_BYTES != Double.BYTES || bytes.remaining() / SQUARE_BYTES > budget) {
+    if (bytes.remaining() % SQUARE_BYTES != Double.BYTES
+        || bytes.remaining() / SQUARE_BYTES > budget) {
       throw new IllegalArgumentException("%s bytes are not a density".formatted(bytes.remaining()));
     }
     var density = new Density(bytes.getDouble(), new HashMap<>());
     while (bytes.hasRemaining()) {
-      density.drops().put(new Density.Square(bytes.getDouble(), bytes.getDouble()), bytes.getLong());
+      density
+          .drops()
+          .put(new Density.Square(bytes.getDouble(), bytes.getDouble()), bytes.getLong());
     }
     return density;
   }

@@ -25,6 +25,7 @@ import java.util.function.Function;
 /// net      = level:4 budget:4 from to (partition:4 version:8 drops:8)*
 ///   from, to = count:1 point?
 ///   result = level:4 exhaustive:1 segment
+/// density  = side:8 budget:4
 /// audit    = beyond:8 points
 ///   result = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
 /// rollCall = points
@@ -36,6 +37,7 @@ final class SurveyFormat {
   private static final byte NET = 1;
   private static final byte AUDIT = 2;
   private static final byte ROLL_CALL = 3;
+  private static final byte DENSITY = 9;
   private static final int FINDING_BYTES = 25;
 
   private SurveyFormat() {}
@@ -66,6 +68,13 @@ final class SurveyFormat {
         header(ROLL_CALL, survey.points().space(), size(survey.points())), survey.points());
   }
 
+  static byte[] encode(DensitySurvey survey) {
+    return header(DENSITY, survey.space(), 12)
+        .putDouble(survey.side())
+        .putInt(survey.budget())
+        .array();
+  }
+
   static Survey<?> decode(ByteBuffer source) {
     return read(
         source,
@@ -81,6 +90,7 @@ final class SurveyFormat {
           Space space = Space.values()[spaceCode];
           return switch (kind) {
             case NET -> netSurvey(bytes, space);
+            case DENSITY -> new DensitySurvey(space, bytes.getDouble(), bytes.getInt());
             case AUDIT -> {
               double beyond = bytes.getDouble();
               yield new AuditSurvey(new Audit(points(bytes, space, bytes.remaining()), beyond));

@@ -13,7 +13,8 @@ public record Density(double side, Map<Square, Long> drops) {
   /// A square, by its least corner.
   public record Square(double first, double second) {
     static Square around(double first, double second, double side) {
-      return new Square(Math.floor(first / side) * side + 0.0, Math.floor(second / side) * side + 0.0);
+      return new Square(
+          Math.floor(first / side) * side + 0.0, Math.floor(second / side) * side + 0.0);
     }
   }
 
@@ -24,7 +25,9 @@ public record Density(double side, Map<Square, Long> drops) {
   public static final int LEAST_BUDGET = 4;
 
   public Density {
-    if (!(side >= FINEST_SIDE) || side != Math.scalb(1.0, Math.getExponent(side)) || Double.isInfinite(side)) {
+    if (!(side >= FINEST_SIDE)
+        || side != Math.scalb(1.0, Math.getExponent(side))
+        || Double.isInfinite(side)) {
       throw new IllegalArgumentException("squares cannot have a side of " + side);
     }
   }
@@ -39,7 +42,9 @@ public record Density(double side, Map<Square, Long> drops) {
     var merged = new Density(Math.max(side, other.side), new HashMap<>());
     merged.addAll(this);
     merged.addAll(other);
-    return merged.drops.size() <= budget ? merged : merged.merge(new Density(2 * merged.side, Map.of()), budget);
+    return merged.drops.size() <= budget
+        ? merged
+        : merged.merge(new Density(2 * merged.side, Map.of()), budget);
   }
 
   private void addAll(Density other) {
@@ -64,7 +69,8 @@ public record Density(double side, Map<Square, Long> drops) {
 
     void visit(Node node) {
       double side = counted.side;
-      if (Square.around(node.low(0), node.low(1), side).equals(Square.around(node.high(0), node.high(1), side))) {
+      if (Square.around(node.low(0), node.low(1), side)
+          .equals(Square.around(node.high(0), node.high(1), side))) {
         counted.add(node.low(0), node.low(1), node.drops());
       } else if (node.isLeaf()) {
         Leaf leaf = reader.places(node);

@@ -20,12 +20,27 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import tools.jackson.databind.node.NullNode;
 
 /// The drops of a running cluster.
 record ClusterSource(Connection connection, int threads, Terminal terminal) implements Source {
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
-  public Outcome answer(Question question) throws IOException {
+  public Answer answer(Question question) throws IOException {
+    Outcome outcome = ask(question);
+    try {
+      return new Answer(
+          outcome,
+          outcome instanceof Outcome.Issued
+              ? connection.getJson("/v1/density")
+              : NullNode.getInstance());
+    } catch (IOException failure) {
+      terminal.warn("the map will show no drops: " + failure.getMessage());
+      return new Answer(outcome, NullNode.getInstance());
+    }
+  }
+
+  private Outcome ask(Question question) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
     Plans.Pending pending = new Plans(connection).ask(question);
     try (var _ = new OnInterrupt(pending::withdraw)) {

@@ -6,6 +6,7 @@ import depot.cli.local.Shape;
 import depot.client.Connection;
 import depot.plan.Question;
 import depot.store.Directories;
+import depot.web.MapPage;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
@@ -78,7 +79,9 @@ final class DemoCommand implements Callable<Integer> {
       terminal.note("3. Planning");
       PlanCommand.plan(cluster, question, out, terminal);
       terminal.note("4. Verifying the plan against every drop, with none of the planner's code");
-      return VerifyCommand.verify(out, cluster, threads, terminal);
+      int exit = VerifyCommand.verify(out, cluster, threads, terminal);
+      terminal.result("See the map: " + out.resolve(MapPage.FILE_NAME).toUri());
+      return exit;
     }
   }
 

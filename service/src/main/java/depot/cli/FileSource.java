@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import depot.client.format.BadInputException;
 import depot.client.format.DropFiles;
 import depot.geometry.Space;
+import depot.plan.DensitySurvey;
 import depot.plan.Holding;
 import depot.plan.LocalDrops;
 import depot.plan.Outcome;
@@ -14,6 +15,7 @@ import depot.plan.Publisher;
 import depot.plan.Question;
 import depot.search.Deadline;
 import depot.verify.Verifier;
+import depot.web.MapPage;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +27,7 @@ import java.util.function.LongConsumer;
 /// Drops in CSV files, one file for each partition.
 record FileSource(DropFiles files, int threads, Terminal terminal) implements Source {
   @Override
-  public Outcome answer(Question question) {
+  public Answer answer(Question question) {
     var piles = new TreeMap<Integer, Pile>();
     files.byPartition().keySet().forEach(partition -> piles.put(partition, new Pile()));
     Space space =
@@ -38,16 +40,17 @@ record FileSource(DropFiles files, int threads, Terminal terminal) implements So
                       .toList())
               .join();
       requireDrops(holdings);
-      return new Planner(
-              new LocalDrops(space, holdings, pool),
-              Publisher.ALONE,
-              InstantSource.system(),
-              System.nanoTime())
-          .answer(
-              question,
-              Deadline.after(question.seconds(), System::nanoTime),
-              null,
-              progress -> terminal.progress(Wording.of(space, progress)));
+      var drops = new LocalDrops(space, holdings, pool);
+      Outcome outcome =
+          new Planner(drops, Publisher.ALONE, InstantSource.system(), System.nanoTime())
+              .answer(
+                  question,
+                  Deadline.after(question.seconds(), System::nanoTime),
+                  null,
+                  progress -> terminal.progress(Wording.of(space, progress)));
+      return new Answer(
+          outcome,
+          MapPage.toJson(DensitySurvey.picture(drops, Deadline.after(0, System::nanoTime))));
     }
   }
 

@@ -6,10 +6,12 @@ import depot.client.format.QuestionJson;
 import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.web.MapPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -48,7 +50,8 @@ final class PlanCommand implements Callable<Integer> {
       names = "--out",
       required = true,
       paramLabel = "DIR",
-      description = "Gets plan.json, certificate.csv, sites.csv and, for geo, sites.geojson.")
+      description =
+          "Gets plan.json, certificate.csv, sites.csv, map.html and, for geo, sites.geojson.")
   private Path out;
 
   @Option(
@@ -116,13 +119,15 @@ final class PlanCommand implements Callable<Integer> {
   /// Asks, writes the plan's files and describes it.
   static Plan plan(Source source, Question question, Path out, Terminal terminal)
       throws IOException {
+    Source.Answer answer = source.answer(question);
     Plan plan =
-        switch (source.answer(question)) {
+        switch (answer.outcome()) {
           case Outcome.Issued(Plan issued) -> issued;
           case Outcome.Unavailable(String reason, _) -> throw new IOException(reason);
           case Outcome.Unanswerable(String reason) -> throw new IOException("refused: " + reason);
         };
-    PlanFiles.write(plan, out);
+    PlanFiles.write(
+        plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
     Wording.of(plan).forEach(terminal::result);
     terminal.result("Plan %s is in %s".formatted(plan.id(), out));
     return plan;

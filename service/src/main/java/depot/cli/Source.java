@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /// Where a command finds the drops: in files, or in a cluster.
 sealed interface Source extends AutoCloseable permits FileSource, ClusterSource {
@@ -25,7 +26,10 @@ sealed interface Source extends AutoCloseable permits FileSource, ClusterSource 
         : new ClusterSource(cluster.connect(), threads, terminal);
   }
 
-  Outcome answer(Question question) throws IOException;
+  /// @param density the drops as the map draws them, or a null node if that could not be had
+  record Answer(Outcome outcome, JsonNode density) {}
+
+  Answer answer(Question question) throws IOException;
 
   /// Shows the verifier every drop that a plan should cover, and returns all the partitions.
   Set<Integer> feed(Plan plan, Verifier verifier) throws IOException;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /// What a request must present as its bearer token. Without a secret, nothing.
@@ -13,6 +14,9 @@ import java.util.regex.Pattern;
 public record Credentials(Optional<String> secret, Optional<String> clientToken) {
   private static final String SCHEME = "Bearer ";
   private static final Pattern STRONG = Pattern.compile("[!-~]{16,512}");
+
+  /// The probes, and the map's page, which holds no data and asks its reader for a token.
+  private static final Set<String> OPEN = Set.of("/healthz", "/readyz", "/");
 
   public Credentials {
     if (clientToken.isPresent() && secret.isEmpty()) {
@@ -29,8 +33,7 @@ public record Credentials(Optional<String> secret, Optional<String> clientToken)
   /// @param pattern the route's, since a raw path has many spellings
   /// @throws ProblemException 401 or 403
   void check(String pattern, Optional<String> authorization) {
-    boolean probe = pattern.equals("/healthz") || pattern.equals("/readyz");
-    if (secret.isEmpty() || probe || presents(authorization, secret)) {
+    if (secret.isEmpty() || OPEN.contains(pattern) || presents(authorization, secret)) {
       return;
     }
     if (!presents(authorization, clientToken)) {

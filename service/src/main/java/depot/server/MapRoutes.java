@@ -4,12 +4,9 @@ import depot.plan.DensitySurvey;
 import depot.plan.Drops;
 import depot.search.Deadline;
 import depot.web.MapPage;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /// The map page, and the density of drops that it draws.
@@ -41,7 +38,11 @@ final class MapRoutes {
 
   void addTo(Router router) {
     router
-        .get("/", _ -> Reply.of(200, "text/html; charset=utf-8", Page.PLAIN).withHeader("Content-Security-Policy", POLICY))
+        .get(
+            "/",
+            _ ->
+                Reply.of(200, "text/html; charset=utf-8", Page.PLAIN)
+                    .withHeader("Content-Security-Policy", POLICY))
         .get("/v1/density", _ -> density());
   }
 
@@ -50,9 +51,11 @@ final class MapRoutes {
     surveying.lock();
     try {
       if (picture == null || picture.life().passed()) {
-        var density = DensitySurvey.picture(drops.get(), Deadline.after(PATIENCE_SECONDS, nanoClock));
+        var density =
+            DensitySurvey.picture(drops.get(), Deadline.after(PATIENCE_SECONDS, nanoClock));
         double life = density.coverage().drops() == 0 ? 0 : DENSITY_LIFE_SECONDS;
-        picture = new Picture(Reply.json(200, MapPage.toJson(density)), Deadline.after(life, nanoClock));
+        picture =
+            new Picture(Reply.json(200, MapPage.toJson(density)), Deadline.after(life, nanoClock));
       }
       return picture.reply();
     } finally {

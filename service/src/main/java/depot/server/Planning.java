@@ -76,6 +76,7 @@ final class Planning implements AutoCloseable {
   void addTo(Router router) {
     var plans = new PlanRoutes(archive);
     plans.addTo(router);
+    new MapRoutes(tree::drops, System::nanoTime).addTo(router);
     new RequestRoutes(requests, plans, UUID::randomUUID).addTo(router);
   }
 

@@ -48,15 +48,25 @@ public final class MapPage {
     tree.put("side", density.result().side()).put("drops", density.coverage().drops());
     ArrayNode squares = tree.putArray("squares");
     density.result().drops().entrySet().stream()
-        .sorted(Map.Entry.comparingByKey(Comparator.comparingDouble(Density.Square::first).thenComparingDouble(Density.Square::second)))
-        .forEach(square -> squares.addArray().add(square.getKey().first()).add(square.getKey().second()).add(square.getValue()));
+        .sorted(
+            Map.Entry.comparingByKey(
+                Comparator.comparingDouble(Density.Square::first)
+                    .thenComparingDouble(Density.Square::second)))
+        .forEach(square ->
+            squares
+                .addArray()
+                .add(square.getKey().first())
+                .add(square.getKey().second())
+                .add(square.getValue()));
     return tree;
   }
 
   private static byte[] assemble(String carried) {
     return INCLUDE
         .matcher(resource("page.html"))
-        .replaceAll(include -> Matcher.quoteReplacement(include.group(1).equals(CARRIED) ? carried : resource(include.group(1))))
+        .replaceAll(include ->
+            Matcher.quoteReplacement(
+                include.group(1).equals(CARRIED) ? carried : resource(include.group(1))))
         .getBytes(UTF_8);
   }
 

@@ -75,7 +75,8 @@ class Chart {
     this.projection = projectionOf(plan);
     if (plan.space === 'geo') this.drawWorld();
     // A few remote sites should not shrink all the others to a speck.
-    const corners = extent(plan.sites.map((site) => site.at), plan.space === 'geo' ? 0.015 : 0);
+    const sites = plan.sites.map((site) => site.at);
+    const corners = extent(plan.space === 'geo' ? mainland(sites) : sites);
     this.fit(corners.flatMap((corner) => this.projection.circle(corner, plan.radius, 8)), false);
   }
 

@@ -47,6 +47,12 @@ function extent(points, share = 0) {
   return [axes.map((values) => values[skipped]), axes.map((values) => values.at(-1 - skipped))];
 }
 
+/** The points within half its size of the box that holds most of them. */
+function mainland(points) {
+  const [low, high] = extent(points, 0.1);
+  return points.filter((point) => [0, 1].every((axis) => Math.abs(point[axis] - (low[axis] + high[axis]) / 2) <= high[axis] - low[axis]));
+}
+
 const feature = (type, coordinates, properties = {}) => ({type: 'Feature', properties, geometry: {type, coordinates}});
 const collection = (features) => ({type: 'FeatureCollection', features});
 

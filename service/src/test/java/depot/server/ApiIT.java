@@ -122,7 +122,9 @@ class ApiIT {
   }
 
   private void callOperations() throws IOException {
-    for (String path : Set.of("/v1/status", "/healthz", "/readyz", "/metrics", "/openapi.json")) {
+    for (String path :
+        Set.of(
+            "/", "/v1/density", "/v1/status", "/healthz", "/readyz", "/metrics", "/openapi.json")) {
       get(200, path);
     }
     String node = "/v1/admin/nodes/" + NODE;

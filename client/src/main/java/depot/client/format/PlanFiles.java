@@ -28,7 +28,14 @@ public final class PlanFiles {
   /// Replaces any plan in the directory. `plan.json` goes away before the other files change and
   /// comes back last, so wherever it is found, the files beside it are whole and are its own.
   public static void write(Plan plan, Path directory) throws IOException {
+    write(plan, Map.of(), directory);
+  }
+
+  /// @param companions more files, by name, that come and go with the plan
+  public static void write(Plan plan, Map<String, byte[]> companions, Path directory)
+      throws IOException {
     SequencedMap<String, byte[]> files = siteFiles(plan);
+    files.putAll(companions);
     files.put(CERTIFICATE, CertificateCsv.write(plan.certificate()));
     files.put(PLAN, PlanJson.write(plan));
     Files.createDirectories(directory);

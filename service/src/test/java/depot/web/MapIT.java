@@ -1,0 +1,157 @@
+package depot.web;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import com.microsoft.playwright.options.AriaRole;
+import depot.cluster.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The map in headless Chromium. Screenshots are left in `target/screenshots`.
+class MapIT {
+  private interface Visit {
+    void look(Page page) throws IOException;
+  }
+
+  @TempDir private Path directory;
+
+  @Test
+  void aPlannerAsksComparesAndDownloads() throws IOException {
+    try (var cluster = TestCluster.up(directory, 1, 4, "--single-copy")) {
+      TestCluster.succeed(
+          "generate",
+          "courier",
+          "--points=200000",
+          "--partitions=4",
+          "--seed=1",
+          "--url=" + cluster.url());
+      browse(
+          cluster.url().toString(),
+          page -> {
+            assertThat(page.locator("#no-plan")).isVisible();
+            assertThat(page.locator("#health-badge")).hasText("cluster healthy");
+            ask(page, 300, 3);
+            assertThat(page.locator("#progress-words")).containsText("So far: radius");
+            assertThat(page.locator("#headline"))
+                .containsText("Every one of 200,000 drops is within");
+            assertThat(page.locator("#density-key")).isVisible();
+
+            ask(page, 40, 0);
+            assertThat(page.locator("#plan-title")).hasText("Plan 2");
+            click(page, "compare");
+            assertThat(page.locator("#comparison-table tr").nth(1)).hasText("Depots40300");
+            screenshot(page, 2, "compared");
+            Path sites = page.waitForDownload(() -> click(page, "sites.csv")).path();
+            Assertions.assertThat(Files.readAllLines(sites)).hasSize(41);
+
+            click(page, "1");
+            assertThat(page.locator("#warnings")).containsText("SUPERSEDED");
+            screenshot(page, 1, "superseded");
+          });
+    }
+  }
+
+  @Test
+  void aFileNeedsNoNetworkAndTellsASitesLoad() throws IOException {
+    Path drops = Files.writeString(directory.resolve("0.csv"), "x,y\n0,0\n6,0\n6,0\n3,0\n");
+    TestCluster.succeed(
+        "plan", drops.toString(), "-k=1", "--seconds=0", "--sites=drops", "--out=" + directory);
+    browse(
+        directory.resolve(MapPage.FILE_NAME).toUri().toString(),
+        page -> {
+          screenshot(page, 1, "scatter");
+          page.locator("#map").click();
+          assertThat(page.locator(".maplibregl-popup"))
+              .containsText("Depot 0 at 3, 0. It serves 4 drops");
+          assertThat(page.locator("#live")).isHidden();
+        });
+  }
+
+  @Test
+  void aPartialPlanIsUnmistakable() throws IOException {
+    Path drops =
+        Files.writeString(directory.resolve("0.csv"), "lat,lon\n48.9,2.4\n51.5,-0.1\n52.5,13.4\n");
+    TestCluster.succeed("plan", drops.toString(), "-k=2", "--seconds=0", "--out=" + directory);
+    Path map = directory.resolve(MapPage.FILE_NAME);
+    Files.writeString(
+        map,
+        Files.readString(map)
+            .replace("\"complete\":true,\"missing\":[]", "\"complete\":false,\"missing\":[4,7]"));
+    browse(
+        map.toUri().toString(),
+        page -> {
+          assertThat(page.locator("#warnings .alarm"))
+              .containsText("PARTIAL PLAN: the drops of partitions 4, 7");
+          screenshot(page, 1, "partial");
+        });
+  }
+
+  private static void ask(Page page, int k, int seconds) {
+    page.getByLabel("Depots").fill(Integer.toString(k));
+    page.getByLabel("Seconds").fill(Integer.toString(seconds));
+    page.locator("#ask").click();
+  }
+
+  private static void click(Page page, String button) {
+    page.getByRole(AriaRole.BUTTON, new Page.GetByRoleOptions().setName(button).setExact(true))
+        .click();
+  }
+
+  private static void screenshot(Page page, int plan, String name) {
+    assertThat(page.locator("body")).hasAttribute("data-drawn", Integer.toString(plan));
+    page.screenshot(
+        new Page.ScreenshotOptions().setPath(Path.of("target", "screenshots", name + ".png")));
+  }
+
+  /// Fails too if the page throws, or asks for anything from elsewhere.
+  private static void browse(String url, Visit visit) throws IOException {
+    var troubles = new CopyOnWriteArrayList<String>();
+    var launch =
+        new BrowserType.LaunchOptions()
+            .setExecutablePath(chromium())
+            .setArgs(List.of("--enable-unsafe-swiftshader"));
+    try (var playwright =
+        Playwright.create(
+            new Playwright.CreateOptions()
+                .setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")))) {
+      Page page = playwright.chromium().launch(launch).newPage();
+      page.setDefaultTimeout((double) TestCluster.PATIENCE.toMillis());
+      PlaywrightAssertions.setDefaultAssertionTimeout((double) TestCluster.PATIENCE.toMillis());
+      page.onPageError(troubles::add);
+      page.onRequest(request -> {
+        if (Stream.of(url, "blob:", "data:").noneMatch(request.url()::startsWith)) {
+          troubles.add(request.url());
+        }
+      });
+      page.navigate(url);
+      visit.look(page);
+    }
+    Assertions.assertThat(troubles).isEmpty();
+  }
+
+  private static Path chromium() {
+    Optional<Path> found =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+            .flatMap(
+                folder -> Stream.of("chromium", "google-chrome").map(name -> Path.of(folder, name)))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(found.isPresent() || System.getenv("CI") != null, "no chromium is on the PATH");
+    return found.orElseThrow();
+  }
+}
