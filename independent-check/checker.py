@@ -1,0 +1,102 @@
+"""Holds a record against PROMISES.md. Missed time limits are reported apart from breaches."""
+import multiprocessing
+import os
+from collections import Counter, defaultdict
+
+import batch_rules
+import plan_rules
+from history import History
+from recompute import Recomputation
+
+inherited_history = None
+
+
+def errors_are_problems(history):
+    for reply in history.events:
+        if "method" in reply and reply["status"] >= 400:
+            if ("application/problem+json" not in reply["headers"].get("Content-Type", "")
+                    or reply["status"] in (429, 503) and "Retry-After" not in reply["headers"]):
+                yield "H1", f"{reply['path']} got {reply['status']} with {reply['headers']}"
+            if reply["kind"] == "post" and reply["status"] == 503 and "missing" not in reply["body"]:
+                yield "H1", f"a plan was refused without 'missing': {reply['body']}"
+
+
+def the_cluster_recovers(history):
+    for stuck in history.kinds["stuck"]:
+        yield "F2", f"the cluster never became whole after {stuck['after']}"
+    for exited in history.kinds["exited"]:
+        yield "F2", f"{exited['node']} exited by itself after {exited['after']}"
+
+
+def probes_get_their_answers(history):
+    for probe in history.kinds["expect"]:
+        if probe["wanted"] != probe["got"]:
+            yield probe["promise"], f"{probe['what']}: wanted {probe['wanted']}, got {probe['got']} {probe['detail']}"
+
+
+RULES = [*batch_rules.RULES, *plan_rules.RULES, errors_are_problems, the_cluster_recovers, probes_get_their_answers]
+
+
+def recompute(history, plan):
+    """The complaints, and what became of the certificate."""
+    if not all(history.knows(entry["partition"], entry["version"]) for entry in plan["partitions"]):
+        ended = history.kinds["archive"]
+        return [("P3", f"plan {plan['id']} names a version that no batch made")] if ended else [], "not recomputed"
+    recomputation = Recomputation(history, plan)
+    return [(promise, f"plan {plan['id']}: {text}") for promise, text in recomputation.complaints()], recomputation.proof
+
+
+def recompute_in_child(plan):
+    return recompute(inherited_history, plan)
+
+
+def delays(history):
+    for whole in history.kinds["whole"]:
+        if whole["seconds"] > 60:
+            yield "T1", f"whole {whole['seconds']:.0f} s after {whole['after']}, at load {whole['load']:.0f}"
+    for post in history.kinds["post"]:
+        late = post["end"] - post["start"] - post["question"]["seconds"]
+        if post["status"] == 201 and late > 3.5 and post["question"]["seconds"]:
+            yield "T2", f"plan {post['body']['id']} came {late:.1f} s late"
+        if post["status"] == 503 and late > 13.5:
+            yield "T3", f"a refusal came {late:.1f} s after its seconds: {post['body']['detail']}"
+        if post["status"] == 201 and not post["sent_headers"]:
+            if (age := post["end"] - plan_rules.issued(post["body"])) > 5:
+                yield "T4", f"plan {post['body']['id']} came {age:.1f} s after its cut"
+
+
+class Verdict:
+    def __init__(self, history, breaches, proofs):
+        self.history, self.breaches, self.proofs = history, breaches, proofs
+
+    def report(self):
+        kinds, plans = self.history.kinds, self.history.plans.values()
+        print(f"faults: {len(kinds['fault'])}, at loads of {min(w['load'] for w in kinds['whole']):.0f} to "
+              f"{max(w['load'] for w in kinds['whole']):.0f}; whole within {max(w['seconds'] for w in kinds['whole']):.1f} s")
+        for kind in ("put", "malformed", "post", "follow", "latest", "get", "export"):
+            print(f"{kind}: {dict(sorted(Counter(reply['status'] for reply in kinds[kind]).items()))}")
+        print(f"batches: {sum(map(len, self.history.versions.values()))}; drops: {max((p['drops'] for p in plans), default=0)}")
+        print(f"plans: {len(plans)}, {sum(not p['complete'] for p in plans)} partial, "
+              f"{sum(not p['exact'] for p in plans)} one-round, {sum('movement' in p for p in plans)} warm")
+        print(f"certificates: {dict(self.proofs)}; probes: {len(kinds['expect'])}")
+        summarise("LATE", delays(self.history))
+        summarise("BREACH", self.breaches)
+        print(f"{len(self.breaches)} breaches", flush=True)
+
+
+def summarise(label, complaints):
+    grouped = defaultdict(list)
+    for promise, text in complaints:
+        grouped[promise].append(text)
+    for promise, texts in sorted(grouped.items()):
+        print(f"{label} {promise}, {len(texts)} times:", *(text[:400] for text in texts[:5]), sep="\n    ")
+
+
+def check(events):
+    global inherited_history
+    history = inherited_history = History(events)
+    breaches = [complaint for rule in RULES for complaint in rule(history)]
+    with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
+        results = pool.map(recompute_in_child, history.plans.values(), chunksize=1)
+    breaches += [complaint for complaints, _ in results for complaint in complaints]
+    return Verdict(history, breaches, Counter(proof for _, proof in results))

@@ -1,0 +1,109 @@
+"""Probes with one right answer: the empty cluster, the API's limits, and the commands."""
+import json
+import re
+import shutil
+import subprocess
+import time
+from collections import Counter
+
+from cluster import kill, start
+from drops import csv, encode
+from planners import read_drops
+from record import digest, exchange
+
+
+def empty_cluster(cluster, record, writers, planners, random):
+    def status(method, path, body=None, media="text/csv"):
+        return record.call("probe", cluster.any_url(), method, path, body, {"Content-Type": media}, 30)["status"]
+
+    names, drop = writers.drops.axes, writers.drops.addresses[0]
+    one, batches = csv(names, [drop]), "/v1/partitions/0/batches/"
+    media, too_many = encode("integers", names, [(0,) * len(names)] * 1_000_001)
+    for what, wanted, got in [
+        ("latest, before any plan", 404, status("GET", "/v1/plans/latest")),
+        ("a plan that does not exist", 404, status("GET", "/v1/plans/99")),
+        ("a plan of no drops", 422, status("POST", "/v1/plans", '{"k": 1, "seconds": 0}', "application/json")),
+        ("k of 0", 400, status("POST", "/v1/plans", '{"k": 0}', "application/json")),
+        ("an unknown field", 400, status("POST", "/v1/plans", '{"k": 1, "kay": 1}', "application/json")),
+        ("no such partition", 404, status("PUT", f"/v1/partitions/{writers.partitions}/batches/a", one)),
+        ("an empty batch", 400, status("PUT", batches + "a", csv(names, []))),
+        ("an id of 257 characters", 400, status("PUT", batches + "a" * 257, one)),
+        ("an unknown media type", 415, status("PUT", batches + "a", one, "image/png")),
+        ("a million and one drops", 413, status("PUT", batches + "a", too_many, media)),
+    ]:
+        record.expect("H2", what, wanted, got)
+    for partition in (0, 1):
+        writers.resolve(writers.new_batch(partition, "a" * 256, writers.drops.addresses[:3] * 2), random)
+    for name in ("2027/01/04", "50%", "a;b", "a;c", "a\\b", "中" * 256):
+        writers.resolve(writers.new_batch(2, name, [drop]), random)
+    for k in (2, 3, 4):
+        for one_round in (False, True):
+            planners.post(planners.question(k=k, seconds=0, oneRound=one_round))
+
+
+class Commands:
+    """These come after the archive has been read, since `ingest` chooses batches that the record cannot name."""
+
+    def __init__(self, cluster, record, directory):
+        self.cluster, self.record, self.dir = cluster, record, directory
+        self.url = cluster.nodes[0].url
+
+    def run(self, promise, what, wanted, *arguments):
+        done = subprocess.run(self.cluster.command(*arguments, "--url", self.url), capture_output=True, text=True)
+        self.record.expect(promise, what, wanted, done.returncode, done.stdout + done.stderr)
+        return done
+
+    def plan(self, what, wanted, folder, *options):
+        return self.run("C1", what, wanted, "plan", "-k", 9, "--seconds", 0.5, "--out", self.dir / folder, *options)
+
+    def plan_and_verify(self):
+        if self.plan("a complete plan", 0, "whole").returncode:
+            return
+        self.run("C2", "verify of a true plan", 0, "verify", self.dir / "whole")
+        for field, scale in [("radius", 0.999), ("lowerBound", 1.5)]:
+            forged = shutil.copytree(self.dir / "whole", self.dir / f"forged-{field}")
+            plan = json.loads((forged / "plan.json").read_text())
+            plan[field] *= scale
+            plan["factor"] = plan["radius"] / plan["lowerBound"] * (1 + 1e-9)
+            (forged / "plan.json").write_text(json.dumps(plan))
+            self.run("C2", f"verify of a forged {field}", 1, "verify", forged)
+        self.run("C1", "bad usage", 2, "plan", "-k", 0, "--out", self.dir / "none")
+
+    def interrupted_ingest(self, drops, partition, random):
+        """Into the partition that has stayed empty. The first run is killed once some of it is saved."""
+        rows = random.choices([drops.in_town(random) for _ in range(90_000)], k=800_000)
+        file = self.dir / f"{partition}.csv"
+        file.write_bytes(csv(drops.axes, rows))
+        first = subprocess.Popen(self.cluster.command("ingest", file, "--parallel", 1, "--url", self.url),
+                                 stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        while first.poll() is None and not self.saved(partition):
+            time.sleep(0.01)
+        first.kill()
+        first.wait()
+        self.record.note("interrupted", saved=self.saved(partition), of=len(rows))
+        for turn in ("second", "third"):
+            self.run("C3", f"the {turn} ingest", 0, "ingest", file)
+            self.record.expect("C3", f"the drops after the {turn} ingest", digest(Counter(rows)),
+                               digest(read_drops(self.url, partition)[1]))
+        file.write_bytes(csv(drops.axes, rows[:100] + [drops.far(random)] + rows[101:]))
+        done = subprocess.run(self.cluster.command("ingest", file, "--url", self.url), capture_output=True, text=True)
+        self.record.expect("C3", "ingest of an edited file fails", True, done.returncode in (1, 2), done.stderr)
+        file.unlink()
+
+    def saved(self, partition):
+        return exchange(self.url, "GET", "/v1/status")["body"]["partitions"][partition].get("drops", 0)
+
+    def unavailable_partition(self, status):
+        """Two replicas of a partition go, but not every planner, nor the node that is asked."""
+        planners = {node["id"] for node in status["nodes"] if "planner" in node["roles"]}
+        names = sorted((replica["node"] for replica in status["partitions"][0]["replicas"]), key=planners.__contains__)
+        victims = [self.cluster.named(name) for name in names[:2]]
+        self.url = next(node.url for node in self.cluster.nodes if node not in victims)
+        kill(*victims)
+        refusal = self.plan("a refusal", 1, "refused")
+        self.record.expect("C1", "the refusal names partition 0", True, bool(re.search(r"\b0\b", refusal.stderr)))
+        self.record.expect("C1", "a refusal writes no plan", False, (self.dir / "refused/plan.json").exists())
+        if self.plan("a partial plan", 3, "partial", "--allow-partial").returncode == 3:
+            missing = json.loads((self.dir / "partial/plan.json").read_text())["missing"]
+            self.record.expect("C1", "the partial plan lists partition 0", True, 0 in missing)
+        start(*victims)

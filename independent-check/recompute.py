@@ -1,0 +1,94 @@
+"""Recomputes one plan from exactly the batches that its versions name. Checks yield (promise, complaint)."""
+import math
+from collections import Counter
+from itertools import repeat
+
+import certificate
+from geometry import geometry_of
+from record import table
+
+
+class Recomputation:
+    def __init__(self, history, plan):
+        self.plan, self.space, self.geometry = plan, history.space, geometry_of(history.space)
+        self.question = history.question_of(plan) or plan["question"]
+        self.certificate = history.file(plan["id"], "/certificate.csv")
+        self.held = {entry["partition"]: history.places(entry["partition"], entry["version"])
+                     for entry in plan["partitions"]}
+        self.covered = Counter()
+        for places in self.held.values():
+            self.covered.update(places)
+        self.sites = [self.geometry.vector(site["at"]) for site in plan["sites"]]
+        self.proof = "absent"
+
+    def complaints(self):
+        return [*self.counts(), *self.radii(), *self.factor(), *self.bound()]
+
+    def counts(self):
+        for entry in self.plan["partitions"]:
+            if entry["drops"] != (true := self.held[entry["partition"]].total()):
+                yield "P3", f"{entry} should have {true} drops"
+        if self.plan["drops"] != self.covered.total():
+            yield "P3", f"it counts {self.plan['drops']} drops, not {self.covered.total()}"
+
+    def assign(self):
+        """For each site, (count, radius) of the drops that are surely its own, and of those that may be."""
+        surely, maybe = [[0, 0] for _ in self.sites], [[0, 0] for _ in self.sites]
+        for place, count in self.covered.items():
+            at = self.geometry.vector(place)
+            chords = list(map(math.dist, self.sites, repeat(at)))
+            least, second = sorted(chords + [math.inf])[:2]
+            nearest, tie = chords.index(least), least * (1 + 1e-9) + 1e-15
+            distance = self.geometry.distance(at, self.sites[nearest])
+            tallies = ([surely[nearest], maybe[nearest]] if second > tie
+                       else [tally for tally, chord in zip(maybe, chords) if chord <= tie])
+            for tally in tallies:
+                tally[:] = tally[0] + count, max(tally[1], distance)
+        return surely, maybe
+
+    def rounded_up(self, stated, least, most):
+        return least - self.geometry.noise <= stated <= most * (1 + 1e-6) + self.geometry.noise
+
+    def radii(self):
+        plan, (surely, maybe) = self.plan, self.assign()
+        radius = max(radius for _, radius in maybe)
+        if not self.rounded_up(plan["radius"], radius, radius if plan["exact"] else math.inf):
+            yield "P4", f"its radius is {plan['radius']}, but the farthest drop is at {radius}"
+        if self.question.get("sites") == "drops" and any(tuple(s["at"]) not in self.covered for s in plan["sites"]):
+            yield "P9", "a site is not at a covered drop"
+        if not plan["exact"]:
+            if "farthestDrop" in plan or any(set(site) != {"at"} for site in plan["sites"]):
+                yield "P9", "a one-round plan has figures that only an audit gives"
+            return
+        if sum(site["drops"] for site in plan["sites"]) != plan["drops"]:
+            yield "P5", "the sites' drops do not add up"
+        for site, least, most in zip(plan["sites"], surely, maybe):
+            if not (least[0] <= site["drops"] <= most[0] and self.rounded_up(site["radius"], least[1], most[1])):
+                yield "P5", f"{site} should have drops and radius from {least} to {most}"
+        farthest = plan["farthestDrop"]
+        distance = min(self.geometry.distance(self.geometry.vector(farthest["at"]), site) for site in self.sites)
+        if tuple(farthest["at"]) not in self.held.get(farthest["partition"], ()) or distance < radius * (1 - 1e-9):
+            yield "P4", f"{farthest} is not the farthest drop"
+
+    def factor(self):
+        radius, bound, factor = (self.plan[field] for field in ("radius", "lowerBound", "factor"))
+        if len(self.covered) <= self.plan["k"]:
+            if (radius, bound, factor) != (0, 0, 1):
+                yield "P6", f"with no more than k places it says {radius}, {bound} and {factor}"
+        elif not (0 < bound <= radius and radius / bound <= factor <= radius / bound * (1 + 1e-4)
+                  and factor <= 2 + self.question["epsilon"]):
+            yield "P6", f"radius {radius}, bound {bound}, factor {factor}, epsilon {self.question['epsilon']}"
+
+    def bound(self):
+        if self.certificate is None or self.plan["lowerBound"] == 0:
+            return
+        weights = Counter()
+        for *place, weight in table(self.certificate):
+            if tuple(place) not in self.covered or weight < 1 or weight != int(weight):
+                yield "P7", f"the certificate's row {place}, {weight} is not a covered drop with a whole weight"
+                return
+            weights[tuple(place)] += int(weight)
+        self.proof = (certificate.judge(self.space, weights, self.plan["k"], self.plan["lowerBound"]) if weights
+                      else certificate.BROKEN)
+        if self.proof == certificate.BROKEN:
+            yield "P7", "a ball of the bound's radius holds W/k or more"
