@@ -109,18 +109,15 @@ final class Bench implements AutoCloseable {
 
   /// A plan that starts from no earlier one. If the node that was asked dies, another is.
   Timed plan(double seconds) throws IOException {
-    return ask(
-        new Question(
-            setting.k,
-            seconds,
-            1,
-            Question.DEFAULT_EPSILON,
-            Siting.ANYWHERE,
-            false,
-            true,
-            false,
-            0,
-            null));
+    return ask(fresh(seconds));
+  }
+
+  /// The same through depot's own client, which also leaves a node that falls silent. The time then
+  /// includes fetching the certificate.
+  Timed planThroughClient(double seconds) throws IOException {
+    long startNanos = System.nanoTime();
+    Plan plan = new Plans(connection).plan(fresh(seconds));
+    return new Timed(plan, secondsSince(startNanos));
   }
 
   Timed ask(Question question) throws IOException {
@@ -233,6 +230,20 @@ final class Bench implements AutoCloseable {
     for (Roster.Entry node : roster.nodes()) {
       Directories.delete(Path.of(node.dir()));
     }
+  }
+
+  private Question fresh(double seconds) {
+    return new Question(
+        setting.k,
+        seconds,
+        1,
+        Question.DEFAULT_EPSILON,
+        Siting.ANYWHERE,
+        false,
+        true,
+        false,
+        0,
+        null);
   }
 
   private static double secondsSince(long startNanos) {

@@ -56,9 +56,9 @@ public final class Failover implements Callable<Integer> {
     try (var bench = new Bench(setting, setting.seed)) {
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
-        bench.plan(WARMING_SECONDS);
+        bench.planThroughClient(WARMING_SECONDS);
         long calmNanos = System.nanoTime();
-        Timed calm = bench.plan(setting.seconds);
+        Timed calm = bench.planThroughClient(setting.seconds);
         long stormNanos = System.nanoTime();
         List<Death> deaths = killInTurn(bench);
         List<Write> writes = traffic.finish();
@@ -87,7 +87,7 @@ public final class Failover implements Callable<Integer> {
       String node = status.nodes().get(kill % status.nodes().size()).id();
       var killing =
           bench.signalAfter(random.nextDouble() * setting.seconds, pause ? "STOP" : "KILL", node);
-      Timed plan = bench.plan(setting.seconds);
+      Timed plan = bench.planThroughClient(setting.seconds);
       long atNanos = killing.join();
       deaths.add(new Death(node, partitionsOf(node, status), atNanos, plan));
       Thread.sleep(AFTERMATH.minusNanos(System.nanoTime() - atNanos));

@@ -60,6 +60,19 @@ final class ExLeaders {
     }
   }
 
+  /// The next leader replaces the entries that this one could not commit. Then its power fails, and
+  /// they come back, for Ratis does not sync a truncation.
+  static void replacedTail(Scene scene) throws IOException, InterruptedException {
+    Cast cast =
+        scene.announce("replaced-tail", Cast.of(scene, scene.any(scene.status().partitions())));
+    try (var _ = cast.estrange(cast.a())) {
+      scene.load().pester(cast.leader().url(), cast.partition());
+      cast.commit();
+    }
+    scene.waitSeconds(1, 3);
+    scene.cutPower(cast.a());
+  }
+
   /// By default, Ratis closes for good after a pause of a minute.
   static void pausedForLong(Scene scene) throws IOException, InterruptedException {
     Machine victim = scene.any(scene.rig().machines());

@@ -17,6 +17,7 @@ public enum Schedule {
   BLACKOUT_TWO_BEHIND(Blackouts::withTwoBehind),
   PARTITIONED_EX_LEADER(ExLeaders::partitioned),
   PAUSED_EX_LEADER(ExLeaders::paused),
+  REPLACED_TAIL(ExLeaders::replacedTail),
   LONG_PAUSE(ExLeaders::pausedForLong),
   TORN_LOG_TAIL(Ambushes::tornLogTail),
   DURING_COMPACTION(Ambushes::duringCompaction),
