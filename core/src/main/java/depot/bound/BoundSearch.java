@@ -1,9 +1,11 @@
 package depot.bound;
 
+import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
+import depot.search.Siting;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -14,15 +16,15 @@ import java.util.stream.IntStream;
 ///
 /// It opens with a [GreedyPacking], and then makes an [Ascent] on the linear [Programme]. The
 /// search itself is heuristic and proves nothing. A bound rests on one step alone: the shave of
-/// [SweepOracle] or [BoxOracle], which leaves no ball with more than 1, wherever it is centred.
+/// an [Oracle] or the [BoxOracle], which leaves no ball with more than 1 wherever a site may stand.
 public final class BoundSearch {
   /// The size of the first net, for each site.
-  private static final int FIRST_CANDIDATES = 50;
+  private static final int FIRST_POOL = 50;
 
   private BoundSearch() {}
 
   /// Raises the bound until the deadline. Every certificate passed to `better` has been checked for
-  /// balls centred anywhere, and beats `start` and all before it. Calls to it never overlap.
+  /// balls centred anywhere (or at any candidate), keeps clear of the fixed depots, and beats `start` and all before it. Calls to it never overlap.
   ///
   /// @param start a valid certificate, whose rows are covered drops
   /// @param bestRadius the smallest radius known to be reachable, which no bound can pass
@@ -33,7 +35,7 @@ public final class BoundSearch {
       Sampler sampler,
       Effort effort,
       Consumer<Certificate> better) {
-    var translation = Translation.around(start.rows());
+    var translation = Translation.around(start.rows(), problem);
     var ledger =
         new Ledger(
             problem,
@@ -67,36 +69,58 @@ public final class BoundSearch {
     return ledger.best();
   }
 
+  /// Better witnesses than those of `start` if the drops have them, in tens of milliseconds.
+  public static Certificate pack(Problem problem, Certificate start, Points drops, Effort effort) {
+    var ledger = new Ledger(problem, start, 0, () -> Double.MAX_VALUE, _ -> {});
+    if (start.lowerBound() > 0) {
+      double chord = problem.space().toChord(start.lowerBound());
+      Workers.run(effort, workers -> pack(problem, Pool.of(drops, chord), ledger, workers));
+    }
+    return ledger.best();
+  }
+
+  private static void pack(Problem problem, Pool pool, Ledger ledger, Workers workers) {
+    double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
+    ledger.offer(
+        GreedyPacking.widest(pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, workers));
+  }
+
   private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers workers) {
     Space space = problem.space();
     int k = problem.k();
-    var supply =
-        new Supply(space, sampler, workers, (double) FIRST_CANDIDATES * k, ledger.lowest());
+    var supply = new Supply(space, sampler, workers, (double) FIRST_POOL * k, ledger.lowest());
     boolean warm = ledger.best().rows().size() > k + 1;
     if (!warm) {
-      double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
-      ledger.offer(GreedyPacking.widest(supply.candidates(), k, ledger.lowest(), highest, workers));
+      pack(problem, supply.pool(), ledger, workers);
     }
     if (ledger.best().rows().isEmpty()) {
       return;
     }
     // Weights beat a greedy packing by about this much, and the steering corrects the guess.
     double radius = ledger.lowest() * (warm ? 1.001 : space.axes() == 2 ? 1.08 : 1.3);
-    var programme = new Programme(space, workers);
+    var programme = new Programme(space, ledger.clearance(), workers);
     programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
-    Tactics tactics =
-        space.axes() == 2
-            ? new SurfaceTactics(problem, programme, supply, workers)
-            : new VolumeTactics(problem, programme, supply, workers);
+    Tactics tactics = tactics(problem, programme, supply, radius, workers);
     var steering = new Steering(radius, tactics.inflation(), ledger);
     new Ascent(k, programme, tactics, steering, ledger, workers.deadline()).run(warm);
   }
 
+  private static Tactics tactics(
+      Problem problem, Programme programme, Supply supply, double radius, Workers workers) {
+    if (problem.siting() instanceof Siting.Among among) {
+      var oracle = new CandidateOracle(among.candidates(), radius, workers);
+      return new ExactTactics(problem, programme, supply, oracle, workers);
+    }
+    if (problem.space().axes() == 2) {
+      var oracle = new SweepOracle(problem.space(), workers);
+      return new ExactTactics(problem, programme, supply, oracle, workers);
+    }
+    return new VolumeTactics(problem, programme, supply, workers);
+  }
+
   /// A certificate's weights on the scale where a ball may hold 1.
   private static double[] loads(Certificate certificate, int k) {
-    double total = Arrays.stream(certificate.weights()).asDoubleStream().sum();
-    return Arrays.stream(certificate.weights())
-        .mapToDouble(weight -> weight * (k / total))
-        .toArray();
+    double scale = k / Arrays.stream(certificate.weights()).asDoubleStream().sum();
+    return Arrays.stream(certificate.weights()).mapToDouble(weight -> Math.min(1, weight * scale)).toArray();
   }
 }

@@ -49,11 +49,7 @@ final class BoxSearch {
   void shave(Box box) {
     begin(box);
     shave(0, top, 0);
-    synchronized (rows) {
-      for (int i = 0; i < near.size; i++) {
-        rows.weights()[near.slots[i]] = Math.min(rows.weights()[near.slots[i]], near.weights[i]);
-      }
-    }
+    rows.lowerTo(near);
   }
 
   /// The centres of the boxes in which weights were lowered.
@@ -172,10 +168,9 @@ final class BoxSearch {
     for (int at = from; at < to; at++) {
       total += reaches(at, axis, side) ? near.weights[open[at]] : 0;
     }
-    double factor = room / total * (1 - 1e-12);
     for (int at = from; at < to && total > room; at++) {
       if (reaches(at, axis, side)) {
-        near.weights[open[at]] = Weighted.roundDown(near.weights[open[at]] * factor);
+        near.weights[open[at]] = Weighted.scaledDown(near.weights[open[at]], room / total);
       }
     }
   }

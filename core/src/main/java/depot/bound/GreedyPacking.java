@@ -8,24 +8,26 @@ import java.util.Arrays;
 final class GreedyPacking {
   private static final int TRIES = 14;
 
-  private final Candidates candidates;
+  private final Pool pool;
   private final Vectors vectors;
   private final int[] sweep;
   private final int k;
+  private final Clearance clearance;
   private final Workers workers;
 
-  private GreedyPacking(Candidates candidates, int k, Workers workers) {
-    this.candidates = candidates;
-    this.vectors = candidates.tiling().vectors();
+  private GreedyPacking(Pool pool, int k, Clearance clearance, Workers workers) {
+    this.pool = pool;
+    this.vectors = pool.tiling().vectors();
     this.sweep = alongLongestAxis(vectors);
     this.k = k;
+    this.clearance = clearance;
     this.workers = workers;
   }
 
   /// The widest packing that a search over the bounds from `lowest` to `highest` finds, if any.
   static Certificate widest(
-      Candidates candidates, int k, double lowest, double highest, Workers workers) {
-    var packing = new GreedyPacking(candidates, k, workers);
+      Pool pool, int k, Clearance clearance, double lowest, double highest, Workers workers) {
+    var packing = new GreedyPacking(pool, k, clearance, workers);
     int atOnce = Math.min(workers.threads(), TRIES / 2);
     int[] widest = {};
     double low = lowest;
@@ -43,23 +45,26 @@ final class GreedyPacking {
       }
       range = step;
     }
-    return Witnesses.of(candidates.drops().select(widest), k);
+    Certificate witnesses = Witnesses.of(pool.drops().select(widest), k);
+    // The drops may happen to be farther apart than was asked, but not farther from fixed depots.
+    double bound = Math.min(witnesses.lowerBound(), clearance.isTotal() ? Double.MAX_VALUE : low);
+    return new Certificate(witnesses.rows(), witnesses.weights(), bound);
   }
 
   /// Up to k+1 drops, each over twice the radius from the others.
   private int[] pack(double radius) {
-    double apart = candidates.drops().space().toChord(2 * radius);
+    double apart = pool.drops().space().toChord(2 * radius);
     var blocked = new boolean[sweep.length];
     var near = new Neighbours();
     var taken = new int[k + 1];
     int count = 0;
     for (int i = 0; i < sweep.length && count <= k; i++) {
       int slot = sweep[i];
-      if (!blocked[slot]) {
+      if (!blocked[slot] && clearance.clears(pool.tiling(), slot, radius)) {
         workers.checkTime();
-        taken[count++] = candidates.tiling().sources()[slot];
+        taken[count++] = pool.tiling().sources()[slot];
         Box point = Box.around(vectors.values(), vectors.components(), slot, slot + 1);
-        candidates.tiling().gather(point, apart, near);
+        pool.tiling().gather(point, apart, near);
         for (int j = 0; j < near.size; j++) {
           blocked[near.slots[j]] = true;
         }

@@ -19,8 +19,8 @@ final class Lattice {
   private Lattice() {}
 
   /// @param spacing the side of the lattice's cubes
-  static Points thin(Candidates candidates, double spacing, Workers workers) {
-    Tiling tiling = candidates.tiling();
+  static Points thin(Pool pool, double spacing, Workers workers) {
+    Tiling tiling = pool.tiling();
     double[] values = tiling.vectors().values();
     int axes = tiling.vectors().components();
     List<Tile> tiles = tiling.tiles();
@@ -45,7 +45,7 @@ final class Lattice {
           }
         });
     int[] slots = byNode.values().stream().mapToInt(Nearest::slot).sorted().toArray();
-    return candidates
+    return pool
         .drops()
         .select(java.util.Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
   }

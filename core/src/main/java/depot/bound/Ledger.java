@@ -18,6 +18,7 @@ final class Ledger {
   private final DoubleSupplier bestRadius;
   private final Consumer<Certificate> better;
   private final double least;
+  private final Clearance clearance;
   private Certificate best;
 
   /// @param least no bound below this is looked for
@@ -29,6 +30,7 @@ final class Ledger {
       Consumer<Certificate> better) {
     this.problem = problem;
     this.best = start;
+    this.clearance = new Clearance(problem.fixed());
     this.least = Math.max(least, problem.space() == Space.GEO ? SHORTEST_METRES : 0);
     this.bestRadius = bestRadius;
     this.better = better;
@@ -53,13 +55,14 @@ final class Ledger {
   ///
   /// @param shaved multiples of the grain, of which no closed ball of the radius holds more than 1
   void offer(Points drops, Weighted shaved, double radius) {
-    double proved = Rounding.boundDown(radius / (1 + margin()));
     double[] weights = shaved.weights();
-    if (shaved.total() > problem.k() && radius > lowest()) {
-      int[] rows = IntStream.range(0, weights.length).filter(row -> weights[row] > 0).toArray();
-      long[] grains =
-          Arrays.stream(rows).mapToLong(row -> (long) (weights[row] / Weighted.GRAIN)).toArray();
-      offer(new Certificate(drops.select(rows), grains, proved));
+    int[] rows =
+        IntStream.range(0, weights.length)
+            .filter(row -> weights[row] > 0 && clearance.clears(shaved.tiling(), row, radius))
+            .toArray();
+    long[] grains = Arrays.stream(rows).mapToLong(row -> (long) (weights[row] / Weighted.GRAIN)).toArray();
+    if (Arrays.stream(grains).sum() > problem.k() / Weighted.GRAIN && radius > lowest()) {
+      offer(new Certificate(drops.select(rows), grains, Rounding.boundDown(radius / (1 + margin()))));
     }
   }
 
@@ -70,12 +73,16 @@ final class Ledger {
     }
   }
 
+  Clearance clearance() {
+    return clearance;
+  }
+
   Certificate best() {
     return best;
   }
 
   /// Room for an independent check, whose work grows as the room shrinks, and faster in more
-  /// dimensions. In three and four it also absorbs the rounding of [BoxSearch].
+  /// dimensions. 
   private double margin() {
     return problem.space().axes() == 2 ? 1e-6 : 1e-4;
   }

@@ -26,13 +26,15 @@ final class Programme {
   private static final double PATIENCE = 0.75;
 
   private final Space space;
+  private final Clearance clearance;
   private final Workers workers;
   private final IterativeScaling scaling;
   private Points drops;
   private Weighted rows;
   private Weighted balls;
 
-  Programme(Space space, Workers workers) {
+  Programme(Space space, Clearance clearance, Workers workers) {
+    this.clearance = clearance;
     this.space = space;
     this.workers = workers;
     this.scaling = new IterativeScaling(workers);
@@ -52,6 +54,11 @@ final class Programme {
 
   Weighted balls() {
     return balls;
+  }
+
+  /// Whether a tiled drop may be a row at this radius.
+  boolean admits(Tiling drops, int slot, double radius) {
+    return clearance.clears(drops, slot, radius);
   }
 
   /// Replaces all the rows. The balls and their prices stay.
@@ -94,26 +101,28 @@ final class Programme {
     double chord = space.toChord(radius);
     SplittableRandom random = workers.random().split();
     Runnable[] revisions = {
-      () -> reviseRows(freshDrops, capacity, chord), () -> reviseBalls(freshBalls, chord, random)
+      () -> reviseRows(freshDrops, capacity, radius), () -> reviseBalls(freshBalls, chord, random)
     };
     workers.forEach(revisions.length, index -> revisions[index].run());
     scaling.solve(rows, balls, chord, pace, STEPS);
   }
 
-  private void reviseRows(Points fresh, int capacity, double chord) {
+  private void reviseRows(Points fresh, int capacity, double radius) {
     double[] weights = rows.weights();
-    double mean = rows.total() / rows.size();
+    double mean = rows.size() == 0 ? 1 : rows.total() / rows.size();
     double lightest = Math.max(NEGLIGIBLE * mean, lightest(rows.size() + fresh.size() - capacity));
-    int[] kept = IntStream.range(0, rows.size()).filter(row -> weights[row] >= lightest).toArray();
-    if (!fresh.isEmpty() || kept.length < 0.98 * rows.size()) {
-      rows = rows.revised(kept, fresh.embed(), FRESH * mean, chord);
+    int[] clear = IntStream.range(0, rows.size()).filter(row -> admits(rows.tiling(), row, radius)).toArray();
+    int[] kept = IntStream.of(clear).filter(row -> weights[row] >= lightest).toArray();
+    // A few negligible rows are not worth tiling again for.
+    if (!fresh.isEmpty() || clear.length < rows.size() || kept.length < 0.98 * rows.size()) {
+      rows = rows.revised(kept, fresh.embed(), FRESH * mean, space.toChord(radius));
       drops = drops.select(kept).concat(fresh).select(rows.tiling().sources());
     }
   }
 
   /// Estimates the weight below which lie `count` rows, or a third of them if that is fewer.
   private double lightest(int count) {
-    if (count <= 0) {
+    if (count <= 0 || rows.size() == 0) {
       return 0;
     }
     var sample = new double[Math.min(rows.size(), 2_000)];

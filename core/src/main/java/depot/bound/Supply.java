@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 
-/// Keeps the search supplied with [Candidates]: it works on one net while a finer one is fetched.
+/// Keeps the search supplied with [Pool]: it works on one net while a finer one is fetched.
 final class Supply {
   private static final int FEWEST = 50_000;
   private static final int MOST = 4_000_000;
@@ -20,8 +20,8 @@ final class Supply {
   private final Sampler sampler;
   private final Workers workers;
   private int budget;
-  private CompletableFuture<Candidates> current;
-  private CompletableFuture<Candidates> next;
+  private CompletableFuture<Pool> current;
+  private CompletableFuture<Pool> next;
 
   Supply(Space space, Sampler sampler, Workers workers, double wanted, double radius) {
     this.space = space;
@@ -42,7 +42,7 @@ final class Supply {
 
   /// The finest net that has arrived. Waits only for the first, and passes on the sampler's
   /// failure.
-  Candidates candidates() {
+  Pool pool() {
     while (!current.isDone()) {
       workers.checkTime();
       LockSupport.parkNanos(POLL_NANOS);
@@ -54,11 +54,11 @@ final class Supply {
     }
   }
 
-  private CompletableFuture<Candidates> fetch(double wanted, double radius) {
+  private CompletableFuture<Pool> fetch(double wanted, double radius) {
     int cells = (int) Math.clamp(wanted, FEWEST, MOST);
     budget = cells;
     return CompletableFuture.supplyAsync(
-        () -> Candidates.of(sampler.sample(FINEST * radius, cells).points(), space.toChord(radius)),
+        () -> Pool.of(sampler.sample(FINEST * radius, cells).points(), space.toChord(radius)),
         Thread.ofPlatform().daemon().name("bound-net")::start);
   }
 }

@@ -9,15 +9,16 @@ import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
 
 /// Finds overloaded balls on a surface, by a [CircleSweep] around each row.
-record SweepOracle(Space space, Workers workers) {
+record SweepOracle(Space space, Workers workers) implements Oracle {
   /// Measured: settling loses about this part of the weight that lies above the limit.
   private static final double RISK_FOR_AN_EXCESS = 0.36;
 
-  /// Some of the balls whose load is above `limit`. Rows are swept with a chance in proportion to
+  /// Rows are swept with a chance in proportion to
   /// their weight: heavy ones do the most harm, and have the fewest neighbours.
   ///
   /// @param share the chance for a row of the mean weight
-  Inspection inspect(Weighted rows, double radius, double share, double limit) {
+  @Override
+  public Inspection inspect(Weighted rows, double radius, double share, double limit) {
     Deadline began = workers.deadline().fromNow(0);
     double chanceByWeight = share * rows.size() / rows.total();
     List<Sweeper> done =
@@ -45,7 +46,8 @@ record SweepOracle(Space space, Workers workers) {
   /// The proof. Each row in turn gives up the excess of the heaviest ball on whose rim it lies.
   /// Weights only fall, so in the end no row with weight left is on the rim of an overloaded ball,
   /// and hence no ball is overloaded. A thread that sees another's weights too late sees more.
-  Shaved shave(Weighted rows, double radius) {
+  @Override
+  public Shaved shave(Weighted rows, double radius) {
     Weighted shaved = rows.rounded();
     double[] weights = shaved.weights();
     List<Sweeper> done =

@@ -1,9 +1,9 @@
 package depot.bound;
 
-/// What an [Ascent] does differently on a surface and in a volume. On a surface an exact check is
-/// cheap, so the weights can be fitted to every ball. In a volume it is the main cost, and the
-/// weights must be smooth enough to pass a check that they were hardly fitted to.
-sealed interface Tactics permits SurfaceTactics, VolumeTactics {
+/// What an [Ascent] does differently where the check of all balls is cheap and where it is the main
+/// cost. There the weights can be fitted to every ball; here they must be smooth enough to pass a
+/// check that they were hardly fitted to.
+sealed interface Tactics permits ExactTactics, VolumeTactics {
   /// Readies the programme to start from a certificate's rows, which it holds, and says how many
   /// seconds the first stage needs to be of any use.
   double resume(double radius);

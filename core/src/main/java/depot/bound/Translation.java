@@ -2,7 +2,9 @@ package depot.bound;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.Problem;
 import depot.search.Sampler;
+import depot.search.Siting;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -17,11 +19,13 @@ record Translation(double[] origin) {
   private static final double FAR = 1e-3;
 
   /// @param extremes drops that span about as much as all of them do
-  static Translation around(Points extremes) {
+  static Translation around(Points extremes, Problem problem) {
     int axes = extremes.space().axes();
     Box box = Box.around(extremes.coordinates(), axes, 0, extremes.size());
     var origin = new double[axes];
-    for (int axis = 0; axis < axes && extremes.space() != Space.GEO; axis++) {
+    boolean movable =
+        problem.space() != Space.GEO && problem.fixed().isEmpty() && !(problem.siting() instanceof Siting.Among);
+    for (int axis = 0; axis < axes && movable; axis++) {
       double low = box.low()[axis];
       origin[axis] = box.side(axis) < FAR * Math.abs(low) ? low : 0;
     }

@@ -40,7 +40,7 @@ final class VolumeTactics implements Tactics {
   private static final int MOST_ROWS_IN_ALL = 600_000;
   private static final double SLOWEST_GROWTH = 1.3;
   private static final double FASTEST_GROWTH = 8;
-  private static final int CANDIDATES_FOR_A_ROW = 40;
+  private static final int POOL_FOR_A_ROW = 40;
 
   /// An inspection covers at least this many regions, in runs of neighbours.
   private static final int FEWEST_REGIONS = 64;
@@ -101,9 +101,9 @@ final class VolumeTactics implements Tactics {
   }
 
   private void layOut(double radius) {
-    Points rows = Lattice.thin(supply.candidates(), spacing * radius, workers);
+    Points rows = Lattice.thin(supply.pool(), spacing * radius, workers);
     programme.restartEvenly(rows, radius);
-    supply.request((double) CANDIDATES_FOR_A_ROW * rows.size(), radius);
+    supply.request((double) POOL_FOR_A_ROW * rows.size(), radius);
     regions = shuffledInRuns(Regions.of(programme.rows().tiling(), radius, workers));
     laidOut = rows.size();
     roundSeconds = 0;

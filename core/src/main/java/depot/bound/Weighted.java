@@ -21,6 +21,18 @@ record Weighted(Tiling tiling, double[] weights) {
     return Math.floor(weight / GRAIN) * GRAIN;
   }
 
+  /// A multiple of the grain that is no more than the exact product, though `factor` was rounded.
+  static double scaledDown(double weight, double factor) {
+    return roundDown(weight * factor * (1 - 1e-12));
+  }
+
+  /// Takes over the weights that one thread has lowered, unless another has lowered them more.
+  synchronized void lowerTo(Neighbours near) {
+    for (int i = 0; i < near.size; i++) {
+      weights[near.slots[i]] = Math.min(weights[near.slots[i]], near.weights[i]);
+    }
+  }
+
   int size() {
     return weights.length;
   }

@@ -31,7 +31,7 @@ class BoundSearchTest {
   void noBoundIsAboveTheOptimum(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Space space = Shapes.anySpace(random);
-    Points drops = Points.of(space, random.doubles(9L * space.axes(), -40, 40).toArray());
+    Points drops = scattered(space, 9, random);
     int k = random.nextInt(1, 5);
     Certificate best = search(drops, k, witnesses(drops, k), Efforts.ofTicks(60_000, 2, seed));
     assertThat(best.lowerBound()).isLessThanOrEqualTo(BruteForce.optimum(drops, k));
@@ -43,6 +43,34 @@ class BoundSearchTest {
     Points drops = Shapes.awkward(Shapes.anySpace(random), random.nextInt(2, 400), random);
     int k = random.nextInt(1, 20);
     search(drops, k, witnesses(drops, k), Efforts.ofTicks(40_000, 1 + k % 3, seed));
+  }
+
+  @Property(seed = "3", tries = 40)
+  void rowsKeepClearOfFixedDepots(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = Shapes.anySpace(random);
+    Points drops = scattered(space, 200, random);
+    var problem = new Problem(space, 4, Siting.ANYWHERE, scattered(space, 3, random));
+    Certificate best = search(problem, drops, weak(problem, drops), Efforts.ofTicks(30_000, 2, seed));
+    assertThat(best.lowerBound()).isGreaterThan(weak(problem, drops).lowerBound());
+    assertThat(IntStream.range(0, best.rows().size()))
+        .allMatch(row -> Shapes.gap(best.rows(), row, problem.fixed()) > best.lowerBound());
+  }
+
+  @Property(seed = "4", tries = 40)
+  void amongCandidatesOnlyTheirBallsCount(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Space space = Shapes.anySpace(random);
+    Points drops = scattered(space, 100, random);
+    Points candidates = scattered(space, 12, random);
+    var problem = new Problem(space, 2, new Siting.Among(candidates));
+    Certificate best = search(problem, drops, witnesses(drops, 2), Efforts.ofTicks(100_000, 2, seed));
+    double optimum =
+        IntStream.range(0, 12 * 12)
+            .mapToDouble(pair -> Shapes.radius(drops, candidates.select(pair / 12, pair % 12)))
+            .min()
+            .orElseThrow();
+    assertThat(best.lowerBound()).isBetween(0.8 * optimum, optimum);
   }
 
   /// Witnesses prove only 87% of a triangle's circumradius, and less of a larger simplex's.
@@ -125,15 +153,19 @@ class BoundSearchTest {
 
   /// The last certificate, once all of them have been held to the search's promises.
   private static Certificate search(Points drops, int k, Certificate start, Effort effort) {
+    return search(problem(drops, k), drops, start, effort);
+  }
+
+  private static Certificate search(Problem problem, Points drops, Certificate start, Effort effort) {
     Points sorted = drops.select(ZOrder.of(drops));
     var net = new Sampler.Sample(sorted.select(distinct(sorted)), 0);
     var found = new ArrayList<>(List.of(start));
     // No radius is known, so nothing but the proof keeps the bound down.
-    BoundSearch.improve(problem(drops, k), start, () -> 1e20, (_, _) -> net, effort, found::add);
+    BoundSearch.improve(problem, start, () -> 1e20, (_, _) -> net, effort, found::add);
     for (int i = 1; i < found.size(); i++) {
       Points rows = found.get(i).rows();
       assertThat(found.get(i).lowerBound()).isGreaterThan(found.get(i - 1).lowerBound());
-      assertThat(CertificateCheck.objection(found.get(i), k, 2)).isEmpty();
+      assertThat(CertificateCheck.objection(found.get(i), problem.k(), problem.siting(), 2)).isEmpty();
       assertThat(distinct(rows.select(ZOrder.of(rows)))).hasSize(rows.size());
       assertThat(IntStream.range(0, rows.size()))
           .allMatch(row -> ZOrder.search(sorted, rows.coordinates(), rows.offset(row)) >= 0);
@@ -149,6 +181,21 @@ class BoundSearchTest {
 
   private static Certificate witnesses(Points drops, int k) {
     return Witnesses.of(FarthestFirst.traverse(drops.select(ZOrder.of(drops)), k + 1), k);
+  }
+
+  /// Witnesses whose bound is lowered until no fixed depot is that near to one.
+  private static Certificate weak(Problem problem, Points drops) {
+    Points picks = FarthestFirst.traverse(drops.select(ZOrder.of(drops)), problem.fixed(), problem.k() + 1, 0);
+    Certificate witnesses = Witnesses.of(picks, problem.k());
+    double bound =
+        IntStream.range(0, picks.size())
+            .mapToDouble(pick -> Shapes.gap(picks, pick, problem.fixed()))
+            .reduce(witnesses.lowerBound(), Math::min);
+    return new Certificate(picks, witnesses.weights(), 0.9 * bound);
+  }
+
+  private static Points scattered(Space space, int count, SplittableRandom random) {
+    return Points.of(space, random.doubles((long) count * space.axes(), -40, 40).toArray());
   }
 
   private static Problem problem(Points drops, int k) {

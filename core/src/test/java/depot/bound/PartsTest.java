@@ -83,7 +83,7 @@ class PartsTest {
     for (int i = 0; i < 9 * 9 * 9; i++) {
       grid.add(new double[] {i % 9, Math.floorDiv(i, 9) % 9, Math.floorDiv(i, 81)}, 0);
     }
-    Points kept = Lattice.thin(Candidates.of(grid.build(), 4), 4, Efforts.tireless(1));
+    Points kept = Lattice.thin(Pool.of(grid.build(), 4), 4, Efforts.tireless(1));
     assertThat(
             IntStream.range(0, kept.size())
                 .filter(drop ->
@@ -97,7 +97,7 @@ class PartsTest {
     var line = new Points.Builder(Space.EUCLIDEAN_2);
     IntStream.rangeClosed(0, 10_000).forEach(x -> line.add(new double[] {x, 0}, 0));
     Certificate packing =
-        GreedyPacking.widest(Candidates.of(line.build(), 400), 10, 350, 550, Efforts.tireless(1));
+        GreedyPacking.widest(Pool.of(line.build(), 400), 10, new Clearance(Points.of(Space.EUCLIDEAN_2)), 350, 550, Efforts.tireless(1));
     assertThat(packing.rows().size()).isEqualTo(11);
     assertThat(packing.lowerBound()).isBetween(495.0, 500.0);
   }

@@ -4,9 +4,9 @@ import depot.geometry.Points;
 import depot.search.Deadline;
 import depot.search.Problem;
 
-/// In the plane and on the sphere: rows come by pricing, as many as the time allows, and balls from
-/// the [SweepOracle].
-final class SurfaceTactics implements Tactics {
+/// In the plane, on the sphere and among candidate sites, where an exact [Oracle] is cheap: rows come
+/// by pricing, as many as the time allows, and the weights are fitted to the balls that it finds.
+final class ExactTactics implements Tactics {
   /// More rows are worth more than more rounds, down to about this many rounds in a stage of one
   /// second. Longer stages do best with slightly more.
   private static final double ROUNDS = 20;
@@ -21,7 +21,7 @@ final class SurfaceTactics implements Tactics {
   /// The part of the rows that is replaced in each round.
   private static final double TURNOVER = 0.16;
 
-  private static final int CANDIDATES_FOR_A_ROW = 16;
+  private static final int POOL_FOR_A_ROW = 16;
 
   /// The part of the rows that is swept in a round, and the overload that is let pass.
   private static final double SHARE = 0.3;
@@ -33,16 +33,16 @@ final class SurfaceTactics implements Tactics {
   private final Programme programme;
   private final Supply supply;
   private final Workers workers;
-  private final SweepOracle oracle;
+  private final Oracle oracle;
   private double capacity;
   private double secondsForARound;
 
-  SurfaceTactics(Problem problem, Programme programme, Supply supply, Workers workers) {
+  ExactTactics(Problem problem, Programme programme, Supply supply, Oracle oracle, Workers workers) {
     this.problem = problem;
     this.programme = programme;
     this.supply = supply;
     this.workers = workers;
-    this.oracle = new SweepOracle(problem.space(), workers);
+    this.oracle = oracle;
     this.capacity = allowed(programme.rows().size());
   }
 
@@ -76,11 +76,11 @@ final class SurfaceTactics implements Tactics {
     double share = rows < FEWEST_ROWS * problem.k() ? 2 * SHARE : SHARE;
     Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + TOLERANCE);
     double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + 0.7 * rows);
-    Points drops = supply.candidates().leastCovered((int) wanted, programme, radius, workers);
+    Points drops = supply.pool().leastCovered((int) wanted, programme, radius, workers);
     programme.advance(drops, (int) capacity, found.balls(), radius, pace);
     double haste = secondsForARound / Math.max(1e-9, round.secondsElapsed());
     capacity = allowed(programme.rows().size() * Math.clamp(Math.pow(haste, 0.3), 0.93, 1.2));
-    supply.request(CANDIDATES_FOR_A_ROW * capacity, radius);
+    supply.request(POOL_FOR_A_ROW * capacity, radius);
     return found;
   }
 

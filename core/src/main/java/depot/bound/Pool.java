@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /// A net of drops from which rows are drawn by *pricing*: a drop that the priced balls cover less
 /// than once would raise the total weight if it had some.
-record Candidates(Points drops, Tiling tiling) {
+record Pool(Points drops, Tiling tiling) {
   private static final int TILE_SIZE = 48;
   private static final int TRIED_IN_A_TILE = 24;
 
@@ -21,15 +21,14 @@ record Candidates(Points drops, Tiling tiling) {
   /// Prices are noisy, so a drop that seems covered slightly more than once still gets its chance.
   private static final double WORTHLESS = 1.05;
 
-  static Candidates of(Points drops, double chord) {
-    return new Candidates(
+  static Pool of(Points drops, double chord) {
+    return new Pool(
         drops, new Tiling(drops.embed(), chord * (drops.space().axes() - 1) / 2.0, TILE_SIZE));
   }
 
   /// The least covered drop in each of about `count` random tiles, unless it is well covered or a
   /// row.
   Points leastCovered(int count, Programme programme, double radius, Workers workers) {
-    double chord = drops.space().toChord(radius);
     List<Tile> tiles = tiling.tiles();
     double chance = (double) count / tiles.size();
     int[] picks =
@@ -38,32 +37,32 @@ record Candidates(Points drops, Tiling tiling) {
             .toArray();
     workers.forEach(
         picks.length,
-        () -> new Pricer(programme, chord, workers.random().split()),
+        () -> new Pricer(programme, radius, workers.random().split()),
         (pricer, pick) -> picks[pick] = pricer.leastCovered(tiles.get(picks[pick])));
     return drops.select(IntStream.of(picks).filter(drop -> drop >= 0).toArray());
   }
 
   private final class Pricer {
-    private final Weighted balls;
-    private final Tiling rows;
+    private final Programme programme;
+    private final double radius;
     private final Neighbours rowsInTile = new Neighbours();
     private final double chord;
     private final SplittableRandom random;
     private final Neighbours near = new Neighbours();
 
-    Pricer(Programme programme, double chord, SplittableRandom random) {
-      this.balls = programme.balls();
-      this.rows = programme.rows().tiling();
-      this.chord = chord;
+    Pricer(Programme programme, double radius, SplittableRandom random) {
+      this.programme = programme;
+      this.radius = radius;
+      this.chord = drops.space().toChord(radius);
       this.random = random;
     }
 
     /// The index of a drop, or -1.
     int leastCovered(Tile tile) {
-      balls.tiling().gather(tile.box(), chord * (1 + SOFT_EDGE), near);
-      near.weigh(balls.weights());
+      programme.balls().tiling().gather(tile.box(), chord * (1 + SOFT_EDGE), near);
+      near.weigh(programme.balls().weights());
       near.dropWeightless();
-      rows.gather(tile.box(), SOFT_EDGE * chord, rowsInTile);
+      programme.rows().tiling().gather(tile.box(), SOFT_EDGE * chord, rowsInTile);
       int size = tile.to() - tile.from();
       int first = random.nextInt(size);
       int found = -1;
@@ -71,7 +70,7 @@ record Candidates(Points drops, Tiling tiling) {
       for (int tried = 0; tried < Math.min(size, TRIED_IN_A_TILE); tried++) {
         int slot = tile.from() + (first + tried * size / Math.min(size, TRIED_IN_A_TILE)) % size;
         double cover = cover(near.squaredChords(tiling.vectors().values(), slot));
-        if (cover < least && !isRow(slot)) {
+        if (cover < least && !isRow(slot) && programme.admits(tiling, slot, radius)) {
           least = cover;
           found = tiling.sources()[slot];
         }
