@@ -78,8 +78,11 @@ final class Ascent {
       tactics.beginStage(stage.secondsLeft(), steering.radius());
       Inspection last = grow(stage);
       settle(stage.fromNow(stage.secondsLeft()), last.proofSeconds());
-      prove(stage);
-      steering.refine();
+      if (!prove(stage) && stage.fraction() < GROWING) {
+        steering.retreat(tactics.inflation());
+      } else {
+        steering.advance();
+      }
     }
   }
 
@@ -117,7 +120,7 @@ final class Ascent {
     }
   }
 
-  private void prove(Deadline stage) {
+  private boolean prove(Deadline stage) {
     double radius = steering.radius();
     for (int proof = 0; proof < MOST_PROOFS && programme.rows().total() > k; proof++) {
       Shaved shaved = tactics.shave(radius);
@@ -125,12 +128,13 @@ final class Ascent {
         ledger.offer(programme.drops(), shaved.rows(), radius / tactics.inflation());
         reserve =
             Math.min(MOST_RESERVE * k, 4 * (programme.rows().total() - shaved.rows().total()));
-        return;
+        return true;
       }
       if (stage.passed() && proof >= 2) {
-        return;
+        return false;
       }
       programme.advance(shaved.balls(), radius, pace * CALMEST);
     }
+    return false;
   }
 }

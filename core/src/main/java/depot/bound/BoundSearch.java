@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 /// The anytime search for weighted certificates.
 ///
 /// It opens with a [GreedyPacking], and then makes an [Ascent] on the linear [Programme]. The
-/// search itself is heuristic and proves nothing. A bound rests on one step alone: the shave of
-/// an [Oracle] or the [BoxOracle], which leaves no ball with more than 1 wherever a site may stand.
+/// search itself is heuristic and proves nothing. A bound rests on one step alone: the shave of an
+/// [Oracle] or the [BoxOracle], which leaves no ball with more than 1 wherever a site may stand.
 public final class BoundSearch {
   /// The size of the first net, for each site.
   private static final int FIRST_POOL = 50;
@@ -24,7 +24,8 @@ public final class BoundSearch {
   private BoundSearch() {}
 
   /// Raises the bound until the deadline. Every certificate passed to `better` has been checked for
-  /// balls centred anywhere (or at any candidate), keeps clear of the fixed depots, and beats `start` and all before it. Calls to it never overlap.
+  /// balls centred anywhere (or at any candidate), keeps clear of the fixed depots, and beats
+  /// `start` and all before it. Calls to it never overlap.
   ///
   /// @param start a valid certificate, whose rows are covered drops
   /// @param bestRadius the smallest radius known to be reachable, which no bound can pass
@@ -82,7 +83,8 @@ public final class BoundSearch {
   private static void pack(Problem problem, Pool pool, Ledger ledger, Workers workers) {
     double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
     ledger.offer(
-        GreedyPacking.widest(pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, workers));
+        GreedyPacking.widest(
+            pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, workers));
   }
 
   private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers workers) {
@@ -121,6 +123,8 @@ public final class BoundSearch {
   /// A certificate's weights on the scale where a ball may hold 1.
   private static double[] loads(Certificate certificate, int k) {
     double scale = k / Arrays.stream(certificate.weights()).asDoubleStream().sum();
-    return Arrays.stream(certificate.weights()).mapToDouble(weight -> Math.min(1, weight * scale)).toArray();
+    return Arrays.stream(certificate.weights())
+        .mapToDouble(weight -> Math.min(1, weight * scale))
+        .toArray();
   }
 }

@@ -4,8 +4,9 @@ import depot.geometry.Points;
 import depot.search.Deadline;
 import depot.search.Problem;
 
-/// In the plane, on the sphere and among candidate sites, where an exact [Oracle] is cheap: rows come
-/// by pricing, as many as the time allows, and the weights are fitted to the balls that it finds.
+/// In the plane, on the sphere and among candidate sites, where an exact [Oracle] is cheap: rows
+/// come by pricing, as many as the time allows, and the weights are fitted to the balls that it
+/// finds.
 final class ExactTactics implements Tactics {
   /// More rows are worth more than more rounds, down to about this many rounds in a stage of one
   /// second. Longer stages do best with slightly more.
@@ -37,7 +38,8 @@ final class ExactTactics implements Tactics {
   private double capacity;
   private double secondsForARound;
 
-  ExactTactics(Problem problem, Programme programme, Supply supply, Oracle oracle, Workers workers) {
+  ExactTactics(
+      Problem problem, Programme programme, Supply supply, Oracle oracle, Workers workers) {
     this.problem = problem;
     this.programme = programme;
     this.supply = supply;

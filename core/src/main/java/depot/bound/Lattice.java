@@ -45,8 +45,7 @@ final class Lattice {
           }
         });
     int[] slots = byNode.values().stream().mapToInt(Nearest::slot).sorted().toArray();
-    return pool
-        .drops()
+    return pool.drops()
         .select(java.util.Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
   }
 

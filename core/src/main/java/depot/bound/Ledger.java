@@ -60,9 +60,11 @@ final class Ledger {
         IntStream.range(0, weights.length)
             .filter(row -> weights[row] > 0 && clearance.clears(shaved.tiling(), row, radius))
             .toArray();
-    long[] grains = Arrays.stream(rows).mapToLong(row -> (long) (weights[row] / Weighted.GRAIN)).toArray();
+    long[] grains =
+        Arrays.stream(rows).mapToLong(row -> (long) (weights[row] / Weighted.GRAIN)).toArray();
     if (Arrays.stream(grains).sum() > problem.k() / Weighted.GRAIN && radius > lowest()) {
-      offer(new Certificate(drops.select(rows), grains, Rounding.boundDown(radius / (1 + margin()))));
+      offer(
+          new Certificate(drops.select(rows), grains, Rounding.boundDown(radius / (1 + margin()))));
     }
   }
 
@@ -82,7 +84,7 @@ final class Ledger {
   }
 
   /// Room for an independent check, whose work grows as the room shrinks, and faster in more
-  /// dimensions. 
+  /// dimensions.
   private double margin() {
     return problem.space().axes() == 2 ? 1e-6 : 1e-4;
   }

@@ -111,7 +111,8 @@ final class Programme {
     double[] weights = rows.weights();
     double mean = rows.size() == 0 ? 1 : rows.total() / rows.size();
     double lightest = Math.max(NEGLIGIBLE * mean, lightest(rows.size() + fresh.size() - capacity));
-    int[] clear = IntStream.range(0, rows.size()).filter(row -> admits(rows.tiling(), row, radius)).toArray();
+    int[] clear =
+        IntStream.range(0, rows.size()).filter(row -> admits(rows.tiling(), row, radius)).toArray();
     int[] kept = IntStream.of(clear).filter(row -> weights[row] >= lightest).toArray();
     // A few negligible rows are not worth tiling again for.
     if (!fresh.isEmpty() || clear.length < rows.size() || kept.length < 0.98 * rows.size()) {

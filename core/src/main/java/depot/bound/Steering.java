@@ -8,6 +8,7 @@ package depot.bound;
 /// turns, as in Riedmiller's Rprop.
 final class Steering {
   private static final double MOST_TRUST = 0.05;
+  private static final double FINEST_STEP = 1e-6;
   private static final double DAMPING = 0.2;
 
   /// No step is shorter than this part of the trust.
@@ -17,6 +18,10 @@ final class Steering {
   private double radius;
   private double trust = 0.01;
   private double leastTrust = 0.004;
+
+  /// How far above the proved bound the radius may go, as a part of it.
+  private double ambition = Double.POSITIVE_INFINITY;
+
   private boolean rising = true;
 
   Steering(double radius, double inflation, Ledger ledger) {
@@ -37,12 +42,22 @@ final class Steering {
     radius = allowed(radius * Math.exp(rising ? step : -step), inflation);
   }
 
-  /// Allows finer steps from now on.
-  void refine() {
-    leastTrust = Math.max(1e-7, 0.7 * leastTrust);
+  /// After a stage that failed with time to spare: the next aims half as high, as in a bisection.
+  void retreat(double inflation) {
+    ambition =
+        Math.max(
+            Math.min(ambition, MOST_TRUST) / 4, (radius / inflation / ledger.lowest() - 1) / 2);
+    radius = allowed(radius, inflation);
+  }
+
+  /// After any other stage: allows finer steps, and a higher aim.
+  void advance() {
+    ambition *= 2;
+    leastTrust = Math.max(FINEST_STEP, 0.7 * leastTrust);
   }
 
   private double allowed(double wanted, double inflation) {
-    return inflation * Math.min(ledger.highest(), Math.max(ledger.lowest(), wanted / inflation));
+    double highest = Math.min(ledger.highest(), ledger.lowest() * (1 + ambition));
+    return inflation * Math.min(highest, Math.max(ledger.lowest(), wanted / inflation));
   }
 }

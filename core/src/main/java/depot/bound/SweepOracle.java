@@ -13,8 +13,8 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
   /// Measured: settling loses about this part of the weight that lies above the limit.
   private static final double RISK_FOR_AN_EXCESS = 0.36;
 
-  /// Rows are swept with a chance in proportion to
-  /// their weight: heavy ones do the most harm, and have the fewest neighbours.
+  /// Rows are swept with a chance in proportion to their weight: heavy ones do the most harm, and
+  /// have the fewest neighbours.
   ///
   /// @param share the chance for a row of the mean weight
   @Override

@@ -24,7 +24,9 @@ record Translation(double[] origin) {
     Box box = Box.around(extremes.coordinates(), axes, 0, extremes.size());
     var origin = new double[axes];
     boolean movable =
-        problem.space() != Space.GEO && problem.fixed().isEmpty() && !(problem.siting() instanceof Siting.Among);
+        problem.space() != Space.GEO
+            && problem.fixed().isEmpty()
+            && !(problem.siting() instanceof Siting.Among);
     for (int axis = 0; axis < axes && movable; axis++) {
       double low = box.low()[axis];
       origin[axis] = box.side(axis) < FAR * Math.abs(low) ? low : 0;

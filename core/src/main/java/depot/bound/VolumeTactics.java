@@ -54,6 +54,11 @@ final class VolumeTactics implements Tactics {
   private final BoxOracle oracle;
   private double spacing = COARSEST;
   private double room = FIRST_ROOM;
+
+  /// Falls by stages, as the steering's steps do: a ball with no room loses rows at every step
+  /// down.
+  private double leastRoom = 0.04;
+
   private int laidOut;
 
   /// How the number of rows follows the spacing: drops may lie on a sheet rather than fill the
@@ -82,6 +87,7 @@ final class VolumeTactics implements Tactics {
 
   @Override
   public void beginStage(double seconds, double radius) {
+    leastRoom = Math.max(LEAST_ROOM, 0.8 * leastRoom);
     secondsForAProof = PROOF_SHARE * seconds;
     if (regions.isEmpty()) {
       layOut(radius);
@@ -129,7 +135,7 @@ final class VolumeTactics implements Tactics {
     roundSeconds = blend(roundSeconds, round.secondsElapsed());
     double strain =
         Math.max(proofSeconds / secondsForAProof, found.risk() / (BEARABLE_RISK * problem.k()));
-    room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.15), 0.85, 1.1), LEAST_ROOM, FIRST_ROOM);
+    room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.15), 0.85, 1.1), leastRoom, FIRST_ROOM);
     // If there is time to go round the regions several times, settling repairs most of the risk.
     double unrepaired = Math.clamp(proofSeconds / secondsForAProof, 0.4, 1);
     return new Inspection(found.balls(), unrepaired * found.risk(), proofSeconds);

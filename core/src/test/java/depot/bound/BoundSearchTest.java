@@ -51,7 +51,8 @@ class BoundSearchTest {
     Space space = Shapes.anySpace(random);
     Points drops = scattered(space, 200, random);
     var problem = new Problem(space, 4, Siting.ANYWHERE, scattered(space, 3, random));
-    Certificate best = search(problem, drops, weak(problem, drops), Efforts.ofTicks(30_000, 2, seed));
+    Certificate best =
+        search(problem, drops, weak(problem, drops), Efforts.ofTicks(30_000, 2, seed));
     assertThat(best.lowerBound()).isGreaterThan(weak(problem, drops).lowerBound());
     assertThat(IntStream.range(0, best.rows().size()))
         .allMatch(row -> Shapes.gap(best.rows(), row, problem.fixed()) > best.lowerBound());
@@ -64,7 +65,8 @@ class BoundSearchTest {
     Points drops = scattered(space, 100, random);
     Points candidates = scattered(space, 12, random);
     var problem = new Problem(space, 2, new Siting.Among(candidates));
-    Certificate best = search(problem, drops, witnesses(drops, 2), Efforts.ofTicks(100_000, 2, seed));
+    Certificate best =
+        search(problem, drops, witnesses(drops, 2), Efforts.ofTicks(100_000, 2, seed));
     double optimum =
         IntStream.range(0, 12 * 12)
             .mapToDouble(pair -> Shapes.radius(drops, candidates.select(pair / 12, pair % 12)))
@@ -156,7 +158,8 @@ class BoundSearchTest {
     return search(problem(drops, k), drops, start, effort);
   }
 
-  private static Certificate search(Problem problem, Points drops, Certificate start, Effort effort) {
+  private static Certificate search(
+      Problem problem, Points drops, Certificate start, Effort effort) {
     Points sorted = drops.select(ZOrder.of(drops));
     var net = new Sampler.Sample(sorted.select(distinct(sorted)), 0);
     var found = new ArrayList<>(List.of(start));
@@ -165,12 +168,29 @@ class BoundSearchTest {
     for (int i = 1; i < found.size(); i++) {
       Points rows = found.get(i).rows();
       assertThat(found.get(i).lowerBound()).isGreaterThan(found.get(i - 1).lowerBound());
-      assertThat(CertificateCheck.objection(found.get(i), problem.k(), problem.siting(), 2)).isEmpty();
+      assertProved(found.get(i), problem);
       assertThat(distinct(rows.select(ZOrder.of(rows)))).hasSize(rows.size());
       assertThat(IntStream.range(0, rows.size()))
           .allMatch(row -> ZOrder.search(sorted, rows.coordinates(), rows.offset(row)) >= 0);
     }
     return found.getLast();
+  }
+
+  private static void assertProved(Certificate certificate, Problem problem) {
+    if (!(problem.siting() instanceof Siting.Among among)) {
+      assertThat(CertificateCheck.objection(certificate, problem.k(), 2)).isEmpty();
+      return;
+    }
+    Points rows = certificate.rows();
+    for (int candidate = 0; candidate < among.candidates().size(); candidate++) {
+      long held = 0;
+      for (int row = 0; row < rows.size(); row++) {
+        boolean inside =
+            rows.distance(row, among.candidates(), candidate) <= certificate.lowerBound();
+        held += inside ? certificate.weights()[row] : 0;
+      }
+      assertThat(held * problem.k()).isLessThan(Arrays.stream(certificate.weights()).sum());
+    }
   }
 
   private static int[] distinct(Points sorted) {
@@ -185,7 +205,7 @@ class BoundSearchTest {
 
   /// Witnesses whose bound is lowered until no fixed depot is that near to one.
   private static Certificate weak(Problem problem, Points drops) {
-    Points picks = FarthestFirst.traverse(drops.select(ZOrder.of(drops)), problem.fixed(), problem.k() + 1, 0);
+    Points picks = FarthestFirst.traverse(drops.select(ZOrder.of(drops)), problem.k() + 1);
     Certificate witnesses = Witnesses.of(picks, problem.k());
     double bound =
         IntStream.range(0, picks.size())

@@ -97,7 +97,13 @@ class PartsTest {
     var line = new Points.Builder(Space.EUCLIDEAN_2);
     IntStream.rangeClosed(0, 10_000).forEach(x -> line.add(new double[] {x, 0}, 0));
     Certificate packing =
-        GreedyPacking.widest(Pool.of(line.build(), 400), 10, new Clearance(Points.of(Space.EUCLIDEAN_2)), 350, 550, Efforts.tireless(1));
+        GreedyPacking.widest(
+            Pool.of(line.build(), 400),
+            10,
+            new Clearance(Points.of(Space.EUCLIDEAN_2)),
+            350,
+            550,
+            Efforts.tireless(1));
     assertThat(packing.rows().size()).isEqualTo(11);
     assertThat(packing.lowerBound()).isBetween(495.0, 500.0);
   }
