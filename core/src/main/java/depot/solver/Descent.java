@@ -18,6 +18,8 @@ final class Descent {
 
   private static final double GREATEST_RESERVE = 0.5;
 
+  private static final int FEW_AUDITS = 25;
+
   /// Sites are settled once the true radius is within this share of the known one.
   private static final double TOLERANCE = 3e-4;
 
@@ -110,8 +112,9 @@ final class Descent {
 
   private void lower(Stride stride, Deadline span) {
     double target = radius * (1 - stride.length());
+    double from = span.secondsElapsed();
     search.aim(latest, target);
-    double overhead = span.secondsElapsed();
+    double overhead = span.secondsElapsed() - from;
     Deadline attempt = span.fromNow(Math.min(span.secondsLeft(), stride.patienceSeconds(overhead)));
     boolean covered = search.run(manner, attempt);
     boolean hopeless = search.openBuckets() > sites.length && stride.length() > Stride.SHORT;
@@ -144,7 +147,8 @@ final class Descent {
       return false;
     }
     // With few audits left, the radius meets the true one part of the way.
-    double conceded = Math.min(0.5, auditSeconds() / (deadline.secondsLeft() + 1e-9));
+    double auditsLeft = deadline.secondsLeft() / auditSeconds();
+    double conceded = auditsLeft < FEW_AUDITS ? 1 / Math.max(2, auditsLeft) : 0;
     return coverAtLeast(radius + conceded * (truth - radius), truth);
   }
 
