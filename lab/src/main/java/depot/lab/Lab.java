@@ -15,6 +15,8 @@ import depot.lab.files.CertificateBench;
 import depot.lab.files.FilesBench;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
+import depot.lab.solver.RadiusCurve;
+import depot.lab.solver.Tsplib;
 import depot.lab.store.RunCountBench;
 import depot.lab.store.StoreBench;
 import depot.lab.store.TrafficBench;
@@ -32,6 +34,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       CommandLine.HelpCommand.class,
       FactorCurve.class,
+      RadiusCurve.class,
+      Tsplib.class,
       BoundCurve.class,
       FilesBench.class,
       CertificateBench.class,

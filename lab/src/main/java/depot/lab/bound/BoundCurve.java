@@ -4,13 +4,9 @@ import depot.bound.BoundSearch;
 import depot.bound.Certificate;
 import depot.bound.Witnesses;
 import depot.geometry.Points;
-import depot.index.Segment;
-import depot.lab.plans.Generated;
 import depot.lab.solver.Terrain;
 import depot.plan.Cut;
 import depot.plan.Drops;
-import depot.plan.Holding;
-import depot.plan.LocalDrops;
 import depot.plan.Nets;
 import depot.search.Deadline;
 import depot.search.Effort;
@@ -18,12 +14,8 @@ import depot.search.Problem;
 import depot.search.Siting;
 import depot.solver.FarthestFirst;
 import depot.verify.CertificateCheck;
-import depot.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.SplittableRandom;
-import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,8 +27,6 @@ import picocli.CommandLine.Parameters;
     description = "Prints the lower bound against time, for standard workloads or terrains.",
     mixinStandardHelpOptions = true)
 public final class BoundCurve implements Runnable {
-  private static final int PARTITIONS = 16;
-
   @Parameters(defaultValue = "courier", description = "Workloads, or terrains such as heavy-tail.")
   private List<String> workloads;
 
@@ -61,7 +51,7 @@ public final class BoundCurve implements Runnable {
   @Override
   public void run() {
     for (String workload : workloads) {
-      Drops drops = drops(workload);
+      Drops drops = Terrain.dropsOf(workload, points, seed, ks.getFirst());
       Deadline clock = Deadline.after(600, System::nanoTime);
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
       for (int k : ks) {
@@ -105,22 +95,5 @@ public final class BoundCurve implements Runnable {
         "; ends with %.6g at %.2f, %s rows, %s in %.1f s%n",
         best.lowerBound(), took, best.rows().size(), verdict, deadline.secondsElapsed() - took);
     return best;
-  }
-
-  private Drops drops(String name) {
-    if (Workload.NAMES.contains(name)) {
-      return Generated.drops(Workload.named(name, points, 96, seed, ks.getFirst()));
-    }
-    Terrain terrain = Terrain.valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
-    List<Holding> holdings =
-        IntStream.range(0, PARTITIONS)
-            .parallel()
-            .mapToObj(partition -> {
-              var random = new SplittableRandom(seed * PARTITIONS + partition);
-              Points drawn = terrain.draw(points / PARTITIONS, random);
-              return Holding.of(partition, 1, List.of(Segment.of(drawn)));
-            })
-            .toList();
-    return new LocalDrops(terrain.space(), holdings, ForkJoinPool.commonPool());
   }
 }

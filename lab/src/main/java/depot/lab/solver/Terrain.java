@@ -2,7 +2,17 @@ package depot.lab.solver;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.Segment;
+import depot.lab.plans.Generated;
+import depot.plan.Drops;
+import depot.plan.Holding;
+import depot.plan.LocalDrops;
+import depot.workload.Workload;
+import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
 
 /// Made-up shapes of data, unlike the standard workloads, on which a search that was tuned to those
 /// would show it.
@@ -29,6 +39,7 @@ public enum Terrain {
   SHEET_4D(Space.EUCLIDEAN_4);
 
   private static final int CLUMPS = 300;
+  private static final int PARTITIONS = 16;
 
   private final Space space;
 
@@ -36,8 +47,22 @@ public enum Terrain {
     this.space = space;
   }
 
-  public Space space() {
-    return space;
+  /// The drops of a terrain, named as in `heavy-tail`, or else of a standard workload.
+  public static Drops dropsOf(String name, int points, long seed, int k) {
+    if (Workload.NAMES.contains(name)) {
+      return Generated.drops(Workload.named(name, points, 96, seed, k));
+    }
+    Terrain terrain = valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+    List<Holding> holdings =
+        IntStream.range(0, PARTITIONS)
+            .parallel()
+            .mapToObj(partition -> {
+              var random = new SplittableRandom(seed * PARTITIONS + partition);
+              Points drawn = terrain.draw(points / PARTITIONS, random);
+              return Holding.of(partition, 1, List.of(Segment.of(drawn)));
+            })
+            .toList();
+    return new LocalDrops(terrain.space, holdings, ForkJoinPool.commonPool());
   }
 
   public Points draw(int count, SplittableRandom random) {

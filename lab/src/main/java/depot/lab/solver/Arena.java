@@ -1,0 +1,59 @@
+package depot.lab.solver;
+
+import depot.geometry.Points;
+import depot.plan.Cut;
+import depot.plan.Drops;
+import depot.plan.Nets;
+import depot.search.Auditor;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Layout;
+import depot.search.Problem;
+import depot.search.Sampler;
+import depot.solver.FarthestFirst;
+import depot.solver.RadiusSearch;
+import depot.solver.Recentring;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/// The search for sites by itself, on drops in this process, set up as a planner sets it up.
+final class Arena {
+  /// On a cluster, a fine net takes about as long as so many audits.
+  private static final int AUDITS_FOR_A_NET = 4;
+
+  private final Problem problem;
+  private final Sampler sampler;
+  private final Auditor auditor;
+  private final Layout start;
+
+  /// @param lagMillis added to every audit, as a cluster would
+  Arena(Drops drops, Problem problem, int lagMillis) {
+    Deadline clock = Deadline.after(600, System::nanoTime);
+    var cut = new Cut(drops, drops.pin(clock), clock, 600);
+    var nets = new Nets(cut);
+    int coarse = Math.clamp(64L * problem.k(), 16_384, 1 << 20);
+    Points net = nets.sample(0, coarse).points();
+    Points sites =
+        new Recentring(net, problem.siting()).improve(FarthestFirst.traverse(net, problem.k()));
+    this.problem = problem;
+    start = new Layout(sites, cut.audit(sites, 0).radius());
+    sampler =
+        (error, budget) -> {
+          LockSupport.parkNanos(budget > coarse ? AUDITS_FOR_A_NET * 1_000_000L * lagMillis : 0);
+          return nets.sample(error, budget);
+        };
+    auditor =
+        (layout, beyond) -> {
+          LockSupport.parkNanos(1_000_000L * lagMillis);
+          return cut.audit(layout, beyond);
+        };
+  }
+
+  Layout start() {
+    return start;
+  }
+
+  void search(Effort effort, Consumer<Layout> better) {
+    RadiusSearch.improve(problem, start, false, sampler, auditor, effort, better);
+  }
+}
