@@ -1,5 +1,6 @@
 package depot.geometry;
 
+import java.util.Optional;
 import java.util.Arrays;
 
 /// Points of one space, their coordinates packed point after point. The array is shared, not
@@ -52,6 +53,16 @@ public record Points(Space space, double[] coordinates) {
 
   public Points concat(Points more) {
     return new Builder(space, size() + more.size()).addAll(this).addAll(more).build();
+  }
+
+  /// Why the space does not allow one of the coordinates, if that is so.
+  public Optional<String> objection() {
+    for (int i = 0; i < coordinates.length; i++) {
+      if (!space.allows(i % space.axes(), coordinates[i])) {
+        return space.objection(i % space.axes(), coordinates[i]);
+      }
+    }
+    return Optional.empty();
   }
 
   public Vectors embed() {

@@ -122,11 +122,21 @@ public final class Segment {
     return new Places(reader(), space.axes());
   }
 
-  /// Reads every byte against its checksum.
+  /// Reads every byte against its checksum, and holds the places to their order and their total.
   public void check() {
     Format.readTrailer(bytes);
     long counted = 0;
+    double[] last = null;
+    int axes = space.axes();
     for (Places places = places(); places.next(); ) {
+      int at = places.offset();
+      if (last != null && Grid.compare(last, 0, places.coordinates(), at, axes) >= 0) {
+        throw new DamagedSegmentException("a place is out of order after %s drops".formatted(counted));
+      }
+      if (places.count() < 1 || places.count() > drops - counted) {
+        throw new DamagedSegmentException("a place of %s drops in a segment of %s".formatted(places.count(), drops));
+      }
+      last = Arrays.copyOfRange(places.coordinates(), at, at + axes);
       counted += places.count();
     }
     if (counted != drops) {

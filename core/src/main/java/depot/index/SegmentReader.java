@@ -10,14 +10,17 @@ import java.util.Optional;
 /// Walks one segment's tree on one thread, checking each piece as it reads it.
 ///
 /// Children occupy disjoint bytes and split at finer levels than their parent. Both are checked, so
-/// even forged bytes cannot make a walk run long or deep.
+/// even forged bytes cannot make a walk run long or deep. Nor can they yield a coordinate that the
+/// space does not allow, which the [Grid] has no level for.
 public final class SegmentReader {
   private final MemorySegment bytes;
+  private final Space space;
   private final byte[] record;
   private final Leaf leaf;
 
   SegmentReader(MemorySegment bytes, Space space) {
     this.bytes = bytes;
+    this.space = space;
     this.record = new byte[Format.recordBytes(space.axes())];
     this.leaf = new Leaf(space.axes());
   }
@@ -59,7 +62,20 @@ public final class SegmentReader {
         node,
         "has places that fail their checksum");
     leaf.unpack(node, places);
+    require(areAllowed(leaf.coordinates, places), node, "has a place outside its space");
     return leaf;
+  }
+
+  private boolean areAllowed(double[] coordinates, int places) {
+    int axes = space.axes();
+    for (int axis = 0; axis < axes; axis++) {
+      for (int place = 0; place < places; place++) {
+        if (!space.allows(axis, coordinates[place * axes + axis])) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private Node read(long start, long end, int parentLevel) {

@@ -1,5 +1,6 @@
 package depot.plan;
 
+import depot.geometry.Grid;
 import depot.audit.Audit;
 import depot.audit.Verdict;
 import depot.geometry.Points;
@@ -121,12 +122,26 @@ final class SurveyFormat {
           bytes.position(bytes.limit());
           boolean asked = segment.space() == survey.space() && segment.drops() <= survey.budget();
           require(asked, "a net of %s points in %s", segment.drops(), segment.space());
-          var points = new Points.Builder(survey.space(), (int) segment.drops());
-          for (Places places = segment.places(); places.next(); ) {
-            points.add(places.coordinates(), places.offset());
-          }
-          return new Net(level, points.build(), exhaustive);
+          return new Net(level, placesInOrder(segment), exhaustive);
         });
+  }
+
+  /// The count that a segment claims gets no more room than its bytes could fill.
+  private static Points placesInOrder(Segment segment) {
+    int axes = segment.space().axes();
+    var points = new Points.Builder(segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
+    for (Places places = segment.places(); places.next(); ) {
+      points.add(places.coordinates(), places.offset());
+    }
+    Points all = points.build();
+    require(all.size() == segment.drops(), "%s points in a net of %s", all.size(), segment.drops());
+    double[] coordinates = all.coordinates();
+    for (int at = axes; at < coordinates.length; at += axes) {
+      if (Grid.compare(coordinates, at - axes, coordinates, at, axes) >= 0) {
+        throw new IllegalArgumentException("point %s of a net is out of order".formatted(at / axes));
+      }
+    }
+    return all;
   }
 
   static byte[] encode(Verdict verdict, Space space) {

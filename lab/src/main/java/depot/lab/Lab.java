@@ -13,6 +13,7 @@ import depot.lab.faults.LoadCommand;
 import depot.lab.faults.SabotageCommand;
 import depot.lab.files.CertificateBench;
 import depot.lab.files.FilesBench;
+import depot.lab.fuzz.FuzzCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.solver.RadiusCurve;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
       SabotageCommand.class,
       LoadCommand.class,
       CheckHistoryCommand.class,
+      FuzzCommand.class,
       StoreBench.class,
       ReplicationBench.class,
       RunCountBench.class,

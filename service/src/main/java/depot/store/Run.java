@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.geometry.Space;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import depot.geometry.Points;
@@ -79,9 +80,18 @@ final class Run {
     long start = footer.bodyBytes() - footer.arrivalsBytes();
     var arrivals = ByteBuffer.wrap(bytes.asSlice(start, footer.arrivalsBytes()).toArray(JAVA_BYTE));
     int drops = arrivals.asIntBuffer().get((int) (version - span().from()) - 1);
-    var coordinates = new double[drops * segment.space().axes()];
-    arrivals.position((int) span().batches() * Integer.BYTES).asDoubleBuffer().get(coordinates);
-    return new Points(segment.space(), coordinates);
+    var values = arrivals.position((int) span().batches() * Integer.BYTES).asDoubleBuffer();
+    Space space = segment.space();
+    if (drops < 0 || drops > values.remaining() / space.axes()) {
+      throw new DamagedSegmentException("%s has no room for %s arrivals".formatted(path, drops));
+    }
+    var coordinates = new double[drops * space.axes()];
+    values.get(coordinates);
+    var points = new Points(space, coordinates);
+    points.objection().ifPresent(objection -> {
+      throw new DamagedSegmentException(path + ": " + objection);
+    });
+    return points;
   }
 
   /// Reads the whole file against its checksums, telling `pace` the size of each piece.

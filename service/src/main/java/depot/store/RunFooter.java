@@ -31,8 +31,12 @@ record RunFooter(Span span, long segmentBytes, int arrivalsBytes, int bodyChecks
     if (magic != MAGIC || format != FORMAT) {
       throw new DamagedSegmentException("not a run of format %s, but %s".formatted(FORMAT, format));
     }
-    var span = new Span(bytes.getLong(), bytes.getLong());
-    var footer = new RunFooter(span, bytes.getLong(), bytes.getInt(), bytes.getInt());
+    long from = bytes.getLong();
+    long to = bytes.getLong();
+    if (from < 0 || to < from) {
+      throw new DamagedSegmentException("a run of versions %s to %s".formatted(from, to));
+    }
+    var footer = new RunFooter(new Span(from, to), bytes.getLong(), bytes.getInt(), bytes.getInt());
     if (!footer.fits(body)) {
       throw new DamagedSegmentException("%s does not fit %s bytes".formatted(footer, body));
     }
@@ -59,6 +63,7 @@ record RunFooter(Span span, long segmentBytes, int arrivalsBytes, int bodyChecks
         && segmentBytes <= body
         && arrivalsBytes >= 0
         && span.batches() <= body
+        && (arrivalsBytes == 0 || arrivalsBytes >= span.batches() * Integer.BYTES)
         && bodyBytes() == body;
   }
 }

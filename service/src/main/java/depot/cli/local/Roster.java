@@ -1,5 +1,7 @@
 package depot.cli.local;
 
+import tools.jackson.databind.DeserializationFeature;
+import java.util.Optional;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,10 +15,25 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// @param shared the arguments that every node has, and that a node added later gets
 public record Roster(String space, int partitions, List<String> shared, List<Entry> nodes) {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES).build();
+
+  public Roster {
+    shared = List.copyOf(shared);
+    nodes = List.copyOf(nodes);
+  }
+
   /// @param pid of the process that `depot up` last started or found
   /// @param command runs the node in the foreground
   public record Entry(
       String id, String url, int raftPort, long pid, String dir, String log, List<String> command) {
+    public Entry {
+      command = List.copyOf(command);
+      if (command.isEmpty()) {
+        throw new IllegalArgumentException("node %s has no command".formatted(id));
+      }
+    }
+
     List<Integer> ports() {
       return List.of(URI.create(url).getPort(), raftPort);
     }
@@ -37,7 +54,8 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
           "there is no cluster in %s: no cluster.json".formatted(directory));
     }
     try {
-      return JsonMapper.shared().readValue(Files.readAllBytes(file(directory)), Roster.class);
+      return Optional.ofNullable(JSON.readValue(Files.readAllBytes(file(directory)), Roster.class))
+          .orElseThrow(() -> new IllegalArgumentException(file(directory) + " is malformed: it is null"));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(
           "%s is malformed: %s".formatted(file(directory), e.getOriginalMessage()), e);
@@ -48,7 +66,7 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
     Path draft = directory.resolve("cluster.json.new");
     Files.writeString(
         draft,
-        JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
     Files.move(draft, file(directory), StandardCopyOption.ATOMIC_MOVE);
   }
 

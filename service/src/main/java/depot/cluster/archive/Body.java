@@ -85,8 +85,8 @@ record Body(byte[] bytes) {
 
   /// Its id is 0.
   byte[] json() {
-    if (bytes[0] != FORMAT) {
-      throw new IllegalStateException("a body in format %s, not %s".formatted(bytes[0], FORMAT));
+    if (frontLength() < PREFIX_BYTES || bytes[0] != FORMAT) {
+      throw new IllegalArgumentException("%s bytes that are no body in format %s".formatted(bytes.length, FORMAT));
     }
     return Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength());
   }
@@ -97,7 +97,11 @@ record Body(byte[] bytes) {
     var coordinates = new double[weights.length * space.axes()];
     back.asDoubleBuffer().get(coordinates);
     back.position(back.position() + Double.BYTES * coordinates.length).asLongBuffer().get(weights);
-    return new Certificate(new Points(space, coordinates), weights, lowerBound);
+    var rows = new Points(space, coordinates);
+    rows.objection().ifPresent(objection -> {
+      throw new IllegalArgumentException("in the certificate, " + objection);
+    });
+    return new Certificate(rows, weights, lowerBound);
   }
 
   private int frontLength() {

@@ -27,6 +27,7 @@ public record Header(
   public Header {
     Objects.requireNonNull(request, "request");
     Objects.requireNonNull(subject, "subject");
+    Objects.requireNonNull(issuedAt, "issuedAt");
     Body.requireKey(body);
   }
 

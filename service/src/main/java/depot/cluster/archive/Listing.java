@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import java.util.Objects;
 import java.util.List;
 
 /// A published plan's place in the chain.
@@ -8,6 +9,7 @@ import java.util.List;
 /// @param superseded whether a newer plan has the same name; plans without one share a name
 public record Listing(long id, Header header, List<String> holders, boolean superseded) {
   public Listing {
+    Objects.requireNonNull(header, "header");
     holders = List.copyOf(holders);
   }
 }

@@ -35,7 +35,14 @@ public final class PlanChain implements Ledger {
       Collection<Listing> listings,
       long[] floors,
       Map<String, String> notes,
-      List<Turns.Place> turns) {}
+      List<Turns.Place> turns) {
+    Saved {
+      listings = List.copyOf(listings);
+      Objects.requireNonNull(floors, "floors");
+      Objects.requireNonNull(notes, "notes");
+      turns = List.copyOf(turns);
+    }
+  }
 
   /// The newest never expires, so its key is the last id given out.
   private NavigableMap<Long, Listing> listings = new TreeMap<>();

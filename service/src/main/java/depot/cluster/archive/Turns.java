@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,10 @@ public final class Turns {
 
   /// A ticket in the queue, and how many signs of life it has given.
   public record Place(String ticket, long beats) {
+    public Place {
+Objects.requireNonNull(ticket, "ticket");
+}
+
     /// Stands for this ticket however lively it is.
     Place regardless() {
       return new Place(ticket, Long.MAX_VALUE);

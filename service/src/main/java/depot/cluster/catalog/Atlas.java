@@ -42,6 +42,11 @@ public final class Atlas implements ClusterMap {
     this.assignments = new TreeMap<>(assignments);
     update.enrolments().forEach(record -> this.enrolments.put(record.member().id(), record));
     update.assignments().forEach(record -> this.assignments.put(record.group(), record));
+    for (Assignment record : update.assignments()) {
+      if (record.group() >= charter.partitions() || !this.enrolments.keySet().containsAll(record.hosts())) {
+        throw new IllegalArgumentException("%s names a group or a node that is not on the map".formatted(record));
+      }
+    }
   }
 
   public static Atlas of(Update whole) {

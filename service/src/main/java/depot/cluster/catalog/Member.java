@@ -24,6 +24,7 @@ public record Member(
       throw new IllegalArgumentException(
           "node '%s' on machine '%s': names must match %s".formatted(id, machine, NAME));
     }
+    var _ = new Endpoint(id, host, port);
     roles = roles.stream().distinct().sorted().toList();
     homes = homes.stream().distinct().sorted().toList();
     if (!homes.isEmpty() && (homes.getFirst() < 0 || !roles.contains(Role.DATA))) {

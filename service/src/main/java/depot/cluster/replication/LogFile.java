@@ -111,7 +111,7 @@ record LogFile(Path path, long first, long last) {
         }
         int body = at + in.getTotalBytesRead();
         LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, (int) end - body);
-        if (entry.getIndex() != first + entries.size()) {
+        if (entry.getIndex() != first + entries.size() || !makesSense(entry)) {
           return new Content(entries, true);
         }
         entries.add(entry);
@@ -121,6 +121,15 @@ record LogFile(Path path, long first, long last) {
       return new Content(entries, !torn(bytes, at, at + Integer.BYTES));
     }
     return new Content(entries, !torn(bytes, at, at));
+  }
+
+  private static boolean makesSense(LogEntryProto entry) {
+    try {
+      Membership.of(entry.getIndex(), entry.getConfigurationEntry());
+      return true;
+    } catch (IllegalArgumentException noPeer) {
+      return false;
+    }
   }
 
   private static int framedBytes(LogEntryProto entry) {

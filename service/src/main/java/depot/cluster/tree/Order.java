@@ -50,7 +50,16 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
     return bytes.toByteArray();
   }
 
+  /// @throws IOException if the bytes are not an order
   static Order<?> decode(byte[] bytes) throws IOException {
+    try {
+      return read(bytes);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("a malformed order: " + e.getMessage(), e);
+    }
+  }
+
+  private static Order<?> read(byte[] bytes) throws IOException {
     var in = new DataInputStream(new ByteArrayInputStream(bytes));
     int format = in.readUnsignedByte();
     if (format != FORMAT) {
@@ -64,6 +73,9 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
       var nodes = new ArrayList<String>();
       for (int count = in.readUnsignedByte(); count > 0; count--) {
         nodes.add(in.readUTF());
+      }
+      if (nodes.isEmpty()) {
+        throw new IOException("an order names no node for partition " + entry.partition());
       }
       tasks.add(new Task(entry, nodes));
     }

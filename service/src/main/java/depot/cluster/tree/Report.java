@@ -58,7 +58,16 @@ record Report<R>(Covered<R> covered, Map<Integer, String> servedBy, long bytesMo
         .array();
   }
 
+  /// @throws IOException if the bytes are not a report on this errand
   static <R> Report<R> decode(Errand<R> errand, byte[] bytes) throws IOException {
+    try {
+      return read(errand, bytes);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("a malformed report: " + e.getMessage(), e);
+    }
+  }
+
+  private static <R> Report<R> read(Errand<R> errand, byte[] bytes) throws IOException {
     var in = new DataInputStream(new ByteArrayInputStream(bytes));
     long bytesMoved = in.readLong();
     var entries = new ArrayList<Coverage.Entry>();

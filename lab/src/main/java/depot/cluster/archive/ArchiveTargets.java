@@ -1,0 +1,81 @@
+package depot.cluster.archive;
+
+import java.util.Arrays;
+import depot.client.format.CertificateCsv;
+import java.time.Instant;
+import tools.jackson.databind.json.JsonMapper;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import depot.lab.fuzz.Samples;
+import java.util.stream.Stream;
+import depot.lab.fuzz.Target;
+/// Fuzzing of the plan chain's commands and state, and of the bodies of plans.
+public final class ArchiveTargets {
+  private ArchiveTargets() {}
+
+  public static List<Target> all() {
+    return List.of(
+        new Target("chain-commands", IllegalArgumentException.class, ArchiveTargets::apply,
+            () -> List.of(Samples.parted(commands()))),
+        new Target("chain-state", IllegalArgumentException.class, ArchiveTargets::restore,
+            () -> List.of(apply(Samples.parted(commands())))),
+        new Target("plan-body", IllegalArgumentException.class, ArchiveTargets::open,
+            () -> Samples.plans().stream().map(plan -> Body.of(plan).bytes()).toList()));
+  }
+
+  /// Returns the state that the commands lead to.
+  private static byte[] apply(byte[] input) {
+    var chain = new PlanChain();
+    for (byte[] command : Samples.parts(input)) {
+      byte[] before = chain.save();
+      try {
+        chain.apply(command);
+      } catch (IllegalArgumentException refusal) {
+        Target.require(Arrays.equals(before, chain.save()), "a refused command changes nothing");
+      }
+    }
+    var restored = new PlanChain();
+    try {
+      restored.restore(chain.save());
+    } catch (IllegalArgumentException e) {
+      throw new AssertionError("the chain reached a state that it cannot restore", e);
+    }
+    Target.require(Arrays.equals(restored.save(), chain.save()), "a restored chain is the same");
+    return chain.save();
+  }
+
+  private static void restore(byte[] state) {
+    var chain = new PlanChain();
+    chain.restore(state);
+    commands().forEach(chain::apply);
+    chain.save();
+  }
+
+  /// A body is named by its own checksums, so any bytes can be one.
+  private static void open(byte[] bytes) {
+    var body = new Body(bytes);
+    Target.require(body.matches(body.key(), Body.Extent.WHOLE), "a body matches its key");
+    CertificateCsv.write(body.plan().certificate());
+  }
+
+  private static List<byte[]> commands() {
+    var holders = List.of("n0", "n1");
+    return Stream.of(
+            new Command.Attend("t", true, List.of(new Turns.Place("u", 1))),
+            new Command.Publish(header("a", null), new long[] {1, -1}, holders, 0, 100),
+            new Command.Publish(header("b", "nightly"), new long[] {2, 1}, holders, 1, 100),
+            new Command.Move(1, holders, List.of("n2")),
+            new Command.Trace("a", "note"),
+            new Command.Latest("nightly"),
+            new Command.Earlier("2", null),
+            new Command.Before(9, null, 1),
+            new Command.HeldBy("n0"),
+            new Command.Leave("u"))
+        .map(JsonMapper.shared()::writeValueAsBytes)
+        .toList();
+  }
+
+  private static Header header(String request, @Nullable String name) {
+    return new Header(request, name, "2", true, Instant.EPOCH, 2, 12, 3.5, 2, "0".repeat(64), 70);
+  }
+}

@@ -1,0 +1,69 @@
+package depot.cluster.partition;
+
+import java.util.Arrays;
+import depot.store.BatchKey;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import depot.store.Digest;
+import depot.client.format.DropBlock;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import depot.store.Part;
+import java.nio.file.Path;
+import depot.geometry.Points;
+import depot.lab.fuzz.Samples;
+import depot.lab.fuzz.Scratch;
+import depot.geometry.Space;
+import depot.lab.fuzz.Target;
+import depot.store.Tuning;
+/// Fuzzing of a partition's commands and their answers.
+public final class PartitionTargets {
+  private PartitionTargets() {}
+
+  public static List<Target> all() {
+    return List.of(
+        new Target("partition-commands", IllegalArgumentException.class, PartitionTargets::apply, PartitionTargets::logs),
+        new Target("partition-answer", IllegalArgumentException.class,
+            input -> Answer.decode(input).encode(),
+            () -> List.of(new Answer(Answer.Kind.DONE, 4, 100, "n1").encode())));
+  }
+
+  /// A log of commands, each after a byte for its length. An entry that threw would stop every
+  /// replica, at every start, so a bad one must be answered.
+  private static void apply(byte[] input) throws IOException {
+    try (var scratch = Scratch.open();
+        var machine = new PartitionMachine(0, Space.GEO, scratch.root(), Tuning.USUAL, InstantSource.system(),
+            damage -> Target.require(false, "no command damages a store: " + damage))) {
+      machine.restore(scratch.directory("empty"));
+      for (var log = new ByteArrayInputStream(input); log.available() > 0; ) {
+        Answer.decode(machine.apply(log.readNBytes(log.read())));
+      }
+      Path checkpoint = scratch.directory("checkpoint");
+      machine.checkpoint(checkpoint);
+      machine.restore(checkpoint);
+    } catch (IllegalArgumentException e) {
+      throw new AssertionError("a command was thrown out instead of being refused", e);
+    }
+  }
+
+  private static List<byte[]> logs() {
+    var pin = new Command.Pin(0);
+    return List.of(
+        log(save(1, 0, 1), pin, save(2, 0, 1), save(1, 0, 1)),
+        log(save(3, 0, 2), save(3, 1, 2), save(4, 2, 3)));
+  }
+
+  private static Command save(int batch, int index, int count) {
+    var key = new BatchKey(new Digest(0, batch), new Digest(batch, 0));
+    Points drops = batch == 2 ? Samples.extremes(Space.GEO) : Samples.drops(Space.GEO, 2);
+    return new Command.Save(0, new Part(key, index, count), ByteBuffer.wrap(DropBlock.encode(drops)));
+  }
+
+  private static byte[] log(Command... commands) {
+    return Arrays.stream(commands)
+        .map(Command::encode)
+        .map(bytes -> Samples.choosing(bytes.length, bytes))
+        .reduce(new byte[0], Samples::join);
+  }
+}

@@ -1,0 +1,108 @@
+package depot.index;
+
+import java.util.Arrays;
+import depot.audit.Audit;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import depot.geometry.Grid;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import java.util.List;
+import java.lang.foreign.MemorySegment;
+import depot.summary.NetWalk;
+import java.util.Optional;
+import depot.geometry.Points;
+import depot.audit.RollCall;
+import depot.lab.fuzz.Samples;
+import depot.summary.Slice;
+import depot.geometry.Space;
+import java.util.stream.Stream;
+import depot.lab.fuzz.Target;
+/// Fuzzing of segments, and of the walks over them, with every checksum made good.
+public final class SegmentTargets {
+  private SegmentTargets() {}
+
+  public static List<Target> all() {
+    return List.of(
+        over("segment", SegmentTargets::merge),
+        over("segment-net", SegmentTargets::nets),
+        over("segment-audit", SegmentTargets::audits));
+  }
+
+  /// Makes the checksums of the segment in `[from, to)` right, whatever it holds.
+  public static void reseal(byte[] bytes, int from, int to) {
+    byte[] segment = Arrays.copyOfRange(bytes, from, to);
+    int trailer = segment.length - Format.TRAILER_BYTES;
+    if (trailer >= 0) {
+      seal(segment, trailer, segment.length);
+      int axes = Samples.space(new byte[] {segment[segment.length - 1]}).axes();
+      resealSubtree(segment, 0, trailer, Format.recordBytes(axes));
+      System.arraycopy(segment, 0, bytes, from, segment.length);
+    }
+  }
+
+  private static Target over(String name, Consumer<Segment> walk) {
+    return new Target(name, DamagedSegmentException.class,
+        input -> {
+          reseal(input, 0, input.length);
+          walk.accept(Segment.open(MemorySegment.ofArray(input)));
+        },
+        SegmentTargets::seeds);
+  }
+
+  private static List<byte[]> seeds() {
+    Stream<Points> large = Stream.of(Samples.drops(Space.GEO, 170), Samples.drops(Space.EUCLIDEAN_3, 340));
+    return Stream.concat(Samples.ofEverySpace().stream(), large)
+        .map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
+        .toList();
+  }
+
+  private static void merge(Segment segment) {
+    Points others = Samples.drops(segment.space(), 5);
+    List<Segment> parts = List.of(segment, Segment.of(others));
+    Segment.page(segment.space(), parts, Optional.of(others.at(0)), 4);
+    Segment merged = Segment.of(segment.space(), parts);
+    segment.check();
+    Target.require(merged.drops() == segment.drops() + others.size(), "a merge keeps every drop");
+  }
+
+  private static void nets(Segment segment) {
+    Points ends = Samples.drops(segment.space(), 2);
+    NetWalk.of(segment, Grid.FINEST, 1000);
+    NetWalk.of(segment, 64 * segment.space().axes(), 4);
+    NetWalk.of(segment, Grid.FINEST, 20, new Slice(ends.select(0), ends.select(1)));
+  }
+
+  private static void audits(Segment segment) {
+    Points sites = Samples.drops(segment.space(), 6);
+    Audit.tally(sites).of(0, List.of(segment));
+    Audit.beyond(sites, 0.1).of(0, List.of(segment));
+    RollCall.of(sites, List.of(segment));
+  }
+
+  private static void resealSubtree(byte[] segment, int start, int end, int recordBytes) {
+    int offset = end - recordBytes;
+    if (offset < start) {
+      return;
+    }
+    seal(segment, offset, end);
+    var record = new byte[recordBytes];
+    Node node = Format.readRecord(MemorySegment.ofArray(segment), start, end, record);
+    if (node.isLeaf()) {
+      long checksum = Format.checksum(segment, start, offset);
+      Format.writeRecord(
+          new Node(start, offset, node.splitLevel(), node.places(), node.decimalAxes(), node.drops(), checksum, node.box()),
+          record);
+      System.arraycopy(record, 0, segment, offset, recordBytes);
+    } else if (node.link() >= start && node.link() < offset - recordBytes) {
+      int middle = (int) node.link() + recordBytes;
+      resealSubtree(segment, start, middle, recordBytes);
+      resealSubtree(segment, middle, offset, recordBytes);
+    }
+  }
+
+  private static void seal(byte[] segment, int from, int to) {
+    int checksum = Format.checksum(segment, from + Integer.BYTES, to) + from;
+    ByteBuffer.wrap(segment).order(LITTLE_ENDIAN).putInt(from, checksum);
+  }
+}

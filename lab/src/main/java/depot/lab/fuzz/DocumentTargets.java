@@ -1,0 +1,70 @@
+package depot.lab.fuzz;
+
+import java.util.Arrays;
+import depot.client.format.BadInputException;
+import depot.client.format.CertificateCsv;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import depot.plan.Plan;
+import depot.client.format.PlanJson;
+import depot.client.format.QuestionJson;
+import depot.cli.local.Roster;
+import java.util.Set;
+import depot.client.format.SiteFormats;
+import depot.geometry.Space;
+import java.net.URI;
+import depot.verify.Verifier;
+/// Documents that people write, or can edit.
+final class DocumentTargets {
+  private static final String ROSTER =
+      """
+      {"space":"geo","partitions":4,"shared":["--seeds","127.0.0.1:7400"],"nodes":[{"id":"n0",
+      "url":"http://127.0.0.1:7400","raftPort":7401,"pid":17,"dir":"n0","log":"n0.log",
+      "command":["java","node"]}]}
+      """;
+
+  private DocumentTargets() {}
+
+  static List<Target> all() {
+    return List.of(
+        new Target("question", IllegalArgumentException.class, DocumentTargets::question,
+            () -> Samples.texts(Samples.questions().toArray(String[]::new))),
+        new Target("plan", BadInputException.class, DocumentTargets::plan,
+            () -> Samples.plans().stream().map(DocumentTargets::documents).toList()),
+        new Target("roster", IllegalArgumentException.class, DocumentTargets::roster,
+            () -> Samples.texts(ROSTER)));
+  }
+
+  private static void question(byte[] json) {
+    byte[] written = QuestionJson.write(QuestionJson.read(json));
+    Target.require(
+        Arrays.equals(written, QuestionJson.write(QuestionJson.read(written))),
+        "a question is read back as it was written");
+  }
+
+  /// `plan.json` and `certificate.csv`, as far as `depot verify` takes them.
+  private static void plan(byte[] input) {
+    List<byte[]> documents = Samples.parts(input);
+    Plan plan = PlanJson.read(documents.getFirst(), documents.getLast());
+    var verifier = new Verifier(plan);
+    verifier.accept(0, Samples.drops(plan.space(), 12));
+    verifier.finish(Set.of(0), 1);
+    documents(plan);
+    SiteFormats.csv(plan);
+  }
+
+  private static byte[] documents(Plan plan) {
+    return Samples.parted(List.of(PlanJson.write(plan), CertificateCsv.write(plan.certificate())));
+  }
+
+  private static void roster(byte[] json) throws IOException, ReflectiveOperationException {
+    try (var scratch = Scratch.open()) {
+      Files.write(Roster.file(scratch.root()), json);
+      Roster roster = Roster.read(scratch.root());
+      Wholeness.require(roster);
+      roster.nodes().forEach(node -> Target.require(!node.command().isEmpty(), "a node can be run"));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package depot.lab.fuzz;
+
+import depot.cluster.archive.ArchiveTargets;
+import depot.server.BatchTargets;
+import depot.cluster.catalog.CatalogTargets;
+import java.util.List;
+import depot.cluster.membership.MembershipTargets;
+import depot.cluster.partition.PartitionTargets;
+import depot.cluster.replication.ReplicationTargets;
+import depot.index.SegmentTargets;
+import depot.store.StoreTargets;
+import java.util.stream.Stream;
+import depot.cluster.tree.TreeTargets;
+/// Every parser that is fuzzed.
+final class Targets {
+  private Targets() {}
+
+  static List<Target> all() {
+    return Stream.of(
+            DocumentTargets.all(),
+            BatchTargets.all(),
+            SegmentTargets.all(),
+            SurveyTargets.all(),
+            StoreTargets.all(),
+            PartitionTargets.all(),
+            ReplicationTargets.all(),
+            TreeTargets.all(),
+            CatalogTargets.all(),
+            MembershipTargets.all(),
+            ArchiveTargets.all())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  static Target named(String name) {
+    return all().stream()
+        .filter(target -> target.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("there is no target '%s'; there are %s"
+            .formatted(name, all().stream().map(Target::name).toList())));
+  }
+}
