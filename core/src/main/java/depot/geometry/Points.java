@@ -1,7 +1,7 @@
 package depot.geometry;
 
-import java.util.Optional;
 import java.util.Arrays;
+import java.util.Optional;
 
 /// Points of one space, their coordinates packed point after point. The array is shared, not
 /// copied: whoever hands it over or reads it must leave it alone.

@@ -131,10 +131,12 @@ public final class Segment {
     for (Places places = places(); places.next(); ) {
       int at = places.offset();
       if (last != null && Grid.compare(last, 0, places.coordinates(), at, axes) >= 0) {
-        throw new DamagedSegmentException("a place is out of order after %s drops".formatted(counted));
+        throw new DamagedSegmentException(
+            "a place is out of order after %s drops".formatted(counted));
       }
       if (places.count() < 1 || places.count() > drops - counted) {
-        throw new DamagedSegmentException("a place of %s drops in a segment of %s".formatted(places.count(), drops));
+        throw new DamagedSegmentException(
+            "a place of %s drops in a segment of %s".formatted(places.count(), drops));
       }
       last = Arrays.copyOfRange(places.coordinates(), at, at + axes);
       counted += places.count();

@@ -1,8 +1,8 @@
 package depot.plan;
 
-import depot.geometry.Grid;
 import depot.audit.Audit;
 import depot.audit.Verdict;
+import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
@@ -129,7 +129,9 @@ final class SurveyFormat {
   /// The count that a segment claims gets no more room than its bytes could fill.
   private static Points placesInOrder(Segment segment) {
     int axes = segment.space().axes();
-    var points = new Points.Builder(segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
+    var points =
+        new Points.Builder(
+            segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
     for (Places places = segment.places(); places.next(); ) {
       points.add(places.coordinates(), places.offset());
     }
@@ -138,7 +140,8 @@ final class SurveyFormat {
     double[] coordinates = all.coordinates();
     for (int at = axes; at < coordinates.length; at += axes) {
       if (Grid.compare(coordinates, at - axes, coordinates, at, axes) >= 0) {
-        throw new IllegalArgumentException("point %s of a net is out of order".formatted(at / axes));
+        throw new IllegalArgumentException(
+            "point %s of a net is out of order".formatted(at / axes));
       }
     }
     return all;

@@ -1,23 +1,25 @@
 package depot.index;
 
-import java.util.Arrays;
-import depot.audit.Audit;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import depot.geometry.Grid;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import java.util.List;
-import java.lang.foreign.MemorySegment;
-import depot.summary.NetWalk;
-import java.util.Optional;
-import depot.geometry.Points;
+
+import depot.audit.Audit;
 import depot.audit.RollCall;
-import depot.lab.fuzz.Samples;
-import depot.summary.Slice;
+import depot.geometry.Grid;
+import depot.geometry.Points;
 import depot.geometry.Space;
-import java.util.stream.Stream;
+import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Target;
+import depot.summary.NetWalk;
+import depot.summary.Slice;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /// Fuzzing of segments, and of the walks over them, with every checksum made good.
 public final class SegmentTargets {
   private SegmentTargets() {}
@@ -42,7 +44,9 @@ public final class SegmentTargets {
   }
 
   private static Target over(String name, Consumer<Segment> walk) {
-    return new Target(name, DamagedSegmentException.class,
+    return new Target(
+        name,
+        DamagedSegmentException.class,
         input -> {
           reseal(input, 0, input.length);
           walk.accept(Segment.open(MemorySegment.ofArray(input)));
@@ -51,7 +55,8 @@ public final class SegmentTargets {
   }
 
   private static List<byte[]> seeds() {
-    Stream<Points> large = Stream.of(Samples.drops(Space.GEO, 170), Samples.drops(Space.EUCLIDEAN_3, 340));
+    Stream<Points> large =
+        Stream.of(Samples.drops(Space.GEO, 170), Samples.drops(Space.EUCLIDEAN_3, 340));
     return Stream.concat(Samples.ofEverySpace().stream(), large)
         .map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
         .toList();
@@ -91,7 +96,15 @@ public final class SegmentTargets {
     if (node.isLeaf()) {
       long checksum = Format.checksum(segment, start, offset);
       Format.writeRecord(
-          new Node(start, offset, node.splitLevel(), node.places(), node.decimalAxes(), node.drops(), checksum, node.box()),
+          new Node(
+              start,
+              offset,
+              node.splitLevel(),
+              node.places(),
+              node.decimalAxes(),
+              node.drops(),
+              checksum,
+              node.box()),
           record);
       System.arraycopy(record, 0, segment, offset, recordBytes);
     } else if (node.link() >= start && node.link() < offset - recordBytes) {

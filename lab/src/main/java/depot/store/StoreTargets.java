@@ -1,23 +1,24 @@
 package depot.store;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
-import java.nio.file.Files;
+import depot.index.Segment;
+import depot.index.SegmentTargets;
+import depot.lab.fuzz.Samples;
+import depot.lab.fuzz.Scratch;
+import depot.lab.fuzz.Target;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Scratch;
-import depot.index.Segment;
-import depot.index.SegmentTargets;
-import depot.geometry.Space;
-import java.util.stream.Stream;
-import depot.lab.fuzz.Target;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
 /// Fuzzing of a partition's files, with every checksum made good.
 public final class StoreTargets {
   private static final Space SPACE = Space.GEO;
@@ -28,9 +29,15 @@ public final class StoreTargets {
 
   public static List<Target> all() {
     return List.of(
-        new Target("run", DamagedSegmentException.class, StoreTargets::run,
+        new Target(
+            "run",
+            DamagedSegmentException.class,
+            StoreTargets::run,
             () -> List.of(Real.FILES.get("0-%s.flushed".formatted(BATCHES)))),
-        new Target("store-manifest", IOException.class, StoreTargets::restore,
+        new Target(
+            "store-manifest",
+            IOException.class,
+            StoreTargets::restore,
             () -> List.of(Real.FILES.get(Manifest.FILE_NAME))));
   }
 
@@ -62,7 +69,9 @@ public final class StoreTargets {
     int receiptsEnd = body - Math.max(0, bytes.getInt(body + SEGMENT_BYTES_IN_FOOTER + Long.BYTES));
     SegmentTargets.reseal(run, 0, segmentBytes);
     int row = 0;
-    for (int at = segmentBytes; at + ReceiptTable.ROW_BYTES <= receiptsEnd; at += ReceiptTable.ROW_BYTES) {
+    for (int at = segmentBytes;
+        at + ReceiptTable.ROW_BYTES <= receiptsEnd;
+        at += ReceiptTable.ROW_BYTES) {
       seal(run, at, ReceiptTable.ROW_BYTES, row++);
     }
     var checksum = new CRC32C();
@@ -104,7 +113,8 @@ public final class StoreTargets {
   }
 
   private static PartitionStore open(Path checkpoint, Scratch scratch) throws IOException {
-    return new PartitionStore(0, SPACE, checkpoint, scratch.root().resolve("work"), Tuning.USUAL, InstantSource.system());
+    return new PartitionStore(
+        0, SPACE, checkpoint, scratch.root().resolve("work"), Tuning.USUAL, InstantSource.system());
   }
 
   private static BatchKey key(int batch) {

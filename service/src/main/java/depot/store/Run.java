@@ -1,9 +1,9 @@
 package depot.store;
 
-import depot.geometry.Space;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import java.io.IOException;
@@ -88,9 +88,11 @@ final class Run {
     var coordinates = new double[drops * space.axes()];
     values.get(coordinates);
     var points = new Points(space, coordinates);
-    points.objection().ifPresent(objection -> {
-      throw new DamagedSegmentException(path + ": " + objection);
-    });
+    points
+        .objection()
+        .ifPresent(objection -> {
+          throw new DamagedSegmentException(path + ": " + objection);
+        });
     return points;
   }
 

@@ -1,25 +1,35 @@
 package depot.cluster.archive;
 
-import java.util.Arrays;
 import depot.client.format.CertificateCsv;
-import java.time.Instant;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import depot.lab.fuzz.Samples;
-import java.util.stream.Stream;
 import depot.lab.fuzz.Target;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
 /// Fuzzing of the plan chain's commands and state, and of the bodies of plans.
 public final class ArchiveTargets {
   private ArchiveTargets() {}
 
   public static List<Target> all() {
     return List.of(
-        new Target("chain-commands", IllegalArgumentException.class, ArchiveTargets::apply,
+        new Target(
+            "chain-commands",
+            IllegalArgumentException.class,
+            ArchiveTargets::apply,
             () -> List.of(Samples.parted(commands()))),
-        new Target("chain-state", IllegalArgumentException.class, ArchiveTargets::restore,
+        new Target(
+            "chain-state",
+            IllegalArgumentException.class,
+            ArchiveTargets::restore,
             () -> List.of(apply(Samples.parted(commands())))),
-        new Target("plan-body", IllegalArgumentException.class, ArchiveTargets::open,
+        new Target(
+            "plan-body",
+            IllegalArgumentException.class,
+            ArchiveTargets::open,
             () -> Samples.plans().stream().map(plan -> Body.of(plan).bytes()).toList()));
   }
 

@@ -1,14 +1,15 @@
 package depot.cluster.catalog;
 
-import java.util.Arrays;
+import depot.geometry.Space;
+import depot.lab.fuzz.Samples;
+import depot.lab.fuzz.Target;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import depot.lab.fuzz.Samples;
-import depot.geometry.Space;
-import depot.lab.fuzz.Target;
+import java.util.stream.IntStream;
+
 /// Fuzzing of the catalog's commands, and of its map as it is stored and passed around.
 public final class CatalogTargets {
   private static final int PLAIN = 1;
@@ -16,15 +17,23 @@ public final class CatalogTargets {
       IntStream.range(0, 4)
           .mapToObj(i -> new Member("n" + i, "h", 1 + i, 9, "m" + i, List.of(Role.DATA), List.of()))
           .toList();
-  private static final Change.Found FOUNDING = new Change.Found("id", new Charter(Space.GEO, 2, 3, 3), NODES.subList(0, 3));
-  private static final Atlas FORMED = new Change.Aim(Placement.next(FOUNDING.firstMap())).applyTo(FOUNDING.firstMap());
+  private static final Change.Found FOUNDING =
+      new Change.Found("id", new Charter(Space.GEO, 2, 3, 3), NODES.subList(0, 3));
+  private static final Atlas FORMED =
+      new Change.Aim(Placement.next(FOUNDING.firstMap())).applyTo(FOUNDING.firstMap());
 
   private CatalogTargets() {}
 
   public static List<Target> all() {
     return List.of(
-        new Target("catalog-commands", IllegalArgumentException.class, CatalogTargets::apply, CatalogTargets::logs),
-        new Target("catalog-map", IllegalArgumentException.class,
+        new Target(
+            "catalog-commands",
+            IllegalArgumentException.class,
+            CatalogTargets::apply,
+            CatalogTargets::logs),
+        new Target(
+            "catalog-map",
+            IllegalArgumentException.class,
             input -> use(Atlas.of(Codec.decode(input, Atlas.Update.class))),
             () -> List.of(Codec.encode(FORMED.since(0)), Codec.encodeChecked(FORMED.since(0)))));
   }
@@ -37,7 +46,8 @@ public final class CatalogTargets {
       for (byte[] part : Samples.parts(input)) {
         byte[] change = Samples.choosing(PLAIN, part);
         state.apply(change);
-        state.apply(Codec.encode(new CatalogState.Command(FOUNDING.identity(), CatalogState.MAP, change)));
+        state.apply(
+            Codec.encode(new CatalogState.Command(FOUNDING.identity(), CatalogState.MAP, change)));
       }
     } catch (IllegalArgumentException e) {
       throw new AssertionError("a command was thrown out instead of being refused", e);
@@ -63,9 +73,20 @@ public final class CatalogTargets {
     var move = new Change.Aim.Step(0, 2, List.of("n3", "n1", "n2"));
     var first = new Change.Aim(Placement.next(FOUNDING.firstMap()));
     return List.of(
-        log(FOUNDING, first, new Change.Founded(List.of(0, 1)), new Change.Away("n1", 1), new Change.Confirm(0, 3)),
-        log(FOUNDING, first, new Change.Join(NODES.getLast()), new Change.Aim(List.of(move)), new Change.Moved(0, 4),
-            new Change.Rule("n0", Standing.DRAINING), new Change.Rule("n2", Standing.LOST)),
+        log(
+            FOUNDING,
+            first,
+            new Change.Founded(List.of(0, 1)),
+            new Change.Away("n1", 1),
+            new Change.Confirm(0, 3)),
+        log(
+            FOUNDING,
+            first,
+            new Change.Join(NODES.getLast()),
+            new Change.Aim(List.of(move)),
+            new Change.Moved(0, 4),
+            new Change.Rule("n0", Standing.DRAINING),
+            new Change.Rule("n2", Standing.LOST)),
         Samples.rest(CatalogState.founding(FOUNDING)));
   }
 

@@ -1,30 +1,37 @@
 package depot.cluster.partition;
 
-import java.util.Arrays;
-import depot.store.BatchKey;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
-import depot.store.Digest;
 import depot.client.format.DropBlock;
-import java.io.IOException;
-import java.time.InstantSource;
-import java.util.List;
-import depot.store.Part;
-import java.nio.file.Path;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Scratch;
-import depot.geometry.Space;
 import depot.lab.fuzz.Target;
+import depot.store.BatchKey;
+import depot.store.Digest;
+import depot.store.Part;
 import depot.store.Tuning;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+
 /// Fuzzing of a partition's commands and their answers.
 public final class PartitionTargets {
   private PartitionTargets() {}
 
   public static List<Target> all() {
     return List.of(
-        new Target("partition-commands", IllegalArgumentException.class, PartitionTargets::apply, PartitionTargets::logs),
-        new Target("partition-answer", IllegalArgumentException.class,
+        new Target(
+            "partition-commands",
+            IllegalArgumentException.class,
+            PartitionTargets::apply,
+            PartitionTargets::logs),
+        new Target(
+            "partition-answer",
+            IllegalArgumentException.class,
             input -> Answer.decode(input).encode(),
             () -> List.of(new Answer(Answer.Kind.DONE, 4, 100, "n1").encode())));
   }
@@ -33,8 +40,14 @@ public final class PartitionTargets {
   /// replica, at every start, so a bad one must be answered.
   private static void apply(byte[] input) throws IOException {
     try (var scratch = Scratch.open();
-        var machine = new PartitionMachine(0, Space.GEO, scratch.root(), Tuning.USUAL, InstantSource.system(),
-            damage -> Target.require(false, "no command damages a store: " + damage))) {
+        var machine =
+            new PartitionMachine(
+                0,
+                Space.GEO,
+                scratch.root(),
+                Tuning.USUAL,
+                InstantSource.system(),
+                damage -> Target.require(false, "no command damages a store: " + damage))) {
       machine.restore(scratch.directory("empty"));
       for (var log = new ByteArrayInputStream(input); log.available() > 0; ) {
         Answer.decode(machine.apply(log.readNBytes(log.read())));
@@ -57,7 +70,8 @@ public final class PartitionTargets {
   private static Command save(int batch, int index, int count) {
     var key = new BatchKey(new Digest(0, batch), new Digest(batch, 0));
     Points drops = batch == 2 ? Samples.extremes(Space.GEO) : Samples.drops(Space.GEO, 2);
-    return new Command.Save(0, new Part(key, index, count), ByteBuffer.wrap(DropBlock.encode(drops)));
+    return new Command.Save(
+        0, new Part(key, index, count), ByteBuffer.wrap(DropBlock.encode(drops)));
   }
 
   private static byte[] log(Command... commands) {

@@ -1,17 +1,18 @@
 package depot.cluster.replication;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Scratch;
 import depot.lab.fuzz.Target;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.lab.fuzz.Wholeness;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -20,15 +21,23 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 public final class ReplicationTargets {
   private static final int LOG_HEADER_BYTES = 8;
   private static final Peer PEER = new Peer("n0", "127.0.0.1:7401");
-  private static final Membership MEMBERS = new Membership(2, List.of(PEER), List.of(new Peer("n1", "host:1")));
+  private static final Membership MEMBERS =
+      new Membership(2, List.of(PEER), List.of(new Peer("n1", "host:1")));
   private static final Manifest MANIFEST =
-      new Manifest(Manifest.FORMAT, new Position(2, 7), MEMBERS, List.of(new Manifest.Item("0-3.flushed", 0, new String(Manifest.digestOf(new byte[0]), UTF_8))));
+      new Manifest(
+          Manifest.FORMAT,
+          new Position(2, 7),
+          MEMBERS,
+          List.of(
+              new Manifest.Item(
+                  "0-3.flushed", 0, new String(Manifest.digestOf(new byte[0]), UTF_8))));
   private static final List<Record> CALLS =
       List.of(
           PEER,
           MEMBERS,
           new Call.Groups(List.of("catalog")),
-          new Call.Standings(Map.of("catalog", Standing.withNothing(Standing.Kind.BLANK, List.of(PEER)))),
+          new Call.Standings(
+              Map.of("catalog", Standing.withNothing(Standing.Kind.BLANK, List.of(PEER)))),
           new Call.Summons("catalog", "n0"),
           new Call.EntriesAfter("catalog", Position.GENESIS),
           new Call.FileRange("catalog", "00", 1));
@@ -37,11 +46,23 @@ public final class ReplicationTargets {
 
   public static List<Target> all() {
     return List.of(
-        new Target("log-file", IOException.class, ReplicationTargets::recover, ReplicationTargets::logs),
-        new Target("checkpoint", IOException.class, ReplicationTargets::verify, () -> List.of(Json.encode(MANIFEST))),
-        new Target("replication-calls", IOException.class,
-            input -> Wholeness.require(Json.decode(Samples.rest(input), Samples.choice(input, CALLS).getClass())),
-            () -> CALLS.stream().map(call -> Samples.choosing(CALLS.indexOf(call), Json.encode(call))).toList()));
+        new Target(
+            "log-file", IOException.class, ReplicationTargets::recover, ReplicationTargets::logs),
+        new Target(
+            "checkpoint",
+            IOException.class,
+            ReplicationTargets::verify,
+            () -> List.of(Json.encode(MANIFEST))),
+        new Target(
+            "replication-calls",
+            IOException.class,
+            input ->
+                Wholeness.require(
+                    Json.decode(Samples.rest(input), Samples.choice(input, CALLS).getClass())),
+            () ->
+                CALLS.stream()
+                    .map(call -> Samples.choosing(CALLS.indexOf(call), Json.encode(call)))
+                    .toList()));
   }
 
   /// The first byte says whether to reseal, as a torn file is of interest too. No file may be
@@ -57,7 +78,8 @@ public final class ReplicationTargets {
       log.members();
       log.tidy();
       var tidied = new StoredLog(scratch.root(), Position.GENESIS);
-      Target.require(!tidied.corrupt() && tidied.last().equals(log.last()), "tidying keeps the good entries");
+      Target.require(
+          !tidied.corrupt() && tidied.last().equals(log.last()), "tidying keeps the good entries");
     } catch (IOException e) {
       throw new AssertionError("a log was thrown out instead of being cut", e);
     }
@@ -77,10 +99,15 @@ public final class ReplicationTargets {
   }
 
   private static List<byte[]> logs() throws IOException {
-    var command = StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("drops"));
+    var command =
+        StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("drops"));
     List<LogEntryProto> entries =
         List.of(
-            LogEntryProto.newBuilder().setTerm(2).setIndex(1).setStateMachineLogEntry(command).build(),
+            LogEntryProto.newBuilder()
+                .setTerm(2)
+                .setIndex(1)
+                .setStateMachineLogEntry(command)
+                .build(),
             MEMBERS.toEntry().toBuilder().setTerm(2).build());
     try (var scratch = Scratch.open()) {
       byte[] file = Files.readAllBytes(LogFile.write(scratch.root(), entries).path());

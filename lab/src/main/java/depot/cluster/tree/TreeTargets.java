@@ -1,16 +1,17 @@
 package depot.cluster.tree;
 
-import java.util.ArrayList;
-import depot.plan.Coverage;
-import depot.plan.Covered;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import depot.lab.fuzz.Samples;
-import java.util.stream.Stream;
-import depot.plan.Survey;
 import depot.lab.fuzz.SurveyTargets;
 import depot.lab.fuzz.Target;
+import depot.plan.Coverage;
+import depot.plan.Covered;
+import depot.plan.Survey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
 /// Fuzzing of what travels down and up the tree.
 public final class TreeTargets {
   private static final Coverage.Entry ENTRY = new Coverage.Entry(3, 2, 203);
@@ -24,7 +25,9 @@ public final class TreeTargets {
   public static List<Target> all() {
     return List.of(
         new Target("tree-order", IOException.class, TreeTargets::pass, TreeTargets::orders),
-        new Target("tree-report", IOException.class,
+        new Target(
+            "tree-report",
+            IOException.class,
             input -> merge(Samples.choice(input, ERRANDS), Samples.rest(input)),
             TreeTargets::reports));
   }
@@ -42,7 +45,10 @@ public final class TreeTargets {
   }
 
   private static List<byte[]> orders() throws IOException {
-    var tasks = List.of(new Task(ENTRY, List.of("n1", "n2")), new Task(new Coverage.Entry(4, 0, 0), List.of("n0")));
+    var tasks =
+        List.of(
+            new Task(ENTRY, List.of("n1", "n2")),
+            new Task(new Coverage.Entry(4, 0, 0), List.of("n0")));
     var orders = new ArrayList<byte[]>();
     for (Errand<?> errand : ERRANDS) {
       orders.add(new Order<>(errand, tasks, 1, 2.5).encode());
@@ -63,6 +69,8 @@ public final class TreeTargets {
         errand instanceof Errand.Ask<R> ask
             ? ask.survey().answer(SurveyTargets.holdingFor(ask.survey()))
             : errand.none().result();
-    return new Report<>(new Covered<>(Coverage.of(ENTRY), result), Map.of(ENTRY.partition(), "n1"), 99).encode(errand);
+    return new Report<>(
+            new Covered<>(Coverage.of(ENTRY), result), Map.of(ENTRY.partition(), "n1"), 99)
+        .encode(errand);
   }
 }

@@ -1,15 +1,17 @@
 package depot.lab.fuzz;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /// Jazzer's run on one target. It has a JVM of its own, as it rewrites the classes that it sees.
 ///
 /// @param directory keeps the corpus from one campaign to the next, the log, and what is found
@@ -19,19 +21,46 @@ record Campaign(Target target, Path directory) {
 
   /// They look for injections into what depot does not have, and take long to set up.
   private static final String SANITIZERS =
-      Stream.of("ClojureLangHooks", "Deserialization", "ExpressionLanguageInjection", "FilePathTraversal", "LdapInjection",
-        "NamingContextLookup", "ReflectiveCall", "RegexRoadblocks", "ScriptEngineInjection", "ServerSideRequestForgery", "SqlInjection",
-        "TemplateInjection", "UnsafeSanitizer", "XPathInjection", "XmlParserSsrfGuidance")
+      Stream.of(
+              "ClojureLangHooks",
+              "Deserialization",
+              "ExpressionLanguageInjection",
+              "FilePathTraversal",
+              "LdapInjection",
+              "NamingContextLookup",
+              "ReflectiveCall",
+              "RegexRoadblocks",
+              "ScriptEngineInjection",
+              "ServerSideRequestForgery",
+              "SqlInjection",
+              "TemplateInjection",
+              "UnsafeSanitizer",
+              "XPathInjection",
+              "XmlParserSsrfGuidance")
           .map("com.code_intelligence.jazzer.sanitizers."::concat)
           .collect(Collectors.joining(":"));
 
-  private static final Pattern STATUS = Pattern.compile("^#(\\d+)\\s+\\w+\\s+cov: (\\d+) .*corp: (\\d+)");
+  private static final Pattern STATUS =
+      Pattern.compile("^#(\\d+)\\s+(?:INITED|NEW|REDUCE|DONE)\\s+cov: (\\d+) .*corp: (\\d+)");
   private static final Pattern WORD = Pattern.compile("\"[\\w ]{1,30}\":?");
 
   /// What a change of single bytes is unlikely to come upon.
   private static final List<String> TROUBLE =
-      List.of("null", "null,", "[]", "{}", "[null]", "\"\"", "-1", "1e999", "1e-999", "NaN",
-          "2147483647", "9223372036854775807", "\r\n", "\u00ef\u00bb\u00bf");
+      List.of(
+          "null",
+          "null,",
+          "[]",
+          "{}",
+          "[null]",
+          "\"\"",
+          "-1",
+          "1e999",
+          "1e-999",
+          "NaN",
+          "2147483647",
+          "9223372036854775807",
+          "\r\n",
+          "\u00ef\u00bb\u00bf");
 
   /// @param edgesAtStart of the control flow, in our code and the parsing libraries, that the seeds
   ///   and any earlier corpus reach
@@ -56,8 +85,9 @@ record Campaign(Target target, Path directory) {
             .start();
     try {
       boolean survived = jazzer.waitFor() == 0;
- List<String> lines = Files.readAllLines(log, ISO_8859_1);
-      return result(lines, survived && lines.stream().noneMatch(line -> line.startsWith("== Java")));
+      List<String> lines = Files.readAllLines(log, ISO_8859_1);
+      return result(
+          lines, survived && lines.stream().noneMatch(line -> line.startsWith("== Java")));
     } finally {
       jazzer.destroy();
     }
@@ -95,8 +125,8 @@ record Campaign(Target target, Path directory) {
         "--instrumentation_excludes=depot.lab.**",
         "--custom_hook_includes=depot.**:dev.hardwood.**",
         "--disabled_hooks=" + SANITIZERS,
-"--keep_going=" + MOST_FINDINGS,
-"-dict=dictionary",
+        "--keep_going=" + MOST_FINDINGS,
+        "-dict=dictionary",
         "-max_len=" + Target.LONGEST_INPUT_BYTES,
         "-timeout=" + HANG_SECONDS,
         "-runs=" + inputs,

@@ -1,21 +1,19 @@
 package depot.lab.fuzz;
 
-import java.util.Arrays;
+import depot.cli.local.Roster;
 import depot.client.format.BadInputException;
 import depot.client.format.CertificateCsv;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import depot.plan.Plan;
 import depot.client.format.PlanJson;
 import depot.client.format.QuestionJson;
-import depot.cli.local.Roster;
-import java.util.Set;
 import depot.client.format.SiteFormats;
-import depot.geometry.Space;
-import java.net.URI;
+import depot.plan.Plan;
 import depot.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
 /// Documents that people write, or can edit.
 final class DocumentTargets {
   private static final String ROSTER =
@@ -29,11 +27,20 @@ final class DocumentTargets {
 
   static List<Target> all() {
     return List.of(
-        new Target("question", IllegalArgumentException.class, DocumentTargets::question,
+        new Target(
+            "question",
+            IllegalArgumentException.class,
+            DocumentTargets::question,
             () -> Samples.texts(Samples.questions().toArray(String[]::new))),
-        new Target("plan", BadInputException.class, DocumentTargets::plan,
+        new Target(
+            "plan",
+            BadInputException.class,
+            DocumentTargets::plan,
             () -> Samples.plans().stream().map(DocumentTargets::documents).toList()),
-        new Target("roster", IllegalArgumentException.class, DocumentTargets::roster,
+        new Target(
+            "roster",
+            IllegalArgumentException.class,
+            DocumentTargets::roster,
             () -> Samples.texts(ROSTER)));
   }
 
@@ -64,7 +71,9 @@ final class DocumentTargets {
       Files.write(Roster.file(scratch.root()), json);
       Roster roster = Roster.read(scratch.root());
       Wholeness.require(roster);
-      roster.nodes().forEach(node -> Target.require(!node.command().isEmpty(), "a node can be run"));
+      roster
+          .nodes()
+          .forEach(node -> Target.require(!node.command().isEmpty(), "a node can be run"));
     }
   }
 }

@@ -1,15 +1,16 @@
 package depot.lab.fuzz;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.List;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
+
 /// `lab/run fuzz`.
 @Command(
     name = "fuzz",
@@ -26,7 +27,9 @@ public final class FuzzCommand implements Callable<Integer> {
   @Option(names = "--inputs", description = "For each target (default: ${DEFAULT-VALUE}).")
   private long inputs = 500_000;
 
-  @Option(names = "--seconds", description = "The most for each target (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--seconds",
+      description = "The most for each target (default: ${DEFAULT-VALUE}).")
   private int seconds = 600;
 
   @Option(names = "--jobs", description = "Targets at a time (default: one for each core).")
@@ -37,7 +40,8 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    List<Target> targets = names.isEmpty() ? Targets.all() : names.stream().map(Targets::named).toList();
+    List<Target> targets =
+        names.isEmpty() ? Targets.all() : names.stream().map(Targets::named).toList();
     System.out.println("| Target | Inputs | Edges at the start | At the end | Corpus | Outcome |");
     System.out.println("|---|--:|--:|--:|--:|---|");
     var results = new ArrayList<Campaign.Result>();
@@ -57,9 +61,14 @@ public final class FuzzCommand implements Callable<Integer> {
     Path directory = out.resolve(target.name());
     Campaign.Result result = new Campaign(target, directory).run(inputs, seconds);
     System.out.println(
-        "| %s | %,d | %,d | %,d | %,d | %s |".formatted(
-            target.name(), result.inputs(), result.edgesAtStart(), result.edges(), result.corpus(),
-            result.clean() ? "clean" : "FAILED: see " + directory.resolve("log")));
+        "| %s | %,d | %,d | %,d | %,d | %s |"
+            .formatted(
+                target.name(),
+                result.inputs(),
+                result.edgesAtStart(),
+                result.edges(),
+                result.corpus(),
+                result.clean() ? "clean" : "FAILED: see " + directory.resolve("log")));
     return result;
   }
 }

@@ -1,26 +1,28 @@
 package depot.lab.fuzz;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import depot.search.Deadline;
-import java.util.concurrent.ForkJoinPool;
-import depot.plan.Holding;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.time.InstantSource;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.QuestionJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Holding;
 import depot.plan.LocalDrops;
 import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Planner;
-import depot.geometry.Points;
 import depot.plan.Publisher;
-import depot.client.format.QuestionJson;
-import depot.index.Segment;
-import depot.geometry.Space;
+import depot.search.Deadline;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /// Small real values, for seeds.
 public final class Samples {
   private Samples() {}
@@ -72,7 +74,11 @@ public final class Samples {
       for (String question : questions()) {
         Outcome outcome =
             new Planner(drops, Publisher.ALONE, InstantSource.system(), 1)
-                .answer(QuestionJson.read(question.getBytes(UTF_8)), Deadline.after(0, System::nanoTime), null, _ -> {});
+                .answer(
+                    QuestionJson.read(question.getBytes(UTF_8)),
+                    Deadline.after(0, System::nanoTime),
+                    null,
+                    _ -> {});
         plans.add(((Outcome.Issued) outcome).plan());
       }
     }

@@ -1,9 +1,10 @@
 package depot.lab.fuzz;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+
 /// A directory for a parser that reads files, gone when it is closed.
 public record Scratch(Path root) implements AutoCloseable {
   public static Scratch open() throws IOException {

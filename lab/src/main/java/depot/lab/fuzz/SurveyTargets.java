@@ -1,41 +1,49 @@
 package depot.lab.fuzz;
 
+import depot.audit.Audit;
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.SegmentTargets;
+import depot.plan.AuditSurvey;
+import depot.plan.Coverage;
+import depot.plan.Holding;
+import depot.plan.NetSurvey;
+import depot.plan.RollCallSurvey;
+import depot.plan.Survey;
+import depot.summary.Slice;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import depot.audit.Audit;
-import depot.plan.AuditSurvey;
-import java.nio.ByteBuffer;
-import depot.plan.Coverage;
-import depot.geometry.Grid;
-import depot.plan.Holding;
-import java.util.stream.IntStream;
 import java.util.List;
-import depot.plan.NetSurvey;
-import depot.geometry.Points;
-import depot.plan.RollCallSurvey;
-import depot.index.SegmentTargets;
-import depot.summary.Slice;
-import depot.geometry.Space;
-import depot.plan.Survey;
+import java.util.stream.IntStream;
+
 /// Surveys, which a data node answers, and their results, which the tree merges.
 public final class SurveyTargets {
   /// What comes before the segment in a net's bytes.
   private static final int NET_PREFIX_BYTES = 5;
 
-  private static final List<Holding> HOLDINGS = Arrays.stream(Space.values()).map(Samples::holding).toList();
+  private static final List<Holding> HOLDINGS =
+      Arrays.stream(Space.values()).map(Samples::holding).toList();
   private static final List<Survey<?>> SURVEYS = surveys();
 
   private SurveyTargets() {}
 
   static List<Target> all() {
     return List.of(
-        new Target("survey", IllegalArgumentException.class, SurveyTargets::answer,
+        new Target(
+            "survey",
+            IllegalArgumentException.class,
+            SurveyTargets::answer,
             () -> SURVEYS.stream().map(Survey::encode).toList()),
-        new Target("survey-result", IllegalArgumentException.class,
+        new Target(
+            "survey-result",
+            IllegalArgumentException.class,
             input -> merge(Samples.choice(input, SURVEYS), Samples.rest(input)),
-            () -> IntStream.range(0, SURVEYS.size())
-                .mapToObj(i -> Samples.choosing(i, result(SURVEYS.get(i))))
-                .toList()));
+            () ->
+                IntStream.range(0, SURVEYS.size())
+                    .mapToObj(i -> Samples.choosing(i, result(SURVEYS.get(i))))
+                    .toList()));
   }
 
   /// Every kind, in every space.
@@ -45,7 +53,9 @@ public final class SurveyTargets {
       Points points = Samples.drops(space, 3);
       var known = Coverage.of(new Coverage.Entry(3, 1, 7));
       surveys.add(new NetSurvey(space, 62 * space.axes(), NetSurvey.MOST_CELLS));
-      surveys.add(new NetSurvey(space, Grid.FINEST, 9, known, new Slice(points.select(0), points.select(1))));
+      surveys.add(
+          new NetSurvey(
+              space, Grid.FINEST, 9, known, new Slice(points.select(0), points.select(1))));
       surveys.add(new AuditSurvey(Audit.tally(points)));
       surveys.add(new AuditSurvey(Audit.beyond(points, 0.5)));
       surveys.add(new RollCallSurvey(points.concat(Samples.extremes(space))));

@@ -1,13 +1,14 @@
 package depot.lab.fuzz;
 
-import java.util.concurrent.Callable;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+
 /// A parser of outside or stored bytes, and its contract: it accepts an input, or throws the
 /// exception that it documents, and either way it allocates little.
 ///

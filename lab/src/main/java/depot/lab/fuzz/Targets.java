@@ -1,16 +1,17 @@
 package depot.lab.fuzz;
 
 import depot.cluster.archive.ArchiveTargets;
-import depot.server.BatchTargets;
 import depot.cluster.catalog.CatalogTargets;
-import java.util.List;
 import depot.cluster.membership.MembershipTargets;
 import depot.cluster.partition.PartitionTargets;
 import depot.cluster.replication.ReplicationTargets;
-import depot.index.SegmentTargets;
-import depot.store.StoreTargets;
-import java.util.stream.Stream;
 import depot.cluster.tree.TreeTargets;
+import depot.index.SegmentTargets;
+import depot.server.BatchTargets;
+import depot.store.StoreTargets;
+import java.util.List;
+import java.util.stream.Stream;
+
 /// Every parser that is fuzzed.
 final class Targets {
   private Targets() {}
@@ -36,7 +37,9 @@ final class Targets {
     return all().stream()
         .filter(target -> target.name().equals(name))
         .findAny()
-        .orElseThrow(() -> new IllegalArgumentException("there is no target '%s'; there are %s"
-            .formatted(name, all().stream().map(Target::name).toList())));
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "there is no target '%s'; there are %s"
+                    .formatted(name, all().stream().map(Target::name).toList())));
   }
 }

@@ -2,8 +2,9 @@ package depot.lab.fuzz;
 
 import java.util.Collection;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /// Holds a decoded value to its type: the static checks trust that nothing is null unless marked.
 public final class Wholeness {
   private Wholeness() {}

@@ -1,14 +1,14 @@
 package depot.cli.local;
 
-import tools.jackson.databind.DeserializationFeature;
-import java.util.Optional;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /// `cluster.json`: a cluster of processes on this machine.
@@ -55,7 +55,8 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
     }
     try {
       return Optional.ofNullable(JSON.readValue(Files.readAllBytes(file(directory)), Roster.class))
-          .orElseThrow(() -> new IllegalArgumentException(file(directory) + " is malformed: it is null"));
+          .orElseThrow(
+              () -> new IllegalArgumentException(file(directory) + " is malformed: it is null"));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(
           "%s is malformed: %s".formatted(file(directory), e.getOriginalMessage()), e);
@@ -64,9 +65,7 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
 
   void write(Path directory) throws IOException {
     Path draft = directory.resolve("cluster.json.new");
-    Files.writeString(
-        draft,
-        JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
     Files.move(draft, file(directory), StandardCopyOption.ATOMIC_MOVE);
   }
 

@@ -86,7 +86,8 @@ record Body(byte[] bytes) {
   /// Its id is 0.
   byte[] json() {
     if (frontLength() < PREFIX_BYTES || bytes[0] != FORMAT) {
-      throw new IllegalArgumentException("%s bytes that are no body in format %s".formatted(bytes.length, FORMAT));
+      throw new IllegalArgumentException(
+          "%s bytes that are no body in format %s".formatted(bytes.length, FORMAT));
     }
     return Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength());
   }
@@ -98,9 +99,10 @@ record Body(byte[] bytes) {
     back.asDoubleBuffer().get(coordinates);
     back.position(back.position() + Double.BYTES * coordinates.length).asLongBuffer().get(weights);
     var rows = new Points(space, coordinates);
-    rows.objection().ifPresent(objection -> {
-      throw new IllegalArgumentException("in the certificate, " + objection);
-    });
+    rows.objection()
+        .ifPresent(objection -> {
+          throw new IllegalArgumentException("in the certificate, " + objection);
+        });
     return new Certificate(rows, weights, lowerBound);
   }
 

@@ -34,10 +34,10 @@ sealed interface Command {
   record Before(long before, @Nullable String name, int limit) implements Command {}
 
   record HeldBy(String node) implements Command {
-public HeldBy {
-Objects.requireNonNull(node, "node");
-}
-}
+    public HeldBy {
+      Objects.requireNonNull(node, "node");
+    }
+  }
 
   /// Changes a plan's holders, if they are still as expected.
   record Move(long id, List<String> from, List<String> to) implements Command {

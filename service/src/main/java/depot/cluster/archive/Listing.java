@@ -1,7 +1,7 @@
 package depot.cluster.archive;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 
 /// A published plan's place in the chain.
 ///

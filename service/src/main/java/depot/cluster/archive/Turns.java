@@ -1,8 +1,8 @@
 package depot.cluster.archive;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /// The queue of planners that want to publish; the first has the turn.
 ///
@@ -14,8 +14,8 @@ public final class Turns {
   /// A ticket in the queue, and how many signs of life it has given.
   public record Place(String ticket, long beats) {
     public Place {
-Objects.requireNonNull(ticket, "ticket");
-}
+      Objects.requireNonNull(ticket, "ticket");
+    }
 
     /// Stands for this ticket however lively it is.
     Place regardless() {

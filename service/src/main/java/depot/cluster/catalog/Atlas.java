@@ -43,8 +43,10 @@ public final class Atlas implements ClusterMap {
     update.enrolments().forEach(record -> this.enrolments.put(record.member().id(), record));
     update.assignments().forEach(record -> this.assignments.put(record.group(), record));
     for (Assignment record : update.assignments()) {
-      if (record.group() >= charter.partitions() || !this.enrolments.keySet().containsAll(record.hosts())) {
-        throw new IllegalArgumentException("%s names a group or a node that is not on the map".formatted(record));
+      if (record.group() >= charter.partitions()
+          || !this.enrolments.keySet().containsAll(record.hosts())) {
+        throw new IllegalArgumentException(
+            "%s names a group or a node that is not on the map".formatted(record));
       }
     }
   }

@@ -1,15 +1,18 @@
 package depot.cluster.replication;
 
-import tools.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The encoding of manifests and of the small calls between peers.
 final class Json {
-  private static final JsonMapper MAPPER = JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-.changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL)).build();
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+          .build();
 
   private Json() {}
 

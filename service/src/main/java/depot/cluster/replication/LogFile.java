@@ -111,7 +111,7 @@ record LogFile(Path path, long first, long last) {
         }
         int body = at + in.getTotalBytesRead();
         LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, (int) end - body);
-        if (entry.getIndex() != first + entries.size() || !makesSense(entry)) {
+        if (entry.getIndex() != first + entries.size() || !makesSense(entry, end - at)) {
           return new Content(entries, true);
         }
         entries.add(entry);
@@ -123,11 +123,12 @@ record LogFile(Path path, long first, long last) {
     return new Content(entries, !torn(bytes, at, at));
   }
 
-  private static boolean makesSense(LogEntryProto entry) {
+  /// A file is cut at the length that its entries take when written, so they must have taken that.
+  private static boolean makesSense(LogEntryProto entry, long storedBytes) {
     try {
       Membership.of(entry.getIndex(), entry.getConfigurationEntry());
-      return true;
-    } catch (IllegalArgumentException noPeer) {
+      return framedBytes(entry) == storedBytes;
+    } catch (IllegalArgumentException | IllegalStateException noPeer) {
       return false;
     }
   }
