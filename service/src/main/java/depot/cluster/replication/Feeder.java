@@ -78,6 +78,10 @@ final class Feeder extends LogAppenderBase {
     applier.feeders().put(followerId, this);
     try {
       while (isRunning()) {
+        if (leftBehind()) {
+          getLeaderState().restart(this);
+          return;
+        }
         reachable = exchange();
         if (reachable) {
           awaitNews();
@@ -89,6 +93,13 @@ final class Feeder extends LogAppenderBase {
     } finally {
       applier.feeders().remove(followerId, this);
     }
+  }
+
+  /// A leader elected in the middle of a removal keeps the removed member's feeder, and so could
+  /// never add that member again. Restarting the feeder of a non-member drops it.
+  private boolean leftBehind() {
+    return !getLeaderState().isFollowerBootstrapping(getFollower())
+        && !Membership.of(getServer().getRaftConf()).includes(followerId);
   }
 
   private void awaitNews() throws InterruptedException {

@@ -102,6 +102,27 @@ class MemberChangeTest {
   }
 
   @Test
+  void aMemberWhoseRemovalWasCutShortMayJoinAgain() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c");
+      trial.write(2);
+      trial.assertNothingLost(trial.nodes());
+      trial.stopAll();
+      StoredLog log = new StoredReplica(a.home()).log();
+      log.tidy();
+      var joint = new Membership(log.last().index() + 1, Trial.peers(List.of(a, b)), a.hints);
+      log.merge(List.of(joint.toEntry().toBuilder().setTerm(log.last().term()).build()));
+      for (Node node : trial.nodes()) {
+        node.start();
+      }
+      trial.write(2);
+
+      trial.changeMembers(a, b, c);
+      trial.assertNothingLost(trial.nodes());
+    }
+  }
+
+  @Test
   void aLeaderThatIsLeftOutHandsOver() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
       List<Node> staying = trial.followers();
