@@ -100,7 +100,7 @@ public final class Connection implements AutoCloseable {
       }
       // A busy node is still the right one; any other trouble may be this node's alone.
       if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
-        nodes.shun(node);
+        nodes.shun(node, failure.getCause() instanceof HttpTimeoutException);
       }
       pause(Math.max(askedMillis, pauseMillis));
     }

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 final class Nodes {
   private static final int MOST_KNOWN = 10_000;
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long SILENT_SHUN_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
@@ -34,8 +35,10 @@ final class Nodes {
     }
   }
 
-  synchronized void shun(URI node) {
-    trustedFromNanos.replace(node, nanoClock.getAsLong() + SHUN_NANOS);
+  /// Trying a silent node again costs a whole timeout, so it is left alone for longer.
+  synchronized void shun(URI node, boolean silent) {
+    long until = nanoClock.getAsLong() + (silent ? SILENT_SHUN_NANOS : SHUN_NANOS);
+    trustedFromNanos.computeIfPresent(node, (_, from) -> from - until > 0 ? from : until);
   }
 
   /// The preferred node, or without one the first known, unless it has lately failed. Then any that

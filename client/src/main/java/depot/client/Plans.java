@@ -26,7 +26,7 @@ public final class Plans {
   private static final Duration CERTIFICATE_TIMEOUT = Duration.ofMinutes(1);
 
   /// A node holds a question about a request for a quarter of a second, unless it is paused.
-  private static final Duration FOLLOW_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FOLLOW_TIMEOUT = Duration.ofSeconds(3);
 
   private final Connection connection;
   private final AtomicLong newestSeen = new AtomicLong();
