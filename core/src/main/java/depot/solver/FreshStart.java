@@ -9,8 +9,8 @@ import depot.search.Deadline;
 /// hemmed in by its neighbours, and the more of the time goes first to a [Relaxation], which moves
 /// them all at once.
 final class FreshStart {
-  /// Work on the coarse net is soon undone by the fine one, and slows its coming. So after a share
-  /// of the time, the search waits for it, for another share at most.
+  /// A descent's work on the coarse net is soon undone by the fine one, and slows its coming. So
+  /// after a share of the time, the search waits for it, for another share at most.
   private static final double COARSE_SHARE = 0.1;
 
   private static final double WAITING_SHARE = 0.3;
@@ -30,7 +30,6 @@ final class FreshStart {
               Stride.LONGEST,
               share(COARSE_SHARE, deadline).orWhen(venture::canRefine));
     }
-    var _ = venture.refine(share(WAITING_SHARE, deadline));
     double relaxed =
         shareOfRelaxation(venture.known().dimension()) * (venture.isAnywhere() ? 1 : 0.6);
     double spare = deadline.secondsLeft() - LAST_AUDITS * venture.referee().auditSeconds();
@@ -38,6 +37,8 @@ final class FreshStart {
     if (seconds > 0) {
       sites = new Relaxation(venture, sites).run(deadline.fromNow(seconds));
       sites = Arrows.unpack(venture.locate(sites).embed());
+    } else {
+      var _ = venture.refine(share(WAITING_SHARE, deadline));
     }
     descend(venture, sites, seconds > 0 ? Stride.LONGEST / 4 : Stride.LONGEST, deadline);
   }

@@ -34,9 +34,7 @@ final class Relaxation {
         audit.await(span).ifPresent(findings -> venture.learn(findings.worst()));
         audit = null;
       }
-      double pause =
-          span.fraction() < ENDGAME ? venture.referee().auditSeconds() / EARLY_AUDIT_SHARE : 0;
-      if (audit == null && span.secondsElapsed() - auditedAt >= pause) {
+      if (audit == null && span.secondsElapsed() - auditedAt >= pauseSeconds(span)) {
         auditedAt = span.secondsElapsed();
         audit =
             venture
@@ -45,5 +43,10 @@ final class Relaxation {
       }
     }
     return ball.sites();
+  }
+
+  private double pauseSeconds(Deadline span) {
+    double thrifty = venture.referee().auditSeconds() / EARLY_AUDIT_SHARE;
+    return span.fraction() < ENDGAME ? Math.min(thrifty, span.secondsLeft() / 5) : 0;
   }
 }
