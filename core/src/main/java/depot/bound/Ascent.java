@@ -29,7 +29,7 @@ final class Ascent {
 
   /// Parts of k: the most that is held back for the last shave, and the risk above which the total
   /// weight says nothing about the radius.
-  private static final double MOST_RESERVE = 0.001;
+  private static final double MOST_RESERVE = 0.003;
 
   private static final double WILD = 0.08;
 
@@ -59,7 +59,7 @@ final class Ascent {
     this.ledger = ledger;
     this.deadline = deadline;
     this.pace = tactics.pace();
-    this.reserve = MOST_RESERVE * k;
+    this.reserve = MOST_RESERVE / 2 * k;
   }
 
   /// @param warm whether the programme holds weights that are worth keeping
@@ -111,7 +111,7 @@ final class Ascent {
   private void settle(Deadline span, double proofSeconds) {
     for (int round = 0; programme.rows().total() > k; round++) {
       double progress = Math.max(span.fraction() / SETTLING, (double) round / MOST_SETTLING_ROUNDS);
-      if (progress >= 1 || span.secondsLeft() < 1.7 * proofSeconds) {
+      if (progress >= 1 || span.secondsLeft() < 2.6 * proofSeconds) {
         return;
       }
       Inspection found = tactics.inspect(steering.radius(), progress);
@@ -124,10 +124,10 @@ final class Ascent {
     double radius = steering.radius();
     for (int proof = 0; proof < MOST_PROOFS && programme.rows().total() > k; proof++) {
       Shaved shaved = tactics.shave(radius);
+      reserve = Math.min(MOST_RESERVE * k, programme.rows().total() - shaved.rows().total());
       if (shaved.rows().total() > k) {
         ledger.offer(programme.drops(), shaved.rows(), radius / tactics.inflation());
-        reserve =
-            Math.min(MOST_RESERVE * k, 4 * (programme.rows().total() - shaved.rows().total()));
+
         return true;
       }
       if (stage.passed() && proof >= 2) {

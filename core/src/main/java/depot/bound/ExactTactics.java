@@ -16,7 +16,7 @@ final class ExactTactics implements Tactics {
   /// with more, a certificate gains little and is slow to verify.
   private static final int FEWEST_ROWS = 20;
 
-  private static final int MOST_ROWS = 400;
+  private static final int MOST_ROWS = 300;
   private static final int MOST_ROWS_IN_ALL = 400_000;
 
   /// The part of the rows that is replaced in each round.
@@ -76,7 +76,7 @@ final class ExactTactics implements Tactics {
     Deadline round = workers.deadline().fromNow(0);
     int rows = programme.rows().size();
     double share = rows < FEWEST_ROWS * problem.k() ? 2 * SHARE : SHARE;
-    Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + TOLERANCE);
+    Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + tolerance());
     double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + 0.7 * rows);
     Points drops = supply.pool().leastCovered((int) wanted, programme, radius, workers);
     programme.advance(drops, (int) capacity, found.balls(), radius, pace);
@@ -88,13 +88,18 @@ final class ExactTactics implements Tactics {
 
   @Override
   public Inspection inspect(double radius, double progress) {
-    double limit = 1 + TOLERANCE * Neighbours.square(1 - progress);
+    double limit = 1 + tolerance() * Neighbours.square(1 - progress);
     return oracle.inspect(programme.rows(), radius, SETTLING_SHARE, limit);
   }
 
   @Override
   public Shaved shave(double radius) {
     return oracle.shave(programme.rows(), radius);
+  }
+
+  /// At most about the weight of one row.
+  private double tolerance() {
+    return Math.min(TOLERANCE, 0.6 * problem.k() / Math.max(1, programme.rows().size()));
   }
 
   private double allowed(double rows) {

@@ -4,6 +4,7 @@ import static depot.bound.Neighbours.square;
 
 import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -30,16 +31,25 @@ record Pool(Points drops, Tiling tiling) {
   /// row.
   Points leastCovered(int count, Programme programme, double radius, Workers workers) {
     List<Tile> tiles = tiling.tiles();
-    double chance = (double) count / tiles.size();
+    double chord = drops.space().toChord(radius);
+    double[] appeals = tiles.stream().mapToDouble(tile -> appeal(tile, chord)).toArray();
+    double chance = count / Arrays.stream(appeals).sum();
     int[] picks =
         IntStream.range(0, tiles.size())
-            .filter(_ -> workers.random().nextDouble() < chance)
+            .filter(tile -> workers.random().nextDouble() < chance * appeals[tile])
             .toArray();
     workers.forEach(
         picks.length,
         () -> new Pricer(programme, radius, workers.random().split()),
         (pricer, pick) -> picks[pick] = pricer.leastCovered(tiles.get(picks[pick])));
     return drops.select(IntStream.of(picks).filter(drop -> drop >= 0).toArray());
+  }
+
+  /// Where drops are dense, tiles are small and many, but one ball's worth of weight is all there
+  /// is.
+  private static double appeal(Tile tile, double chord) {
+    double width = tile.box().side(tile.box().longestAxis()) / chord;
+    return tile.to() - tile.from() < TILE_SIZE / 4 ? 1 : Math.min(1, 3 * width);
   }
 
   private final class Pricer {

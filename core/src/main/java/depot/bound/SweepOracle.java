@@ -13,6 +13,9 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
   /// Measured: settling loses about this part of the weight that lies above the limit.
   private static final double RISK_FOR_AN_EXCESS = 0.36;
 
+  /// Gathering the neighbours of a tile takes about as long as this many sweeps.
+  private static final int SWEEPS_FOR_A_GATHER = 3;
+
   /// Rows are swept with a chance in proportion to their weight: heavy ones do the most harm, and
   /// have the fewest neighbours.
   ///
@@ -28,9 +31,9 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
             (sweeper, row) -> {
               double weight = rows.weights()[row];
               double chance = Math.min(1, chanceByWeight * weight);
-              sweeper.pairs += sweeper.near.size;
-              if (sweeper.random.nextDouble() < chance) {
-                sweeper.pairsSwept += sweeper.near.size;
+              boolean swept = sweeper.random.nextDouble() < chance;
+              sweeper.count(1, swept);
+              if (swept) {
                 sweeper.excess += sweeper.excess(row, limit) * weight / chance;
               }
             });
@@ -73,6 +76,7 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
           Tile tile = tiles.get(index);
           rows.tiling().gather(tile.box(), sweeper.sweep.reach(), sweeper.near);
           sweeper.near.weigh(rows.weights());
+          sweeper.count(SWEEPS_FOR_A_GATHER, true);
           for (int row = tile.from(); row < tile.to(); row++) {
             visit.accept(sweeper, row);
           }
@@ -98,6 +102,12 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
       this.rows = rows.values();
       this.sweep = new CircleSweep(space, radius);
       this.centring = new Centring(space, radius, near);
+    }
+
+    /// Counts the pairs of rows that a proof would handle, and those that were handled now.
+    void count(int sweeps, boolean done) {
+      pairs += (long) sweeps * near.size;
+      pairsSwept += done ? (long) sweeps * near.size : 0;
     }
 
     /// Keeps the row's heaviest ball if its load is above the limit, and returns the load less 1.

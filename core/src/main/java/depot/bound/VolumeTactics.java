@@ -27,9 +27,11 @@ final class VolumeTactics implements Tactics {
   private static final double LEAST_ROOM = 1e-4;
 
   /// The room shrinks until a proof takes this part of a stage, or would shave this part of k.
-  private static final double PROOF_SHARE = 0.2;
+  private static final double PROOF_SHARE = 0.28;
 
   private static final double BEARABLE_RISK = 0.06;
+
+  private static final double UNSEEN_RISK = 0.006;
 
   /// A stage lasts as long as this many rounds would without their inspections.
   private static final double ROUNDS = 55;
@@ -136,9 +138,14 @@ final class VolumeTactics implements Tactics {
     double strain =
         Math.max(proofSeconds / secondsForAProof, found.risk() / (BEARABLE_RISK * problem.k()));
     room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.15), 0.85, 1.1), leastRoom, FIRST_ROOM);
-    // If there is time to go round the regions several times, settling repairs most of the risk.
-    double unrepaired = Math.clamp(proofSeconds / secondsForAProof, 0.4, 1);
-    return new Inspection(found.balls(), unrepaired * found.risk(), proofSeconds);
+    return new Inspection(found.balls(), risk(found.risk()), proofSeconds);
+  }
+
+  /// With time to go round the regions several times, settling repairs most of what a shave would
+  /// take. With time for one proof alone, it must allow for a sample that missed the worst.
+  private double risk(double loss) {
+    double haste = Math.min(1, proofSeconds / secondsForAProof);
+    return (0.4 + 0.8 * haste) * loss + haste * UNSEEN_RISK * problem.k();
   }
 
   /// Goes round the regions, with a part of each round's time.
