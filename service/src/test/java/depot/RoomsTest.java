@@ -12,10 +12,12 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import depot.bound.Certificate;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.Scope;
 import depot.search.Siting;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,8 @@ class RoomsTest {
             Plan.class,
             Coverage.class,
             Question.class,
+            Scope.class,
+            Polygon.class,
             Siting.class,
             Certificate.class,
             Points.class,

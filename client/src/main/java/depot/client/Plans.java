@@ -2,6 +2,7 @@ package depot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.client.format.PlanFiles;
 import depot.client.format.PlanJson;
 import depot.client.format.QuestionJson;
 import depot.plan.Plan;
@@ -23,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// It remembers the newest plan that it has returned, and [#latest] refuses to return an older one.
 public final class Plans {
-  private static final Duration CERTIFICATE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration FILE_TIMEOUT = Duration.ofMinutes(1);
 
   /// A node holds a question about a request for a quarter of a second, unless it is paused.
   private static final Duration FOLLOW_TIMEOUT = Duration.ofSeconds(3);
@@ -59,7 +60,9 @@ public final class Plans {
               new Progress(
                   standing.get("seconds").asDouble(),
                   standing.get("radius").asDouble(),
-                  standing.get("lowerBound").asDouble()));
+                  standing.path("lowerBound").asDouble(0),
+                  standing.path("k").asInt(0),
+                  standing.path("leastSites").asInt(0)));
         }
       }
     }
@@ -120,11 +123,17 @@ public final class Plans {
   }
 
   private Plan withCertificate(HttpResponse<byte[]> plan) throws IOException {
-    long id = json(plan).get("id").asLong();
+    JsonNode tree = json(plan);
+    long id = tree.get("id").asLong();
     newestSeen.accumulateAndGet(id, Math::max);
-    Request certificate =
-        Request.get("/v1/plans/%s/certificate.csv".formatted(id)).withTimeout(CERTIFICATE_TIMEOUT);
-    return PlanJson.read(plan.body(), connection.send(certificate).body());
+    boolean among = tree.at("/question/sites").asString("").equals("candidates");
+    byte[] candidates = among ? file(id, PlanFiles.CANDIDATES) : new byte[0];
+    return PlanJson.read(plan.body(), file(id, PlanFiles.CERTIFICATE), () -> candidates);
+  }
+
+  private byte[] file(long id, String name) throws IOException {
+    Request file = Request.get("/v1/plans/%s/%s".formatted(id, name)).withTimeout(FILE_TIMEOUT);
+    return connection.send(file).body();
   }
 
   /// A refusal is the request's end, and asking about it again would only repeat it.

@@ -1,5 +1,6 @@
 package depot.index;
 
+import depot.geometry.Area;
 import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
 /// binary tree of the [Grid]'s cells. The same bytes serve on the heap and in a mapped file.
@@ -24,16 +26,18 @@ public final class Segment {
   private final MemorySegment bytes;
   private final Space space;
   private final long drops;
+  private final @Nullable Clipping clipping;
 
-  private Segment(MemorySegment bytes) {
+  private Segment(MemorySegment bytes, @Nullable Clipping clipping) {
     this.bytes = bytes;
+    this.clipping = clipping;
     this.space = Format.readTrailer(bytes);
     this.drops = reader().root().map(Node::drops).orElse(0L);
   }
 
   /// Reads only the end of the bytes; [#check] reads all of them.
   public static Segment open(MemorySegment bytes) {
-    return new Segment(bytes);
+    return new Segment(bytes, null);
   }
 
   /// A segment on the heap.
@@ -114,7 +118,12 @@ public final class Segment {
 
   /// A way into the tree, for one thread.
   public SegmentReader reader() {
-    return new SegmentReader(bytes, space);
+    return clipping == null ? new SegmentReader(bytes, space) : clipping.reader();
+  }
+
+  /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
+  public Segment clippedTo(Area area) {
+    return new Segment(bytes, new Clipping(bytes, area));
   }
 
   /// Every place, in Z-order.

@@ -12,7 +12,7 @@ import java.util.Optional;
 /// Children occupy disjoint bytes and split at finer levels than their parent. Both are checked, so
 /// even forged bytes cannot make a walk run long or deep. Nor can they yield a coordinate that the
 /// space does not allow, which the [Grid] has no level for.
-public final class SegmentReader {
+public class SegmentReader {
   private final MemorySegment bytes;
   private final Space space;
   private final byte[] record;
@@ -53,7 +53,7 @@ public final class SegmentReader {
     return unpack(node, 1).coordinates();
   }
 
-  private Leaf unpack(Node node, int places) {
+  Leaf unpack(Node node, int places) {
     int length = Leaf.packedBytes(node);
     require(node.start() + length == node.offset(), node, "has the wrong length");
     MemorySegment.copy(bytes, JAVA_BYTE, node.start(), leaf.bytes, 0, length);

@@ -6,18 +6,25 @@ import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Rounding;
 import depot.geometry.Vectors;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// The published figures of some sites on one cut.
+///
+/// @param inArea the cut's coverage, less the drops that the question leaves out
 record Assessment(
     Coverage coverage,
+    Coverage inArea,
     Points sites,
     double radius,
     Certificate certificate,
-    Plan.@Nullable Service service) {
-  /// From the tally of a draft's sites.
-  static Assessment exact(Coverage coverage, Draft draft, Verdict tally) {
-    var drops = new long[draft.sites().size()];
+    Plan.@Nullable Service service,
+    int leastSites) {
+  /// From the tally of the sites, which include any fixed depots.
+  static Assessment exact(Cut cut, Points sites, Certificate certificate, Verdict tally) {
+    Coverage inArea = cut.inArea();
+    var drops = new long[sites.size()];
     var radii = new double[drops.length];
     long counted = 0;
     for (Verdict.Finding finding : tally.findings()) {
@@ -25,14 +32,27 @@ record Assessment(
       radii[finding.site()] = Rounding.radiusUp(finding.distance());
       counted += finding.drops();
     }
-    if (counted != coverage.drops()) {
+    if (counted != inArea.drops()) {
       throw new IllegalStateException(
-          "the sites serve %s drops, but the cut holds %s".formatted(counted, coverage.drops()));
+          "the sites serve %s drops, but the cut holds %s".formatted(counted, inArea.drops()));
     }
     Verdict.Finding farthest = tally.farthest().orElseThrow();
     var service = new Plan.Service(farthest.drop(), farthest.partition(), drops, radii);
     return new Assessment(
-        coverage, draft.sites(), radii[farthest.site()], draft.certificate(), service);
+        cut.coverage(), inArea, sites, radii[farthest.site()], certificate, service, 0);
+  }
+
+  Assessment withLeastSites(int least) {
+    return new Assessment(coverage, inArea, sites, radius, certificate, service, least);
+  }
+
+  /// For each partition that has drops outside the question's area, how many.
+  SortedMap<Integer, Long> leftOut() {
+    var leftOut = new TreeMap<Integer, Long>();
+    coverage.entries().forEach(entry -> leftOut.put(entry.partition(), entry.drops()));
+    inArea.entries().forEach(entry -> leftOut.merge(entry.partition(), -entry.drops(), Long::sum));
+    leftOut.values().removeIf(drops -> drops == 0);
+    return leftOut;
   }
 
   Plan.Movement movementFrom(Plan earlier) {
@@ -48,6 +68,7 @@ record Assessment(
       total += distance;
       farthest = Math.max(farthest, distance);
     }
-    return new Plan.Movement(earlier.id(), moved, total / sites.size(), farthest);
+    return new Plan.Movement(
+        earlier.id(), moved, total / Math.max(1, sites.size() - earlier.fixedSites()), farthest);
   }
 }

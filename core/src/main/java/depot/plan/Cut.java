@@ -42,6 +42,17 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
     return covered.result();
   }
 
+  /// The coverage, counting only the drops in the question's area.
+  Coverage inArea() {
+    boolean clipped = drops instanceof ScopedDrops scoped && scoped.area() != null;
+    return clipped ? ask(new CensusSurvey(drops.space())) : coverage;
+  }
+
+  /// Audits new sites together with some fixed depots.
+  Auditor beside(Points fixed) {
+    return fixed.isEmpty() ? this : (sites, beyond) -> audit(fixed.concat(sites), beyond);
+  }
+
   Verdict tally(Points sites) {
     return ask(new AuditSurvey(Audit.tally(sites)));
   }

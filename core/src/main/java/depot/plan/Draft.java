@@ -2,7 +2,6 @@ package depot.plan;
 
 import depot.bound.BoundSearch;
 import depot.bound.Certificate;
-import depot.bound.Witnesses;
 import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.geometry.Rounding;
@@ -13,7 +12,6 @@ import depot.search.Layout;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
-import depot.solver.FarthestFirst;
 import depot.solver.Recentring;
 import depot.summary.Net;
 import java.util.BitSet;
@@ -39,9 +37,15 @@ record Draft(
 
   /// Farthest-first on some of the cut's drops. No audit has seen the result yet.
   static Draft solve(Problem problem, Points working, Cut cut) {
-    Points picks = FarthestFirst.traverse(working, problem.k() + 1);
-    Points sites = new Recentring(working, problem.siting()).improve(firstOf(picks, problem.k()));
-    return new Draft(problem, sites, Witnesses.of(picks, problem.k()), cut.coverage(), false);
+    Greedy greedy = Greedy.on(working, problem);
+    Points sites =
+        new Recentring(working, problem.siting()).improve(problem.fixed(), greedy.sites());
+    return new Draft(problem, sites, greedy.certificate(), cut.coverage(), false);
+  }
+
+  /// The fixed depots, and then the new sites.
+  Points network() {
+    return problem.network(sites);
   }
 
   boolean keeps(double factor, double radius) {
@@ -53,7 +57,8 @@ record Draft(
   ///
   /// The certificate proves g/2, and the sites cover the working set within g·√(1+ε/2). While the
   /// factor 2+ε fails, the farthest drop is therefore about εg/4 from all of the working set, and
-  /// joins it. Only finitely many drops can be that far apart, so the rounds end.
+  /// joins it. Only finitely many drops can be that far apart, so the rounds end. Among candidates
+  /// the same holds with 3 in place of 2.
   Draft repaired(double factor, Findings findings, Sampler nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
     Draft best = this;
@@ -67,16 +72,18 @@ record Draft(
             "no drop explains a radius of %s over a bound of %s"
                 .formatted(radius, best.certificate.lowerBound()));
       }
-      Points picks = FarthestFirst.traverse(working.points(), problem.k() + 1);
-      best = best.with(Witnesses.of(picks, problem.k()));
-      double gap = 2 * best.certificate.lowerBound();
+      Greedy greedy = Greedy.on(working.points(), problem);
+      best = best.with(greedy.certificate());
+      int greedyFactor = Greedy.factor(problem.siting());
+      double gap = greedyFactor * best.certificate.lowerBound();
       // New picks would move every site, and with it every hole that the audits have found.
       var recentring = new Recentring(working.points(), problem.siting());
-      latest = recentring.improve(latest);
-      if (recentring.radius(latest) > Math.sqrt(factor / 2) * gap) {
-        latest = recentring.improve(firstOf(picks, problem.k()));
+      latest = recentring.improve(problem.fixed(), latest);
+      if (recentring.radius(problem.network(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
+        latest = recentring.improve(problem.fixed(), greedy.sites());
       }
-      findings = cut.audit(latest, Math.min(0.8 * gap, recentring.radius(latest)));
+      Points network = problem.network(latest);
+      findings = cut.audit(network, Math.min(0.8 * gap, recentring.radius(network)));
       if (findings.radius() < radius) {
         radius = findings.radius();
         best = new Draft(problem, latest, best.certificate, source, false);

@@ -19,6 +19,11 @@ public interface Drops {
   /// as soon as all have answered.
   Coverage pin(Deadline patience);
 
+  /// A cut of some partitions, which should not wait for the others.
+  default Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
+    return pin(patience).restrictedTo(wanted);
+  }
+
   /// Puts a survey to each partition of a cut, once, at exactly the cut's version. Patience is for
   /// reaching a partition: one that is known to be at work may be given longer.
   <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience);

@@ -9,9 +9,9 @@ import depot.search.Problem;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/// The work on one question: a draft that outlives any one cut, so that a lost partition or a lost
-/// turn costs only the step that it interrupted.
-final class Inquiry {
+/// The work on a question of k sites: a draft that outlives any one cut, so that a lost partition
+/// or a lost turn costs only the step that it interrupted.
+final class Inquiry implements Approach {
   /// A searched layout has no slack, so drops that arrived during the search can cost it several
   /// per cent. A little more search on the final cut wins that back, within the tenth that a plan
   /// may be late.
@@ -54,26 +54,27 @@ final class Inquiry {
     this.deadline = deadline;
     this.stopwatch = stopwatch;
     this.progress = progress;
-    this.threads =
-        question.threads() > 0 ? question.threads() : Runtime.getRuntime().availableProcessors();
+    this.threads = question.threadsHere();
     this.seed = planner.seed();
     this.memory = planner.memory();
     this.mostCells = planner.mostCells();
     this.draft =
         earlier == null
             ? null
-            : new Draft(problem, earlier.sites(), earlier.certificate(), earlier.coverage(), true);
+            : new Draft(
+                problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
   }
 
   /// Summarises, solves and audits on an early cut, for as long as the question allows.
-  void search(Cut cut, double pinSeconds) {
+  @Override
+  public void search(Cut cut, double pinSeconds) {
     Draft start = draftOn(cut);
     if (deadline.passed()) {
       return;
     }
     Nets nets = nets(cut);
     // A rehearsal of the final audit tells how much time to leave for it.
-    Verdict tally = cut.tally(start.sites());
+    Verdict tally = cut.tally(start.network());
     double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
     var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
     try {
@@ -94,9 +95,10 @@ final class Inquiry {
   }
 
   /// Audits and repairs on the final cut until the guaranteed factor holds.
-  Assessment assess(Cut cut) {
+  @Override
+  public Assessment assess(Cut cut) {
     Draft last = draftOn(cut);
-    Verdict tally = cut.tally(last.sites());
+    Verdict tally = cut.tally(last.network());
     if (tally.radius() > WORTH_MENDING * searchedRadius) {
       var mending = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
       mending.shrinkRadius(
@@ -104,16 +106,16 @@ final class Inquiry {
       if (mending.radius() < tally.radius()) {
         last = mending.best();
         draft = last;
-        tally = cut.tally(last.sites());
+        tally = cut.tally(last.network());
       }
     }
     if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
       var findings = new Findings(tally.radius(), tally.worst(problem.space()));
       last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
       draft = last;
-      tally = cut.tally(last.sites());
+      tally = cut.tally(last.network());
     }
-    return Assessment.exact(cut.coverage(), last, tally);
+    return Assessment.exact(cut, last.network(), last.certificate(), tally);
   }
 
   private Draft draftOn(Cut cut) {

@@ -49,6 +49,11 @@ public record NetSurvey(Space space, int level, int budget, Coverage known, Slic
   }
 
   @Override
+  public boolean summarises() {
+    return true;
+  }
+
+  @Override
   public Net nothing() {
     return new Net(level, Points.of(space), true);
   }

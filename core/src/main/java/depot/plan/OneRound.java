@@ -4,36 +4,36 @@ import depot.bound.Certificate;
 import depot.bound.Witnesses;
 import depot.geometry.Points;
 import depot.geometry.Rounding;
-import depot.search.Problem;
 import depot.search.Sampler.Sample;
 import depot.solver.FarthestFirst;
-import java.util.Optional;
 
 /// The classic composable-coreset result: farthest-first on the merged net, and no audit.
 ///
 /// The sites cover the net within g and the net covers the drops within δ, so the radius is at most
 /// g + δ, against a bound of g/2. That is 2+ε once δ ≤ εg/2.
-final class OneRound {
-  static final int BUDGET = NetSurvey.MOST_CELLS;
+record OneRound(Question question) implements Approach {
+  private static final int BUDGET = NetSurvey.MOST_CELLS;
 
-  private OneRound() {}
-
-  /// Empty if no net within the budget is fine enough for the factor.
-  static Optional<Assessment> assess(Problem problem, double factor, Cut cut) {
+  @Override
+  public Assessment assess(Cut cut) {
+    int k = question.k();
+    double factor = question.guaranteedFactor();
     var nets = new Nets(cut);
-    Sample net = nets.sample(0, 4 * problem.k() + 1_024);
+    Sample net = nets.sample(0, 4 * k + 1_024);
     while (true) {
-      Points picks = FarthestFirst.traverse(net.points(), problem.k() + 1);
-      Points sites = Draft.firstOf(picks, problem.k());
-      Certificate witnesses = Witnesses.of(picks, problem.k());
+      Points picks = FarthestFirst.traverse(net.points(), k + 1);
+      Points sites = Draft.firstOf(picks, k);
+      Certificate witnesses = Witnesses.of(picks, k);
       double radius = Rounding.radiusUp(gap(picks, sites) + net.error());
       if (Rounding.factorUp(radius, witnesses.lowerBound()) <= factor) {
-        return Optional.of(new Assessment(cut.coverage(), sites, radius, witnesses, null));
+        return new Assessment(cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0);
       }
       Sample finer =
           nets.sample(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);
       if (finer.error() >= net.error()) {
-        return Optional.empty();
+        throw new UnanswerableException(
+            "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
+                .formatted(question.epsilon(), BUDGET));
       }
       net = finer;
     }

@@ -33,15 +33,25 @@ public record Planner(
 
   /// @param deadline the question's seconds, counted from when it was asked
   /// @param earlier a plan to start from, unless the question wants a fresh one
+  /// @throws IllegalArgumentException if the question names another space or an unknown partition
   public Outcome answer(
       Question question, Deadline deadline, @Nullable Plan earlier, Consumer<Progress> progress) {
+    question.requireSuits(drops.space(), drops.partitions());
     boolean warm =
         earlier != null
-            && !question.fresh()
-            && !question.oneRound()
+            && question.startsWarm()
             && earlier.space() == drops.space()
-            && earlier.question().k() == question.k()
-            && earlier.question().siting().equals(question.siting());
-    return new Proceedings(this, question, deadline, warm ? earlier : null, progress).conclude();
+            && earlier.question().sharesSubjectWith(question);
+    return new Proceedings(
+            within(question.scope()), question, deadline, warm ? earlier : null, progress)
+        .conclude();
+  }
+
+  /// The remembered nets are of all the drops, so a narrower scope neither reads nor adds to them.
+  private Planner within(Scope scope) {
+    return scope.equals(Scope.EVERYTHING)
+        ? this
+        : new Planner(
+            ScopedDrops.of(drops, scope), publisher, new NetMemory(), heapBytes, calendar, seed);
   }
 }

@@ -1,11 +1,13 @@
 package depot.plan;
 
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Cut.UnreachableException;
 import depot.search.Deadline;
 import depot.search.Problem;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +30,11 @@ final class Proceedings {
 
   private final Planner planner;
   private final Question question;
-  private final Problem problem;
   private final @Nullable Plan earlier;
   private final Deadline limit;
   private final Attendance attendance;
   private final Stopwatch stopwatch;
-  private final Inquiry inquiry;
+  private final Approach approach;
   private boolean searched;
   private @Nullable Assessment assessment;
 
@@ -45,12 +46,27 @@ final class Proceedings {
       Consumer<Progress> progress) {
     this.planner = planner;
     this.question = question;
-    this.problem = new Problem(planner.drops().space(), question.k(), question.siting());
     this.earlier = earlier;
     this.limit = deadline.extendedBy(LENIENCE_SECONDS);
     this.attendance = new Attendance(planner.drops(), question.allowPartial(), limit);
     this.stopwatch = new Stopwatch(planner.drops(), deadline);
-    this.inquiry = new Inquiry(question, problem, earlier, deadline, stopwatch, progress, planner);
+    this.approach = approach(deadline, progress);
+  }
+
+  private Approach approach(Deadline deadline, Consumer<Progress> progress) {
+    Space space = planner.drops().space();
+    Points fixed = question.fixedIn(space);
+    return switch (question.kind()) {
+      case PLAN -> {
+        if (question.oneRound()) {
+          yield new OneRound(question);
+        }
+        Problem problem = question.problem(space, question.k());
+        yield new Inquiry(question, problem, earlier, deadline, stopwatch, progress, planner);
+      }
+      case FEWEST -> new Fewest(question, deadline, planner, stopwatch, progress);
+      case SCORE -> cut -> Assessment.exact(cut, fixed, Certificate.none(space), cut.tally(fixed));
+    };
   }
 
   Outcome conclude() {
@@ -81,11 +97,18 @@ final class Proceedings {
 
   private Outcome attempt(Cut cut, Issue first, double pinSeconds) {
     try {
-      if (question.seconds() == 0 || question.oneRound()) {
+      if (cut.inArea().drops() == 0) {
+        return new Outcome.Unanswerable(
+            "within and exclude leave out all %s drops; a GeoJSON position is [longitude, latitude]"
+                .formatted(cut.coverage().drops()));
+      }
+      if (question.seconds() == 0
+          || question.kind() == Question.Kind.SCORE
+          || question.oneRound()) {
         return issueUnsearched(cut, first);
       }
       if (!searched) {
-        inquiry.search(cut, pinSeconds);
+        approach.search(cut, pinSeconds);
         searched = true;
       }
       return inTurn(this::issueOnNewCut);
@@ -96,6 +119,9 @@ final class Proceedings {
           attendance.noteSilent(unreachable.partitions);
           return unavailable(unreachable.partitions);
         }
+        if (cause instanceof Approach.UnanswerableException) {
+          return new Outcome.Unanswerable(String.valueOf(cause.getMessage()));
+        }
       }
       throw failure;
     }
@@ -104,10 +130,7 @@ final class Proceedings {
   /// With no search to wait for, the first cut serves as the final one, and is audited before the
   /// turn. Only if it has aged or been overtaken by then is there a second.
   private Outcome issueUnsearched(Cut cut, Issue first) {
-    Assessment assessed = assess(cut).orElse(null);
-    if (assessed == null) {
-      return beyondOneRound();
-    }
+    Assessment assessed = assess(cut);
     stopwatch.charge("issue");
     return inTurn(turn ->
         publish(turn, first, cut, assessed) instanceof Outcome.Issued issued
@@ -132,9 +155,9 @@ final class Proceedings {
     if (!attendance.suffices(cut)) {
       return unavailable(cut.missing());
     }
-    Optional<Assessment> assessed = assess(cut);
+    Assessment assessed = assess(cut);
     stopwatch.charge("issue");
-    return assessed.isEmpty() ? beyondOneRound() : publish(turn, issue, cut, assessed.get());
+    return publish(turn, issue, cut, assessed);
   }
 
   private Issue beginIssue() {
@@ -151,14 +174,11 @@ final class Proceedings {
   }
 
   /// A cut that has not moved since the last attempt needs no second audit.
-  private Optional<Assessment> assess(Cut cut) {
+  private Assessment assess(Cut cut) {
     if (assessment == null || !assessment.coverage().equals(cut.coverage())) {
-      assessment =
-          question.oneRound()
-              ? OneRound.assess(problem, question.guaranteedFactor(), cut).orElse(null)
-              : inquiry.assess(cut);
+      assessment = approach.assess(cut);
     }
-    return Optional.ofNullable(assessment);
+    return assessment;
   }
 
   private Plan plan(Instant issuedAt, Cut cut, Assessment assessed) {
@@ -167,17 +187,17 @@ final class Proceedings {
             0,
             issuedAt,
             question,
-            cut.coverage(),
+            assessed.inArea(),
             cut.missing(),
             assessed.sites(),
             assessed.radius(),
             assessed.certificate(),
             assessed.service(),
             earlier == null ? null : assessed.movementFrom(earlier),
-            stopwatch.steps());
-    if (plan.factor() > question.guaranteedFactor()
-        || plan.lowerBound() > plan.radius()
-        || plan.sites().size() > question.k()) {
+            stopwatch.steps(),
+            assessed.leftOut(),
+            assessed.leastSites());
+    if (!keepsItsPromises(plan)) {
       throw new IllegalStateException(
           "%s sites for k = %s, with radius %s and bound %s"
               .formatted(plan.sites().size(), question.k(), plan.radius(), plan.lowerBound()));
@@ -185,10 +205,16 @@ final class Proceedings {
     return plan;
   }
 
-  private Outcome beyondOneRound() {
-    return new Outcome.Unanswerable(
-        "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
-            .formatted(question.epsilon(), OneRound.BUDGET));
+  private boolean keepsItsPromises(Plan plan) {
+    int added = plan.sites().size() - plan.fixedSites();
+    return switch (question.kind()) {
+      case PLAN ->
+          plan.factor() <= question.guaranteedFactor()
+              && plan.lowerBound() <= plan.radius()
+              && added <= question.k();
+      case FEWEST -> plan.radius() <= question.radius() * (1 + 1e-6) && plan.leastSites() <= added;
+      case SCORE -> added == 0;
+    };
   }
 
   private static Outcome unavailable(List<Integer> missing) {

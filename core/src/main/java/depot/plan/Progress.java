@@ -3,7 +3,15 @@ package depot.plan;
 import depot.geometry.Rounding;
 
 /// The best that a planner has so far.
-public record Progress(double seconds, double radius, double lowerBound) {
+///
+/// @param sites if the fewest for a radius are sought, how many reach it; otherwise 0
+/// @param leastSites and how many are proved to be needed
+public record Progress(
+    double seconds, double radius, double lowerBound, int sites, int leastSites) {
+  public Progress(double seconds, double radius, double lowerBound) {
+    this(seconds, radius, lowerBound, 0, 0);
+  }
+
   public double factor() {
     return Rounding.factorUp(radius, lowerBound);
   }

@@ -8,11 +8,13 @@ import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Sampler;
 import depot.solver.RadiusSearch;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /// The two anytime searches side by side: one shrinks the radius, the other raises the bound.
 final class Searches {
+  /// A factor that only rounding keeps from 1, as when one drop is far from every candidate.
+  private static final double SETTLED = 1 + 1e-6;
+
   private final Cut cut;
   private final Sampler nets;
   private final double goal;
@@ -20,7 +22,6 @@ final class Searches {
   private final Consumer<Progress> progress;
   private volatile Draft best;
   private volatile double radius;
-  private volatile boolean failed;
 
   /// @param radius the audited radius of the draft's sites
   /// @param goal the factor at which both searches stop
@@ -46,46 +47,28 @@ final class Searches {
 
   void run(Effort effort) {
     report();
-    Deadline deadline = effort.deadline().orWhen(() -> failed || best.keeps(goal, radius));
-    if (effort.threads() == 1) {
-      shrinkRadius(new Effort(1, deadline.fromNow(deadline.secondsLeft() / 2), effort.seed()));
-      raiseBound(new Effort(1, deadline.fromNow(deadline.secondsLeft()), effort.seed()));
-      return;
-    }
-    int forBound = effort.threads() / 2;
-    var bound = start("bound", () -> raiseBound(new Effort(forBound, deadline, effort.seed())));
-    var sites =
-        start(
-            "sites",
-            () -> shrinkRadius(new Effort(effort.threads() - forBound, deadline, effort.seed())));
-    CompletableFuture.allOf(bound, sites).join();
-  }
-
-  private CompletableFuture<Void> start(String name, Runnable search) {
-    return CompletableFuture.runAsync(
-            search, Thread.ofPlatform().daemon().name("search-" + name)::start)
-        .whenComplete((_, failure) -> {
-          if (failure != null) {
-            failed = true;
-          }
-        });
+    Deadline deadline = effort.deadline().orWhen(() -> best.keeps(Math.max(goal, SETTLED), radius));
+    SideBySide.run(
+        new Effort(effort.threads(), deadline, effort.seed()),
+        this::shrinkRadius,
+        this::raiseBound);
   }
 
   void shrinkRadius(Effort effort) {
     Draft start = best;
-    if (!effort.deadline().passed()) {
+    if (!effort.deadline().passed() && !start.sites().isEmpty() && !start.keeps(SETTLED, radius)) {
       RadiusSearch.improve(
           start.problem(),
           new Layout(start.sites(), radius),
           start.seasoned(),
           nets,
-          cut,
+          cut.beside(start.problem().fixed()),
           effort,
           this::offer);
     }
   }
 
-  private void raiseBound(Effort effort) {
+  void raiseBound(Effort effort) {
     if (!effort.deadline().passed()) {
       BoundSearch.improve(
           best.problem(), best.certificate(), () -> radius, nets, effort, this::offer);

@@ -31,6 +31,11 @@ public interface Survey<R> {
     return SurveyFormat.decode(bytes);
   }
 
+  /// Whether its result is a summary of the drops.
+  default boolean summarises() {
+    return false;
+  }
+
   default Covered<R> none() {
     return new Covered<>(Coverage.NONE, nothing());
   }

@@ -22,7 +22,7 @@ import java.util.function.Function;
 /// The bytes of surveys and their results, little-endian.
 ///
 /// ```
-/// survey   = version:1 kind:1 space:1 (net | audit | rollCall)
+/// survey   = version:1 kind:1 space:1 (net | audit | rollCall | census | area)
 /// net      = level:4 budget:4 from to (partition:4 version:8 drops:8)*
 ///   from, to = count:1 point?
 ///   result = level:4 exhaustive:1 segment
@@ -31,13 +31,19 @@ import java.util.function.Function;
 ///   result = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
 /// rollCall = points
 ///   result = one bit for each point
+/// census   = nothing
+///   result = (partition:4 version:8 drops:8)*
 /// ```
+///
+/// An area is in the [AreaFormat], and its result is that of the survey inside it.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 final class SurveyFormat {
   private static final byte VERSION = 1;
   private static final byte NET = 1;
   private static final byte AUDIT = 2;
   private static final byte ROLL_CALL = 3;
+  private static final byte CENSUS = 4;
+  static final byte AREA = 5;
   private static final byte DENSITY = 9;
   private static final int FINDING_BYTES = 25;
 
@@ -54,9 +60,23 @@ final class SurveyFormat {
       bytes.put((byte) end.size());
       Arrays.stream(end.coordinates()).forEach(bytes::putDouble);
     }
-    known.forEach(
-        entry -> bytes.putInt(entry.partition()).putLong(entry.version()).putLong(entry.drops()));
+    return bytes.put(encode(survey.known())).array();
+  }
+
+  static byte[] encode(CensusSurvey survey) {
+    return header(CENSUS, survey.space(), 0).array();
+  }
+
+  static byte[] encode(Coverage coverage) {
+    ByteBuffer bytes = allocate(20 * coverage.entries().size());
+    for (Coverage.Entry entry : coverage.entries()) {
+      bytes.putInt(entry.partition()).putLong(entry.version()).putLong(entry.drops());
+    }
     return bytes.array();
+  }
+
+  static Coverage decodeCoverage(ByteBuffer source) {
+    return read(source, SurveyFormat::coverage);
   }
 
   static byte[] encode(Audit audit) {
@@ -97,6 +117,8 @@ final class SurveyFormat {
               yield new AuditSurvey(new Audit(points(bytes, space, bytes.remaining()), beyond));
             }
             case ROLL_CALL -> new RollCallSurvey(points(bytes, space, bytes.remaining()));
+            case CENSUS -> new CensusSurvey(space);
+            case AREA -> AreaFormat.decode(bytes, space);
             default -> throw new IllegalArgumentException("no survey is of kind " + kind);
           };
         });
@@ -203,7 +225,7 @@ final class SurveyFormat {
     return new NetSurvey(space, level, budget, coverage(bytes), new Slice(from, to));
   }
 
-  private static Points points(ByteBuffer bytes, Space space, int length) {
+  static Points points(ByteBuffer bytes, Space space, int length) {
     var coordinates = new double[length / Double.BYTES];
     for (int i = 0; i < coordinates.length; i++) {
       coordinates[i] = bytes.getDouble();
@@ -236,7 +258,7 @@ final class SurveyFormat {
     }
   }
 
-  private static ByteBuffer header(byte kind, Space space, int more) {
+  static ByteBuffer header(byte kind, Space space, int more) {
     return allocate(3 + more).put(VERSION).put(kind).put((byte) space.ordinal());
   }
 

@@ -19,4 +19,9 @@ public record Problem(Space space, int k, Siting siting, Points fixed) {
   public Problem(Space space, int k, Siting siting) {
     this(space, k, siting, Points.of(space));
   }
+
+  /// The fixed depots, and then some new sites.
+  public Points network(Points sites) {
+    return fixed.isEmpty() ? sites : fixed.concat(sites);
+  }
 }

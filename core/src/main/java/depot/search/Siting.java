@@ -1,9 +1,11 @@
 package depot.search;
 
 import depot.geometry.KdTree;
+import depot.geometry.Nearest;
 import depot.geometry.Points;
 import depot.geometry.Vectors;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Where a site may stand.
@@ -19,12 +21,15 @@ public sealed interface Siting {
 
   /// The coordinates of one of the candidates, bit for bit.
   final class Among implements Siting {
+    public static final int MOST = 1_000_000;
+
     private final Points candidates;
     private @Nullable KdTree tree;
 
     public Among(Points candidates) {
-      if (candidates.isEmpty()) {
-        throw new IllegalArgumentException("there are no candidate sites to choose among");
+      if (candidates.isEmpty() || candidates.size() > MOST) {
+        throw new IllegalArgumentException(
+            "there must be 1 to %s candidate sites, not %s".formatted(MOST, candidates.size()));
       }
       this.candidates = candidates;
     }
@@ -39,6 +44,17 @@ public sealed interface Siting {
         tree = new KdTree(candidates.embed());
       }
       return tree;
+    }
+
+    public Nearest nearest() {
+      return new Nearest(candidates, tree());
+    }
+
+    /// The candidate nearest to each point.
+    public Points nearestTo(Points points) {
+      Nearest index = nearest();
+      return candidates.select(
+          IntStream.range(0, points.size()).map(point -> index.to(points, point)).toArray());
     }
 
     /// The candidate nearest to each vector.
@@ -57,6 +73,11 @@ public sealed interface Siting {
     @Override
     public int hashCode() {
       return candidates.hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return "Among[%s candidates]".formatted(candidates.size());
     }
   }
 }

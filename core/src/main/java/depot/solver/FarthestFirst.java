@@ -45,37 +45,49 @@ public final class FarthestFirst {
 
   /// The first `count` picks in order, or fewer if there are fewer distinct points.
   public static Points traverse(Points points, int count) {
+    return traverse(points, Points.of(points.space()), count, 0);
+  }
+
+  /// The same after some points that are taken already, and only while a pick is more than `apart`
+  /// from them and from the picks before it.
+  public static Points traverse(Points points, Points taken, int count, double apart) {
     if (points.isEmpty()) {
       return points;
     }
     var traversal = new FarthestFirst(points);
     var picks = new Points.Builder(points.space());
-    for (int next = 0;
-        picks.size() < count && traversal.squares[next] > 0;
+    Vectors takenVectors = taken.embed();
+    for (int one = 0; one < taken.size(); one++) {
+      traversal.approach(1, taken, takenVectors, one);
+    }
+    // Rounded up, so that chords which pass it are truly that far apart.
+    double floor = Math.pow(points.space().toChord(apart) * (1 + 1e-7), 2);
+    for (int next = taken.isEmpty() ? 0 : traversal.farthestUnder[1];
+        picks.size() < count && traversal.squares[next] > floor;
         next = traversal.farthestUnder[1]) {
       picks.add(points, next);
-      traversal.approach(1, next);
+      traversal.approach(1, points, traversal.vectors, next);
     }
     return picks.build();
   }
 
-  private void approach(int node, int pick) {
-    if (squaredGap(node, pick) >= squares[farthestUnder[node]]) {
+  private void approach(int node, Points picks, Vectors pickVectors, int pick) {
+    if (squaredGap(node, pickVectors, pick) >= squares[farthestUnder[node]]) {
       return;
     }
     if (node < runs) {
-      approach(2 * node, pick);
-      approach(2 * node + 1, pick);
+      approach(2 * node, picks, pickVectors, pick);
+      approach(2 * node + 1, picks, pickVectors, pick);
       farthestUnder[node] = farther(farthestUnder[2 * node], farthestUnder[2 * node + 1]);
       return;
     }
     double[] coordinates = points.coordinates();
     int farthest = (node - runs) * RUN;
     for (int point = farthest, end = Math.min(point + RUN, squares.length); point < end; point++) {
-      double square = vectors.squaredChord(point, vectors.values(), vectors.offset(pick));
+      double square = vectors.squaredChord(point, pickVectors.values(), pickVectors.offset(pick));
       square =
           space.sharpen(
-              square, coordinates, points.offset(point), coordinates, points.offset(pick));
+              square, coordinates, points.offset(point), picks.coordinates(), picks.offset(pick));
       squares[point] = Math.min(squares[point], square);
       farthest = farther(farthest, point);
     }
@@ -86,10 +98,10 @@ public final class FarthestFirst {
     return squares[second] > squares[first] ? second : first;
   }
 
-  private double squaredGap(int node, int pick) {
+  private double squaredGap(int node, Vectors pickVectors, int pick) {
     double sum = 0;
     for (int component = 0; component < components; component++) {
-      double value = vectors.values()[pick * components + component];
+      double value = pickVectors.values()[pick * components + component];
       int at = node * components + component;
       double gap = Math.max(low[at] - value, value - high[at]) - 2 * space.embeddingError();
       sum += gap > 0 ? gap * gap : 0;

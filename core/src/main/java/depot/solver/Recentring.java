@@ -29,10 +29,16 @@ public final class Recentring {
   }
 
   public Points improve(Points sites) {
+    return improve(Points.of(space), sites);
+  }
+
+  /// Moves only the sites, which share the points with some fixed depots.
+  public Points improve(Points fixed, Points sites) {
+    Points all = fixed.concat(sites);
     for (int pass = 0; pass < PASSES; pass++) {
-      sites = pass(sites);
+      all = pass(all, fixed.size());
     }
-    return sites;
+    return all.select(IntStream.range(fixed.size(), all.size()).toArray());
   }
 
   /// How far the farthest of the points is from the sites, never too little.
@@ -48,10 +54,10 @@ public final class Recentring {
     return space.toDistance(Math.sqrt(square) + 2 * space.embeddingError());
   }
 
-  private Points pass(Points sites) {
+  private Points pass(Points sites, int fixed) {
     int[][] members = members(sites);
     double[] moved = sites.coordinates().clone();
-    IntStream.range(0, sites.size())
+    IntStream.range(fixed, sites.size())
         .parallel()
         .filter(site -> members[site].length > 1)
         .forEach(site ->

@@ -2,6 +2,7 @@ package depot.verify;
 
 import depot.bound.Certificate;
 import depot.geometry.Points;
+import depot.search.Siting;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -12,6 +13,13 @@ public final class CertificateCheck {
 
   /// Why the certificate does not prove its bound for k sites; empty if it does.
   public static Optional<String> objection(Certificate certificate, int k, int threads) {
+    return objection(certificate, k, Siting.ANYWHERE, threads);
+  }
+
+  /// The same for sites that may stand only where a siting says. For sites at drops, balls centred
+  /// anywhere still count.
+  public static Optional<String> objection(
+      Certificate certificate, int k, Siting siting, int threads) {
     if (certificate.lowerBound() == 0) {
       return Optional.empty();
     }
@@ -28,9 +36,11 @@ public final class CertificateCheck {
     long allowed = (total - 1) / k;
     var weights = Arrays.stream(certificate.weights()).summaryStatistics();
     Optional<Overload> overload =
-        weights.getMax() <= allowed && weights.getMin() > allowed / 2
-            ? closePair(certificate)
-            : new CentreSearch(certificate, allowed).run(threads);
+        siting instanceof Siting.Among among
+            ? new CandidateBalls(certificate, among.candidates()).overload(allowed, threads)
+            : weights.getMax() <= allowed && weights.getMin() > allowed / 2
+                ? closePair(certificate)
+                : new CentreSearch(certificate, allowed).run(threads);
     return overload.map(ball ->
         "the bound %s is not proved: a ball of that radius by the certificate's row %s holds weight %s, which is not less than %s / %s"
             .formatted(

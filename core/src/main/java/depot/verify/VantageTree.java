@@ -59,6 +59,7 @@ final class VantageTree {
     private int query;
     private int excluded;
     private double reach;
+    private boolean shrinks;
     private int[] points = new int[8];
     private double[] chords = new double[8];
     private int found;
@@ -74,6 +75,7 @@ final class VantageTree {
       this.query = query;
       this.excluded = excluded;
       reach = Double.POSITIVE_INFINITY;
+      shrinks = true;
       found = 0;
       visit(0, pointAtSlot.length);
       int kept = 0;
@@ -83,6 +85,17 @@ final class VantageTree {
         }
       }
       return Arrays.copyOf(points, kept);
+    }
+
+    /// Every point whose chord is at most `limit`, and perhaps some that rounding brings within it.
+    int[] within(int query, double limit) {
+      this.query = query;
+      excluded = -1;
+      reach = limit * (1 + Ruler.ROUNDING) + tie;
+      shrinks = false;
+      found = 0;
+      visit(0, pointAtSlot.length);
+      return Arrays.copyOf(points, found);
     }
 
     private void visit(int from, int to) {
@@ -110,7 +123,7 @@ final class VantageTree {
         }
         points[found] = pointAtSlot[slot];
         chords[found++] = chord;
-        reach = Math.min(reach, chord * (1 + Ruler.ROUNDING) + tie);
+        reach = shrinks ? Math.min(reach, chord * (1 + Ruler.ROUNDING) + tie) : reach;
       }
       return chord;
     }

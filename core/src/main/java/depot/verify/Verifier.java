@@ -1,8 +1,10 @@
 package depot.verify;
 
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.Scope;
 import depot.search.Siting;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /// Checks every statement of a plan against the raw drops, which it sees once and does not keep.
 ///
@@ -27,10 +30,14 @@ public final class Verifier {
   private final Ruler ruler;
   private final VantageTree sites;
   private final Set<Integer> missing;
+  private final Set<Integer> only;
+  private final Territory within;
+  private final Territory exclude;
   private final Sought certificateRows;
   private final Sought sitesAtDrops;
   private final Sought farthestDrop;
   private final Map<Integer, Long> dropsByPartition = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> leftOutByPartition = new ConcurrentHashMap<>();
 
   /// One for each thread that has been here at once.
   private final Queue<Tally> idleTallies = new ConcurrentLinkedQueue<>();
@@ -40,11 +47,15 @@ public final class Verifier {
     ruler = new Ruler(plan.space());
     sites = new VantageTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
     missing = Set.copyOf(plan.missing());
+    Scope scope = plan.question().scope();
+    only = Set.copyOf(scope.only());
+    within = new Territory(scope.within());
+    exclude = new Territory(scope.exclude());
     Points none = Points.of(plan.space());
     Plan.Service service = plan.service();
     certificateRows = new Sought(plan.certificate().rows());
     sitesAtDrops =
-        new Sought(plan.question().siting() instanceof Siting.AtDrops ? plan.sites() : none);
+        new Sought(plan.question().siting() instanceof Siting.AtDrops ? plan.newSites() : none);
     farthestDrop =
         new Sought(service == null ? none : Points.of(plan.space(), service.farthestDrop()));
   }
@@ -63,7 +74,8 @@ public final class Verifier {
     accept(partition, places, place -> counts[place]);
   }
 
-  /// @param partitions all that exist, empty or not; the plan must cover each or say it is missing
+  /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
+  ///   it is missing
   /// @param threads for the check of the certificate
   public Verdict finish(Set<Integer> partitions, int threads) {
     var groups = new HashMap<List<Integer>, Tally.Group>();
@@ -81,8 +93,9 @@ public final class Verifier {
         .unmatched()
         .forEach(site ->
             faults.require(
-                false, "the site at %s is not at a covered drop", text(plan.sites(), site)));
-    checkBound(threads, faults);
+                false, "the site at %s is not at a covered drop", text(plan.newSites(), site)));
+    checkRows(faults);
+    new AnswerCheck(plan, threads).report(faults);
     return new Verdict(
         dropsByPartition.values().stream().mapToLong(drops -> drops).sum(), radius, faults.lines());
   }
@@ -97,9 +110,29 @@ public final class Verifier {
           "partition %s is of space %s, but the plan is of space %s"
               .formatted(partition, places.space(), plan.space()));
     }
-    if (missing.contains(partition)) {
+    if (missing.contains(partition) || !isInScope(partition)) {
       return;
     }
+    int[] inArea =
+        IntStream.range(0, places.size()).filter(place -> admits(places, place)).toArray();
+    long kept = IntStream.of(inArea).mapToLong(counts).sum();
+    leftOutByPartition.merge(
+        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept, Long::sum);
+    serve(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
+  }
+
+  private boolean isInScope(int partition) {
+    return only.isEmpty() || only.contains(partition);
+  }
+
+  private boolean admits(Points places, int place) {
+    int xAxis = plan.space() == Space.GEO ? 1 : 0;
+    double x = places.coordinate(place, xAxis);
+    double y = places.coordinate(place, 1 - xAxis);
+    return (within.isEmpty() || within.holds(x, y)) && !exclude.holds(x, y);
+  }
+
+  private void serve(int partition, Points places, IntToLongFunction counts) {
     Tally idle = idleTallies.poll();
     Tally tally = idle == null ? new Tally(plan.sites().size()) : idle;
     VantageTree.Search search = sites.new Search(ruler.vectors(places));
@@ -128,7 +161,7 @@ public final class Verifier {
   }
 
   private void checkCoverage(Set<Integer> partitions, Faults faults) {
-    var unaccounted = new TreeSet<>(partitions);
+    var unaccounted = new TreeSet<>(only.isEmpty() ? partitions : only);
     unaccounted.addAll(dropsByPartition.keySet());
     unaccounted.removeAll(missing);
     for (Coverage.Entry entry : plan.coverage().entries()) {
@@ -143,15 +176,21 @@ public final class Verifier {
           partition,
           seen,
           entry.drops());
+      faults.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
+      long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
+      long stated = plan.leftOut().getOrDefault(partition, 0L);
+      faults.require(
+          leftOut == stated,
+          "partition %s has %s drops left out, not %s",
+          partition,
+          leftOut,
+          stated);
     }
     unaccounted.forEach(partition ->
         faults.require(false, "partition %s is neither covered nor listed as missing", partition));
   }
 
   private void checkRadius(double radius, Faults faults) {
-    int k = plan.question().k();
-    int count = plan.sites().size();
-    faults.require(count >= 1 && count <= k, "there are %s sites for k = %s", count, k);
     faults.require(
         Faults.covers(plan.radius(), radius),
         "the radius is %s, but a drop is %s from its nearest site",
@@ -179,20 +218,12 @@ public final class Verifier {
         distance);
   }
 
-  private void checkBound(int threads, Faults faults) {
-    double guarantee = 2 + plan.question().epsilon();
-    faults.require(
-        plan.radius() <= guarantee * plan.lowerBound() * (1 + Ruler.ROUNDING),
-        "the factor %s is above the guaranteed %s",
-        plan.radius() / plan.lowerBound(),
-        guarantee);
+  private void checkRows(Faults faults) {
     Points rows = plan.certificate().rows();
     certificateRows
         .unmatched()
         .forEach(row ->
             faults.require(
                 false, "the certificate's row %s is not a covered drop", text(rows, row)));
-    CertificateCheck.objection(plan.certificate(), plan.question().k(), threads)
-        .ifPresent(objection -> faults.require(false, "%s", objection));
   }
 }

@@ -27,6 +27,15 @@ public final class BruteForce {
 
   /// The radius of the smallest ball around each subset, by its bits.
   ///
+  /// The same for sites among some candidates.
+  static double optimum(Points points, int k, Points candidates) {
+    return IntStream.range(1, 1 << candidates.size())
+        .filter(set -> Integer.bitCount(set) <= k)
+        .mapToDouble(set -> Shapes.radius(points, subset(candidates, set)))
+        .min()
+        .orElseThrow();
+  }
+
   /// A smallest ball is centred at the circumcentre of at most d+1 of its points.
   public static double[] oneSiteRadii(Points points) {
     var radii = new double[1 << points.size()];

@@ -17,6 +17,7 @@ import depot.verify.Verifier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,8 +27,8 @@ import tools.jackson.databind.node.NullNode;
 record ClusterSource(Connection connection, int threads, Terminal terminal) implements Source {
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
-  public Answer answer(Question question) throws IOException {
-    Outcome outcome = ask(question);
+  public Answer answer(Question question, Consumer<Space> vet) throws IOException {
+    Outcome outcome = ask(question, vet);
     try {
       return new Answer(
           outcome,
@@ -40,8 +41,9 @@ record ClusterSource(Connection connection, int threads, Terminal terminal) impl
     }
   }
 
-  private Outcome ask(Question question) throws IOException {
+  private Outcome ask(Question question, Consumer<Space> vet) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
+    vet.accept(space);
     Plans.Pending pending = new Plans(connection).ask(question);
     try (var _ = new OnInterrupt(pending::withdraw)) {
       return new Outcome.Issued(
@@ -54,7 +56,8 @@ record ClusterSource(Connection connection, int threads, Terminal terminal) impl
   public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
     var client = new PartitionClient(connection);
     int partitions = client.shape().partitions();
-    LongConsumer meter = terminal.meter("Verifying", plan.coverage().drops(), "drops");
+    LongConsumer meter =
+        terminal.meter("Verifying", plan.coverage().drops() + plan.dropsLeftOut(), "drops");
     List<Coverage.Entry> entries =
         plan.coverage().entries().stream()
             .filter(entry -> entry.version() > 0 && entry.partition() < partitions)

@@ -77,7 +77,7 @@ final class DemoCommand implements Callable<Integer> {
       terminal.note("2. Ingesting drops across the United States");
       Generator.ofAll(workload, threads, terminal).sendTo(connection);
       terminal.note("3. Planning");
-      PlanCommand.plan(cluster, question, out, terminal);
+      PlanCommand.deliver(cluster.answer(question, _ -> {}), out, terminal);
       terminal.note("4. Verifying the plan against every drop, with none of the planner's code");
       int exit = VerifyCommand.verify(out, cluster, threads, terminal);
       terminal.result("See the map: " + out.resolve(MapPage.FILE_NAME).toUri());

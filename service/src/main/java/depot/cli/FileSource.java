@@ -13,6 +13,7 @@ import depot.plan.Plan;
 import depot.plan.Planner;
 import depot.plan.Publisher;
 import depot.plan.Question;
+import depot.plan.Scope;
 import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
@@ -27,11 +28,30 @@ import java.util.function.LongConsumer;
 /// Drops in CSV files, one file for each partition.
 record FileSource(DropFiles files, int threads, Terminal terminal) implements Source {
   @Override
-  public Answer answer(Question question) {
+  public Answer answer(Question question, Consumer<Space> vet) {
+    Set<Integer> partitions = files.byPartition().keySet();
+    question.scope().requireAmong(partitions);
+    return within(question.scope())
+        .plan(question, vet.andThen(space -> question.requireSuits(space, partitions)));
+  }
+
+  /// The other files need not be read.
+  private FileSource within(Scope scope) {
+    var wanted = new TreeMap<>(files.byPartition());
+    wanted.keySet().retainAll(Set.copyOf(scope.only()));
+    return wanted.isEmpty() ? this : new FileSource(new DropFiles(wanted), threads, terminal);
+  }
+
+  private Answer plan(Question question, Consumer<Space> vet) {
     var piles = new TreeMap<Integer, Pile>();
     files.byPartition().keySet().forEach(partition -> piles.put(partition, new Pile()));
     Space space =
-        read("Reading", chunk -> requireNonNull(piles.get(chunk.partition())).add(chunk.drops()));
+        read(
+            "Reading",
+            chunk -> {
+              vet.accept(chunk.drops().space());
+              requireNonNull(piles.get(chunk.partition())).add(chunk.drops());
+            });
     try (var pool = new ForkJoinPool(threads)) {
       List<Holding> holdings =
           pool.submit(() ->
@@ -56,7 +76,8 @@ record FileSource(DropFiles files, int threads, Terminal terminal) implements So
 
   @Override
   public Set<Integer> feed(Plan plan, Verifier verifier) {
-    read("Verifying", chunk -> verifier.accept(chunk.partition(), chunk.drops()));
+    within(plan.question().scope())
+        .read("Verifying", chunk -> verifier.accept(chunk.partition(), chunk.drops()));
     return files.byPartition().keySet();
   }
 

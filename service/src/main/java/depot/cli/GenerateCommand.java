@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -80,7 +79,8 @@ final class GenerateCommand implements Callable<Integer> {
       var generator =
           only.isEmpty()
               ? Generator.ofAll(workload, threads.here(), terminal)
-              : new Generator(workload, chosen(), threads.here(), terminal);
+              : new Generator(
+                  workload, PartitionRanges.parse(only, partitions), threads.here(), terminal);
       if (out != null && cluster == null) {
         generator.writeTo(out);
       } else if (out == null && cluster != null) {
@@ -96,22 +96,5 @@ final class GenerateCommand implements Callable<Integer> {
               terminal.result("The best radius for k = %s is %s".formatted(workload.k(), best)));
     }
     return Exit.DONE;
-  }
-
-  private List<Integer> chosen() {
-    return only.stream().flatMapToInt(this::range).distinct().boxed().toList();
-  }
-
-  private IntStream range(String text) {
-    if (text.matches("\\d{1,9}(-\\d{1,9})?")) {
-      String[] ends = text.split("-", -1);
-      int first = Integer.parseInt(ends[0]);
-      int last = Integer.parseInt(ends[ends.length - 1]);
-      if (first <= last && last < partitions) {
-        return IntStream.rangeClosed(first, last);
-      }
-    }
-    throw new IllegalArgumentException(
-        "--only needs partitions or ranges within 0-%s, not '%s'".formatted(partitions - 1, text));
   }
 }

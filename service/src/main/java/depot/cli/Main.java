@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DemoCommand.class,
       PlanCommand.class,
+      ScoreCommand.class,
       VerifyCommand.class,
       GenerateCommand.class,
       IngestCommand.class,

@@ -1,17 +1,20 @@
 package depot.cli;
 
 import depot.client.format.BadInputException;
+import depot.client.format.Length;
 import depot.client.format.PlanFiles;
-import depot.client.format.QuestionJson;
 import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.search.Siting;
 import depot.web.MapPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -43,8 +46,20 @@ final class PlanCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
-  @Option(names = "-k", required = true, paramLabel = "K", description = "How many sites.")
-  private int k;
+  @Option(names = "-k", paramLabel = "K", description = "How many sites.")
+  private @Nullable Integer k;
+
+  @Option(
+      names = "--radius",
+      paramLabel = "LENGTH",
+      description = "In place of -k: the fewest sites that reach this, such as 30km, 500m or 12mi.")
+  private @Nullable String radius;
+
+  @Option(
+      names = "--fixed",
+      paramLabel = "FILE",
+      description = "CSV of the depots that exist already. They stay, and the sites are added.")
+  private @Nullable Path fixed;
 
   @Option(
       names = "--out",
@@ -70,9 +85,14 @@ final class PlanCommand implements Callable<Integer> {
 
   @Option(
       names = "--sites",
-      paramLabel = "anywhere|drops",
-      description = "Where a site may stand (default: anywhere).")
+      paramLabel = "anywhere|drops|FILE",
+      description = {
+        "Where a site may stand (default: anywhere).",
+        "A CSV file lists up to a million candidates; the factor kept is then 3+epsilon."
+      })
   private String sites = "anywhere";
+
+  @Mixin private ScopeOptions scope;
 
   @Option(
       names = "--allow-partial",
@@ -96,41 +116,72 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if ((k == null) == (radius == null)) {
+      throw new IllegalArgumentException("give either -k=K or --radius=LENGTH");
+    }
+    if (k != null && k == 0) {
+      throw new IllegalArgumentException(
+          "k must be from 1 to %s, not 0; 'depot score' adds no sites"
+              .formatted(Question.MOST_SITES));
+    }
+    Optional<Length> reach = Optional.ofNullable(radius).map(Length::parse);
     var question =
         new Question(
-            k,
+            k == null ? 0 : k,
             seconds,
             factor,
             epsilon,
-            QuestionJson.siting(sites),
+            siting(),
             allowPartial,
             fresh,
             oneRound,
             threads.asked(),
-            name);
+            name,
+            fixed == null ? null : Inputs.sites(fixed, Question.MOST_SITES),
+            reach.map(Length::value).orElse(0.0),
+            scope.scope());
     requireRoom(out);
     try (Terminal terminal = Terminal.of(spec);
         Source source = Source.of(files, cluster, threads.here(), terminal)) {
-      Plan plan = plan(source, question, out, terminal);
-      return plan.complete() ? Exit.DONE : Exit.PARTIAL;
+      return deliver(
+          source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
+          out,
+          terminal);
     }
   }
 
-  /// Asks, writes the plan's files and describes it.
-  static Plan plan(Source source, Question question, Path out, Terminal terminal)
+  private Siting siting() {
+    return switch (sites) {
+      case "anywhere" -> Siting.ANYWHERE;
+      case "drops" -> Siting.AT_DROPS;
+      case String file when Files.exists(Path.of(file)) ->
+          new Siting.Among(Inputs.sites(Path.of(file), Siting.Among.MOST));
+      default ->
+          throw new IllegalArgumentException(
+              "sites must be anywhere or drops, or a CSV file that exists, not '%s'"
+                  .formatted(sites));
+    };
+  }
+
+  /// Describes the plan, and writes its files if there is a directory for them.
+  ///
+  /// @return the exit code
+  static int deliver(Source.Answer answer, @Nullable Path out, Terminal terminal)
       throws IOException {
-    Source.Answer answer = source.answer(question);
     Plan plan =
         switch (answer.outcome()) {
           case Outcome.Issued(Plan issued) -> issued;
           case Outcome.Unavailable(String reason, _) -> throw new IOException(reason);
           case Outcome.Unanswerable(String reason) -> throw new IOException("refused: " + reason);
         };
-    PlanFiles.write(
-        plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
-    Wording.of(plan).forEach(terminal::result);
-    terminal.result("Plan %s is in %s".formatted(plan.id(), out));
-    return plan;
+    List<String> lines = new ArrayList<>(Wording.of(plan));
+    if (out != null) {
+      PlanFiles.write(
+          plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
+      lines.add("Plan %s is in %s".formatted(plan.id(), out));
+    }
+    lines.forEach(terminal::result);
+    return plan.complete() ? Exit.DONE : Exit.PARTIAL;
   }
 
   /// Finds out before the wait, and without making it, whether the directory can be written.

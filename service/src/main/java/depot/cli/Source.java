@@ -1,6 +1,7 @@
 package depot.cli;
 
 import depot.client.format.DropFiles;
+import depot.geometry.Space;
 import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -29,7 +31,8 @@ sealed interface Source extends AutoCloseable permits FileSource, ClusterSource 
   /// @param density the drops as the map draws them, or a null node if that could not be had
   record Answer(Outcome outcome, JsonNode density) {}
 
-  Answer answer(Question question) throws IOException;
+  /// @param vet sees the drops' space as soon as it is known, and may throw
+  Answer answer(Question question, Consumer<Space> vet) throws IOException;
 
   /// Shows the verifier every drop that a plan should cover, and returns all the partitions.
   Set<Integer> feed(Plan plan, Verifier verifier) throws IOException;

@@ -77,16 +77,32 @@ final class VerifyCommand implements Callable<Integer> {
       return reject(faults, terminal);
     }
     terminal.result(
-        "Verified: each of %s is within %s of a site, and no %s can do better than %s"
+        "Verified: each of %s is within %s of a site%s"
             .formatted(
                 Wording.count(verdict.drops(), "drop"),
                 Wording.radius(plan.space(), plan.radius()),
-                Wording.count(plan.question().k(), "site"),
-                Wording.bound(plan.space(), plan.lowerBound())));
+                proved(plan)));
+    Wording.scope(plan).forEach(terminal::result);
     if (!plan.complete()) {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
     }
     return Exit.DONE;
+  }
+
+  private static String proved(Plan plan) {
+    return switch (plan.question().kind()) {
+      case PLAN ->
+          ", and no %s can do better than %s"
+              .formatted(
+                  Wording.added(plan, plan.k()), Wording.bound(plan.space(), plan.lowerBound()));
+      case FEWEST ->
+          ", by %s, and it takes at least %s to reach %s"
+              .formatted(
+                  Wording.added(plan, plan.k()),
+                  plan.leastSites(),
+                  Wording.radius(plan.space(), plan.question().radius()));
+      case SCORE -> "";
+    };
   }
 
   private static int reject(List<String> faults, Terminal terminal) {

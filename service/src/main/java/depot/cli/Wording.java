@@ -3,6 +3,10 @@ package depot.cli;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Progress;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.plan.Suspect;
+import depot.search.Siting;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -22,10 +26,11 @@ final class Wording {
     if (!plan.complete()) {
       lines.add("PARTIAL: this plan leaves out the partitions " + plan.missing());
     }
+    lines.addAll(scope(plan));
     lines.add(
         "%s for %s in %s"
             .formatted(
-                count(plan.sites().size(), "site"),
+                sites(plan),
                 count(plan.coverage().drops(), "drop"),
                 count(plan.coverage().entries().size(), "partition")));
     Plan.Service service = plan.service();
@@ -35,12 +40,7 @@ final class Wording {
             : "to the drop at %s in partition %s"
                 .formatted(Arrays.toString(service.farthestDrop()), service.farthestPartition());
     lines.add("  radius       %-12s %s".formatted(radius(plan.space(), plan.radius()), farthest));
-    lines.add(
-        "  lower bound  %-12s no plan does better, by a certificate of %s"
-            .formatted(
-                bound(plan.space(), plan.lowerBound()),
-                count(plan.certificate().rows().size(), "drop")));
-    lines.add("  factor       " + shorten(plan.factor(), RoundingMode.UP));
+    lines.addAll(proof(plan));
     Plan.Movement movement = plan.movement();
     if (movement != null) {
       lines.add(
@@ -50,10 +50,84 @@ final class Wording {
                   movement.fromPlan(),
                   radius(plan.space(), movement.farthestDistance())));
     }
+    lines.addAll(suspects(plan));
     return lines;
   }
 
+  /// What the question left out, if anything.
+  static List<String> scope(Plan plan) {
+    var lines = new ArrayList<String>();
+    Scope scope = plan.question().scope();
+    if (!scope.hasAllPartitions()) {
+      lines.add("ONLY the partitions " + scope.only());
+    }
+    if (scope.hasArea()) {
+      lines.add(
+          "LEFT OUT by the polygons: %s in %s"
+              .formatted(
+                  count(plan.dropsLeftOut(), "drop"), count(plan.leftOut().size(), "partition")));
+    }
+    return lines;
+  }
+
+  /// A number of sites such as the question may add.
+  static String added(Plan plan, int sites) {
+    String kind = plan.question().siting() instanceof Siting.Among ? "candidate site" : "site";
+    return count(sites, plan.fixedSites() > 0 ? "new " + kind : kind);
+  }
+
+  private static String sites(Plan plan) {
+    String added = added(plan, plan.sites().size() - plan.fixedSites());
+    if (plan.question().kind() == Question.Kind.SCORE) {
+      return count(plan.fixedSites(), "given site");
+    }
+    return plan.fixedSites() == 0
+        ? added
+        : count(plan.fixedSites(), "fixed depot") + " and " + added;
+  }
+
+  private static List<String> proof(Plan plan) {
+    String rows = count(plan.certificate().rows().size(), "drop");
+    return switch (plan.question().kind()) {
+      case PLAN ->
+          List.of(
+              "  lower bound  %-12s no plan does better, by a certificate of %s"
+                  .formatted(bound(plan.space(), plan.lowerBound()), rows),
+              "  factor       " + shorten(plan.factor(), RoundingMode.UP));
+      case FEWEST ->
+          List.of(
+              "  lower bound  %-12s no fewer reach %s, by a certificate of %s"
+                  .formatted(
+                      count(plan.leastSites(), "site"),
+                      radius(plan.space(), plan.question().radius()),
+                      rows));
+      case SCORE -> List.of();
+    };
+  }
+
+  private static List<String> suspects(Plan plan) {
+    List<Suspect> suspects = Suspect.of(plan);
+    if (suspects.isEmpty()) {
+      return List.of();
+    }
+    Suspect worst = suspects.getFirst();
+    return List.of(
+        "  suspects     %-12s far from the rest, such as %s for %s; bad geocodes? See --within"
+            .formatted(
+                count(suspects.size(), "site"),
+                Arrays.toString(plan.sites().at(worst.site())),
+                count(worst.drops(), "drop")));
+  }
+
   static String of(Space space, Progress progress) {
+    if (progress.sites() > 0) {
+      return String.format(
+          Locale.ROOT,
+          "Planning %.1f s: %s, lower bound %,d",
+          progress.seconds(),
+          count(progress.sites(), "site"),
+          progress.leastSites());
+    }
     return String.format(
         Locale.ROOT,
         "Planning %.1f s: radius %s, lower bound %s, factor %s",

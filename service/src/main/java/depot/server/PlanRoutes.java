@@ -1,6 +1,7 @@
 package depot.server;
 
 import depot.client.format.CertificateCsv;
+import depot.client.format.DropCsv;
 import depot.client.format.PlanJson;
 import depot.client.format.SiteFormats;
 import depot.cluster.archive.Archive;
@@ -11,6 +12,7 @@ import depot.cluster.archive.Listing;
 import depot.geometry.Rounding;
 import depot.geometry.Space;
 import depot.plan.Plan;
+import depot.search.Siting;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -22,8 +24,8 @@ final class PlanRoutes {
   private static final int USUAL_PAGE = 100;
   private static final int LARGEST_PAGE = 1_000;
 
-  /// About the most heap that a site takes while its plan is read and written.
-  private static final long BYTES_FOR_A_SITE = 1_000;
+  /// About the most heap that a plan takes while it is read and written, as a multiple of its JSON.
+  private static final long PLAN_SWELL = 12;
 
   /// The same for a certificate, as a multiple of its size in the archive.
   private static final long CERTIFICATE_SWELL = 8;
@@ -41,6 +43,7 @@ final class PlanRoutes {
         .get("/v1/plans/latest", orUnavailable(this::latest))
         .get("/v1/plans/{id}", orUnavailable(call -> show(find(call))))
         .get("/v1/plans/{id}/certificate.csv", orUnavailable(this::certificate))
+        .get("/v1/plans/{id}/candidate-sites.csv", orUnavailable(this::candidates))
         .get(
             "/v1/plans/{id}/sites.csv",
             orUnavailable(call -> render(find(call), PlanRoutes::sites)))
@@ -102,10 +105,22 @@ final class PlanRoutes {
         () -> Reply.of(200, "text/csv", CertificateCsv.write(archive.read(listing).certificate())));
   }
 
+  private Reply candidates(Call call) throws Exception {
+    Listing listing = find(call);
+    return budget.spend(
+        CERTIFICATE_SWELL * listing.header().bodyBytes(),
+        () -> {
+          if (archive.read(listing).question().siting() instanceof Siting.Among among) {
+            return Reply.of(200, "text/csv", DropCsv.write(among.candidates()));
+          }
+          throw new ProblemException(404, "plan %s had no candidate sites".formatted(listing.id()));
+        });
+  }
+
   /// Answers from a plan's sites, within the budget.
   private Reply render(Listing listing, Function<Plan, Reply> form) throws Exception {
     return budget.spend(
-        BYTES_FOR_A_SITE * listing.header().k(),
+        PLAN_SWELL * listing.header().frontBytes(),
         () -> form.apply(archive.readWithoutRows(listing)));
   }
 
@@ -121,7 +136,7 @@ final class PlanRoutes {
   }
 
   private Reply show(Listing listing) throws Exception {
-    return budget.spend(BYTES_FOR_A_SITE * listing.header().k(), () -> json(200, listing));
+    return budget.spend(PLAN_SWELL * listing.header().frontBytes(), () -> json(200, listing));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
@@ -153,14 +168,22 @@ final class PlanRoutes {
     if (header.name() != null) {
       tree.put("name", header.name());
     }
-    return tree.put("superseded", listing.superseded())
+    tree.put("superseded", listing.superseded())
         .put("issuedAt", header.issuedAt().toString())
+        .put("kind", PlanJson.word(header.kind()))
         .put("k", header.k())
+        .put("allPartitions", !header.scoped())
         .put("complete", header.complete())
         .put("drops", header.drops())
-        .put("radius", header.radius())
-        .put("lowerBound", header.lowerBound())
-        .put("factor", Rounding.factorUp(header.radius(), header.lowerBound()));
+        .put("leftOut", header.leftOut())
+        .put("radius", header.radius());
+    return switch (header.kind()) {
+      case PLAN ->
+          tree.put("lowerBound", header.lowerBound())
+              .put("factor", Rounding.factorUp(header.radius(), header.lowerBound()));
+      case FEWEST -> tree.put("leastSites", header.leastSites());
+      case SCORE -> tree;
+    };
   }
 
   private static Optional<Long> number(Call call, String name, long least, long most) {

@@ -77,7 +77,7 @@ final class Planning implements AutoCloseable {
     var plans = new PlanRoutes(archive);
     plans.addTo(router);
     new MapRoutes(tree::drops, System::nanoTime).addTo(router);
-    new RequestRoutes(requests, plans, UUID::randomUUID).addTo(router);
+    new RequestRoutes(requests, plans, tree.drops(), UUID::randomUUID).addTo(router);
   }
 
   /// @throws ProblemException 503 if the archive cannot yet do without the node
@@ -107,8 +107,7 @@ final class Planning implements AutoCloseable {
       Deadline deadline,
       long heapBytes,
       Consumer<Progress> progress) {
-    Plan earlier =
-        question.fresh() || question.oneRound() ? null : archive.earlier(question).orElse(null);
+    Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
     Publication publication = archive.publisherFor(request);
     var planner =
         new Planner(

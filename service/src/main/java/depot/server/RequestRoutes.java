@@ -8,6 +8,7 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.Listing;
 import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
+import depot.plan.Drops;
 import depot.plan.Progress;
 import depot.plan.Question;
 import java.util.Locale;
@@ -17,8 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /// Asking for a plan, and following a request that was left to run.
-record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomIds) {
-  private static final int LARGEST_QUESTION_BYTES = 64 << 10;
+record RequestRoutes(Requests requests, PlanRoutes plans, Drops drops, Supplier<UUID> randomIds) {
 
   void addTo(Router router) {
     router
@@ -58,9 +58,12 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
     return Reply.of(204, "text/plain", new byte[0]);
   }
 
-  private static Question question(Call call) {
+  private Question question(Call call) {
     try {
-      return QuestionJson.read(call.body(LARGEST_QUESTION_BYTES));
+      Question question =
+          QuestionJson.read(call.body(Requests.LARGEST_QUESTION_BYTES), drops.space());
+      question.requireSuits(drops.space(), drops.partitions());
+      return question;
     } catch (IllegalArgumentException e) {
       throw new ProblemException(400, String.valueOf(e.getMessage()));
     }
@@ -85,6 +88,9 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Supplier<UUID> randomI
         if (progress != null && Double.isFinite(progress.factor())) {
           tree.put("seconds", progress.seconds()).put("radius", progress.radius());
           tree.put("lowerBound", progress.lowerBound()).put("factor", progress.factor());
+        } else if (progress != null && progress.sites() > 0) {
+          tree.put("seconds", progress.seconds()).put("radius", progress.radius());
+          tree.put("k", progress.sites()).put("leastSites", progress.leastSites());
         }
       }
       case RequestState.Refusal _ -> throw refusal(state);

@@ -54,6 +54,7 @@ class ApiIT {
     callPlans();
     callArchive();
     callRequests();
+    callOtherQuestions();
     callOperations();
     assertThat(uncalled).isEmpty();
   }
@@ -119,6 +120,44 @@ class ApiIT {
     } while (reply.statusCode() == 200);
     get(410, endless);
     get(404, "/v1/requests/unknown");
+  }
+
+  private void callOtherQuestions() throws IOException {
+    String east =
+        "{\"type\": \"Polygon\", \"coordinates\": [[[-100,0],[0,0],[0,80],[-100,80],[-100,0]]]}";
+    long plan =
+        id(
+            ask(
+                201,
+                "{\"k\": 1, \"seconds\": 0, \"sites\": [[30, -95], [1, 2]], \"fixed\": [[41, -80]], \"within\": %s}"
+                    .formatted(east)));
+    assertThat(get(200, "/v1/plans/%s/candidate-sites.csv".formatted(plan)).body())
+        .isEqualTo("lat,lon\n30.0,-95.0\n1.0,2.0\n");
+    get(404, "/v1/plans/1/candidate-sites.csv");
+    JsonNode fewest = json(ask(201, "{\"radius\": \"1km\", \"seconds\": 0, \"only\": [0]}"));
+    assertThat(fewest.get("leastSites").asInt()).isEqualTo(4);
+    assertThat(json(ask(201, "{\"score\": [[40, -90]]}")).has("factor")).isFalse();
+    assertThat(json(get(200, "/v1/plans?limit=3")).findValuesAsString("kind"))
+        .containsExactly("score", "fewest", "plan");
+    assertThat(json(get(200, "/v1/plans/latest")).get("leftOut").asInt()).isOne();
+    ask(422, "{\"radius\": 5, \"sites\": [[0, 0]]}");
+    for (String absurd :
+        Set.of(
+            "\"radius\": 5",
+            "\"only\": []",
+            "\"only\": [2]",
+            "\"fixed\": []",
+            "\"fixed\": [[91, 0]]",
+            "\"sites\": []",
+            "\"sites\": \"candidates\"",
+            "\"sites\": [[1, 2], [3]]",
+            "\"sites\": [[1, 2, 3, 4]]",
+            "\"sites\": [[1, 2], [",
+            "\"sites\": {\"base64\": \"AAAAAAAAAAA=\"}",
+            "\"space\": \"euclidean:2\"",
+            "\"within\": {}")) {
+      ask(400, "{\"k\": 1, %s}".formatted(absurd));
+    }
   }
 
   private void callOperations() throws IOException {

@@ -30,7 +30,7 @@ public final class BadInputException extends IllegalArgumentException {
     return reason;
   }
 
-  static BadInputException unreadable(String source, IOException cause) {
+  public static BadInputException unreadable(String source, IOException cause) {
     return new BadInputException(
         source,
         switch (cause) {

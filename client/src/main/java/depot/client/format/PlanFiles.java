@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import depot.geometry.Space;
 import depot.plan.Plan;
+import depot.search.Siting;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.SequencedMap;
 public final class PlanFiles {
   public static final String PLAN = "plan.json";
   public static final String CERTIFICATE = "certificate.csv";
+  public static final String CANDIDATES = "candidate-sites.csv";
   public static final String SITES = "sites.csv";
   public static final String GEOJSON = "sites.geojson";
 
@@ -37,6 +39,9 @@ public final class PlanFiles {
     SequencedMap<String, byte[]> files = siteFiles(plan);
     files.putAll(companions);
     files.put(CERTIFICATE, CertificateCsv.write(plan.certificate()));
+    if (plan.question().siting() instanceof Siting.Among among) {
+      files.put(CANDIDATES, DropCsv.write(among.candidates()));
+    }
     files.put(PLAN, PlanJson.write(plan));
     Files.createDirectories(directory);
     try {
@@ -63,7 +68,16 @@ public final class PlanFiles {
   public static Plan read(Path directory) throws IOException {
     return PlanJson.read(
         Files.readAllBytes(directory.resolve(PLAN)),
-        Files.readAllBytes(directory.resolve(CERTIFICATE)));
+        Files.readAllBytes(directory.resolve(CERTIFICATE)),
+        () -> candidatesIn(directory));
+  }
+
+  private static byte[] candidatesIn(Path directory) {
+    try {
+      return Files.readAllBytes(directory.resolve(CANDIDATES));
+    } catch (IOException e) {
+      throw BadInputException.unreadable(CANDIDATES, e);
+    }
   }
 
   /// The names of the files of sites that are in the directory but are not this plan's.

@@ -4,18 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import depot.bound.Certificate;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.plan.Suspect;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/// `plan.json`. With [CertificateCsv] it holds all of a plan, and every double comes back bit for
-/// bit.
+/// `plan.json`. With [CertificateCsv] and any candidate sites it holds all of a plan, and every
+/// double comes back bit for bit.
 public final class PlanJson {
   private PlanJson() {}
 
@@ -52,15 +59,27 @@ public final class PlanJson {
   ///
   /// @throws BadInputException if either document is malformed, or contradicts itself
   public static Plan read(byte[] planJson, byte[] certificateCsv) {
-    return read(planJson, (space, bound) -> CertificateCsv.read(certificateCsv, space, bound));
+    return read(planJson, certificateCsv, () -> new byte[0]);
   }
 
-  /// Reads a plan whose certificate is kept in some other form.
+  /// The same for a plan that may have been chosen among candidates, which are fetched only if so.
+  public static Plan read(byte[] planJson, byte[] certificateCsv, Supplier<byte[]> candidatesCsv) {
+    return read(
+        planJson,
+        (space, bound) -> CertificateCsv.read(certificateCsv, space, bound),
+        _ -> DropCsv.read(PlanFiles.CANDIDATES, candidatesCsv.get()));
+  }
+
+  /// Reads a plan whose certificate and candidates are kept in some other form.
   ///
   /// @param certificate makes it, given the plan's space and lower bound
-  public static Plan read(byte[] planJson, BiFunction<Space, Double, Certificate> certificate) {
+  /// @param candidates makes them, given the plan's sites
+  public static Plan read(
+      byte[] planJson,
+      BiFunction<Space, Double, Certificate> certificate,
+      UnaryOperator<Points> candidates) {
     try {
-      return new PlanReader(Fields.parse(planJson)).read(certificate);
+      return new PlanReader(Fields.parse(planJson)).read(certificate, candidates);
     } catch (BadInputException e) {
       throw e;
     } catch (IllegalArgumentException | ArithmeticException e) {
@@ -75,12 +94,19 @@ public final class PlanJson {
     if (plan.question().name() != null) {
       tree.put("name", plan.question().name());
     }
-    tree.put("space", plan.space().toString()).put("k", plan.question().k());
+    tree.put("kind", word(plan.question().kind()));
+    tree.put("space", plan.space().toString()).put("k", plan.k());
+    Scope scope = plan.question().scope();
+    if (!scope.hasAllPartitions()) {
+      scope.only().forEach(tree.putArray("only")::add);
+    }
     tree.put("complete", plan.complete());
     plan.missing().forEach(tree.putArray("missing")::add);
     tree.put("exact", plan.service() != null).put("drops", plan.coverage().drops());
-    tree.put("radius", plan.radius()).put("lowerBound", plan.lowerBound());
-    tree.put("factor", plan.factor());
+    if (scope.hasArea()) {
+      tree.put("leftOut", plan.dropsLeftOut());
+    }
+    putAnswer(tree, plan);
     Plan.Service service = plan.service();
     if (service != null) {
       ObjectNode farthest = tree.putObject("farthestDrop");
@@ -89,7 +115,8 @@ public final class PlanJson {
     }
     tree.set("question", QuestionJson.toTree(plan.question()));
     putHistory(tree, plan);
-    putPartitions(tree.putArray("partitions"), plan.coverage());
+    putSuspects(tree.putArray("suspects"), plan);
+    putPartitions(tree.putArray("partitions"), plan);
     ArrayNode sites = tree.putArray("sites");
     for (int site = 0; site < plan.sites().size(); site++) {
       ObjectNode entry = sites.addObject();
@@ -103,6 +130,30 @@ public final class PlanJson {
     Plan.Service service = plan.service();
     if (service != null) {
       entry.put("drops", service.drops()[site]).put("radius", service.radii()[site]);
+    }
+    if (site < plan.fixedSites()) {
+      entry.put("fixed", true);
+    }
+  }
+
+  public static String word(Question.Kind kind) {
+    return kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void putAnswer(ObjectNode tree, Plan plan) {
+    tree.put("radius", plan.radius());
+    switch (plan.question().kind()) {
+      case PLAN -> tree.put("lowerBound", plan.lowerBound()).put("factor", plan.factor());
+      case FEWEST -> tree.put("leastSites", plan.leastSites());
+      case SCORE -> {}
+    }
+  }
+
+  private static void putSuspects(ArrayNode suspects, Plan plan) {
+    for (Suspect suspect : Suspect.of(plan)) {
+      ObjectNode entry = suspects.addObject().put("site", suspect.site());
+      Arrays.stream(plan.sites().at(suspect.site())).forEach(entry.putArray("at")::add);
+      entry.put("drops", suspect.drops()).put("isolation", suspect.isolation());
     }
   }
 
@@ -125,13 +176,17 @@ public final class PlanJson {
     }
   }
 
-  private static void putPartitions(ArrayNode partitions, Coverage coverage) {
-    for (Coverage.Entry entry : coverage.entries()) {
-      partitions
-          .addObject()
-          .put("partition", entry.partition())
-          .put("version", entry.version())
-          .put("drops", entry.drops());
+  private static void putPartitions(ArrayNode partitions, Plan plan) {
+    for (Coverage.Entry entry : plan.coverage().entries()) {
+      ObjectNode partition =
+          partitions
+              .addObject()
+              .put("partition", entry.partition())
+              .put("version", entry.version())
+              .put("drops", entry.drops());
+      if (plan.question().scope().hasArea()) {
+        partition.put("leftOut", plan.leftOut().getOrDefault(entry.partition(), 0L));
+      }
     }
   }
 

@@ -6,10 +6,15 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.Scope;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// Reads `plan.json`. A [Plan] derives some of the fields from others, so those are compared here:
@@ -18,33 +23,42 @@ record PlanReader(Fields json) {
   /// The factor may be rounded up, to as few as four decimals.
   private static final double FACTOR_ROUNDING = 1e-4;
 
-  Plan read(BiFunction<Space, Double, Certificate> certificate) {
+  Plan read(BiFunction<Space, Double, Certificate> certificate, UnaryOperator<Points> candidates) {
     Space space = Space.named(json.get("space").text());
     List<Fields> sites = json.get("sites").list();
     var places = new Points.Builder(space, sites.size());
-    sites.forEach(site -> places.add(point(space, site.get("at")), 0));
+    sites.forEach(site -> places.add(PointJson.read(space, site.get("at")), 0));
     boolean exact = !json.has("exact") || json.get("exact").flag();
+    Question question =
+        json.has("question")
+            ? QuestionJson.read(
+                json.get("question"), () -> space, _ -> candidates.apply(places.build()))
+            : Question.of(json.get("k").integer(), Question.DEFAULT_SECONDS);
+    question.requireSuits(space, Set.copyOf(question.scope().only()));
+    Question.Kind kind = question.kind();
     var plan =
         new Plan(
             json.get("id").count(),
             issuedAt(),
-            json.has("question")
-                ? QuestionJson.read(json.get("question"))
-                : Question.of(json.get("k").integer(), Question.DEFAULT_SECONDS),
+            question,
             coverage(),
             json.get("missing").list().stream().map(Fields::integer).toList(),
             places.build(),
             json.get("radius").number(),
-            certificate.apply(space, json.get("lowerBound").number()),
+            certificate.apply(
+                space, kind == Question.Kind.PLAN ? json.get("lowerBound").number() : 0),
             exact ? service(space, sites) : null,
             movement(),
-            steps());
+            steps(),
+            leftOut(),
+            kind == Question.Kind.FEWEST ? json.get("leastSites").integer() : 0);
     compareDerivedFields(plan);
+    compareFieldsOfTheQuestion(plan, sites);
     return plan;
   }
 
   private void compareDerivedFields(Plan plan) {
-    int k = plan.question().k();
+    int k = plan.k();
     json.get("k").require(_ -> json.get("k").integer() == k, "the question's " + k);
     long drops = plan.coverage().drops();
     json.get("drops")
@@ -53,15 +67,57 @@ record PlanReader(Fields json) {
         .require(
             _ -> json.get("complete").flag() == plan.complete(),
             "%s when %s partitions are missing".formatted(plan.complete(), plan.missing().size()));
+    if (plan.service() == null && json.has("farthestDrop")) {
+      throw new IllegalArgumentException("farthestDrop is given, but exact is false");
+    }
+    if (plan.question().kind() == Question.Kind.PLAN) {
+      compareFactor(plan);
+    } else if (json.has("lowerBound") || json.has("factor")) {
+      throw new IllegalArgumentException(
+          "lowerBound or factor is given, but the question has no k");
+    }
+  }
+
+  private void compareFactor(Plan plan) {
     double ratio = plan.radius() == 0 ? 1 : plan.radius() / plan.lowerBound();
     double excess = json.get("factor").number() - ratio;
     json.get("factor")
         .require(
             _ -> excess >= 0 && excess <= FACTOR_ROUNDING,
             "radius / lowerBound = %s, rounded up".formatted(ratio));
-    if (plan.service() == null && json.has("farthestDrop")) {
-      throw new IllegalArgumentException("farthestDrop is given, but exact is false");
+  }
+
+  /// What narrows a plan must show at its top, or it could pass for a plan of all the drops.
+  private void compareFieldsOfTheQuestion(Plan plan, List<Fields> sites) {
+    String kind = PlanJson.word(plan.question().kind());
+    if (json.has("kind") || plan.question().kind() != Question.Kind.PLAN) {
+      json.get("kind").require(_ -> json.get("kind").text().equals(kind), "the question's " + kind);
     }
+    Scope scope = plan.question().scope();
+    if (json.has("only") || !scope.hasAllPartitions()) {
+      json.get("only").require(json.get("question").get("only").node()::equals, "the question's");
+    }
+    if (json.has("leftOut") || scope.hasArea()) {
+      long total = plan.dropsLeftOut();
+      json.get("leftOut")
+          .require(_ -> json.get("leftOut").count() == total, "the partitions' total of " + total);
+    }
+    for (int site = 0; site < sites.size(); site++) {
+      Fields fixed = sites.get(site).get("fixed");
+      if (fixed.node().asBoolean(false) != site < plan.fixedSites()) {
+        throw new IllegalArgumentException(fixed.path() + " does not agree with the question");
+      }
+    }
+  }
+
+  private SortedMap<Integer, Long> leftOut() {
+    var leftOut = new TreeMap<Integer, Long>();
+    for (Fields entry : json.get("partitions").list()) {
+      if (entry.has("leftOut") && entry.get("leftOut").count() != 0) {
+        leftOut.put(entry.get("partition").integer(), entry.get("leftOut").count());
+      }
+    }
+    return leftOut;
   }
 
   private Instant issuedAt() {
@@ -88,7 +144,7 @@ record PlanReader(Fields json) {
   private Plan.Service service(Space space, List<Fields> sites) {
     Fields farthest = json.get("farthestDrop");
     return new Plan.Service(
-        point(space, farthest.get("at")),
+        PointJson.read(space, farthest.get("at")),
         farthest.get("partition").integer(),
         sites.stream().mapToLong(site -> site.get("drops").count()).toArray(),
         sites.stream().mapToDouble(site -> site.get("radius").number()).toArray());
@@ -115,17 +171,5 @@ record PlanReader(Fields json) {
                     step.get("seconds").number(),
                     step.get("bytesMoved").count()))
             .toList();
-  }
-
-  private static double[] point(Space space, Fields at) {
-    double[] point = at.list().stream().mapToDouble(Fields::number).toArray();
-    at.require(_ -> point.length == space.axes(), "a point of " + space);
-    for (int axis = 0; axis < point.length; axis++) {
-      if (!space.allows(axis, point[axis])) {
-        throw new IllegalArgumentException(
-            at.path() + ": " + space.objection(axis, point[axis]).orElseThrow());
-      }
-    }
-    return point;
   }
 }

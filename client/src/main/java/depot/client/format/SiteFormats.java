@@ -18,12 +18,13 @@ public final class SiteFormats {
     }
     return DropCsv.write(
         plan.sites(),
-        ",drops,radius",
-        (row, site) ->
-            row.append(',')
-                .append(service.drops()[site])
-                .append(',')
-                .append(service.radii()[site]));
+        plan.fixedSites() == 0 ? ",drops,radius" : ",drops,radius,fixed",
+        (row, site) -> {
+          row.append(',').append(service.drops()[site]).append(',').append(service.radii()[site]);
+          if (plan.fixedSites() > 0) {
+            row.append(',').append(site < plan.fixedSites());
+          }
+        });
   }
 
   /// `sites.geojson`, as in RFC 7946, which puts the longitude first.

@@ -5,6 +5,7 @@ import depot.client.format.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
+import depot.search.Siting;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -16,7 +17,8 @@ import java.util.regex.Pattern;
 ///
 /// ```
 /// front: format u8 | length of the JSON i32 | the plan's JSON
-/// back:  the certificate's coordinates f64... | its weights i64...
+/// back:  how many coordinates of candidate sites i32 | those f64...
+///        | the certificate's coordinates f64... | its weights i64...
 /// ```
 ///
 /// The back can be a hundred times the front, and most readers want only the front. So each has its
@@ -26,7 +28,7 @@ import java.util.regex.Pattern;
 record Body(byte[] bytes) {
   static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
-  private static final byte FORMAT = 1;
+  private static final byte FORMAT = 2;
   private static final int DIGEST_BYTES = 16;
   private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
@@ -40,11 +42,17 @@ record Body(byte[] bytes) {
     byte[] json = PlanJson.write(plan);
     double[] coordinates = plan.certificate().rows().coordinates();
     long[] weights = plan.certificate().weights();
+    double[] candidates =
+        plan.question().siting() instanceof Siting.Among among
+            ? among.candidates().coordinates()
+            : new double[0];
+    int doubles = candidates.length + coordinates.length;
     var bytes =
         ByteBuffer.allocate(
-            PREFIX_BYTES + json.length + Long.BYTES * (coordinates.length + weights.length));
-    bytes.put(FORMAT).putInt(json.length).put(json).asDoubleBuffer().put(coordinates);
-    bytes.position(bytes.position() + Double.BYTES * coordinates.length);
+            PREFIX_BYTES + json.length + Integer.BYTES + Long.BYTES * (doubles + weights.length));
+    bytes.put(FORMAT).putInt(json.length).put(json).putInt(candidates.length);
+    bytes.asDoubleBuffer().put(candidates).put(coordinates);
+    bytes.position(bytes.position() + Double.BYTES * doubles);
     bytes.asLongBuffer().put(weights);
     return new Body(bytes.array());
   }
@@ -78,9 +86,10 @@ record Body(byte[] bytes) {
     };
   }
 
-  /// The plan of a body that has been checked. From the front alone its certificate has no rows.
+  /// The plan of a body that has been checked. From the front alone its certificate has no rows,
+  /// and its own sites stand in for any candidates.
   Plan plan() {
-    return PlanJson.read(json(), this::certificate);
+    return PlanJson.read(json(), this::certificate, this::candidates);
   }
 
   /// Its id is 0.
@@ -92,8 +101,30 @@ record Body(byte[] bytes) {
     return Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength());
   }
 
+  private Points candidates(Points sites) {
+    var back = ByteBuffer.wrap(bytes).position(frontLength());
+    if (!back.hasRemaining()) {
+      return sites;
+    }
+    var coordinates = new double[candidateCoordinates(back)];
+    back.asDoubleBuffer().get(coordinates);
+    return new Points(sites.space(), coordinates);
+  }
+
+  private static int candidateCoordinates(ByteBuffer back) {
+    int count = back.remaining() < Integer.BYTES ? -1 : back.getInt();
+    if (count < 0 || count > back.remaining() / Double.BYTES) {
+      throw new IllegalArgumentException("%s coordinates in %s bytes".formatted(count, back.remaining()));
+    }
+    return count;
+  }
+
   private Certificate certificate(Space space, double lowerBound) {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
+    if (back.hasRemaining()) {
+      int candidateBytes = Double.BYTES * candidateCoordinates(back);
+      back.position(back.position() + candidateBytes);
+    }
     var weights = new long[back.remaining() / Long.BYTES / (space.axes() + 1)];
     var coordinates = new double[weights.length * space.axes()];
     back.asDoubleBuffer().get(coordinates);
@@ -106,7 +137,7 @@ record Body(byte[] bytes) {
     return new Certificate(rows, weights, lowerBound);
   }
 
-  private int frontLength() {
+  int frontLength() {
     return frontLength(bytes, bytes.length);
   }
 

@@ -24,7 +24,7 @@ sealed interface Command {
     }
   }
 
-  /// Finds the newest complete plan, of any name or of the one given.
+  /// Finds the newest complete plan over all partitions, of any name or of the one given.
   record Latest(@Nullable String name) implements Command {}
 
   /// Finds the newest complete plan on a subject, preferring one of the given name.

@@ -128,9 +128,10 @@ public final class PlanChain implements Ledger {
   }
 
   private Optional<Listing> earlier(Command.Earlier earlier) {
-    Predicate<Header> onSubject = header -> header.subject().equals(earlier.subject());
-    return latest(onSubject.and(header -> isNamed(header, earlier.name())))
-        .or(() -> latest(onSubject));
+    Predicate<Header> onSubject =
+        header -> header.complete() && header.subject().equals(earlier.subject());
+    return newest(onSubject.and(header -> isNamed(header, earlier.name())))
+        .or(() -> newest(onSubject));
   }
 
   private Optional<Listing> move(Command.Move move) {
@@ -155,7 +156,7 @@ public final class PlanChain implements Ledger {
   }
 
   private Optional<Listing> latest(Predicate<Header> wanted) {
-    return newest(wanted.and(Header::complete));
+    return newest(wanted.and(Header::isWholePlan));
   }
 
   private Optional<Listing> newest(Predicate<Header> wanted) {

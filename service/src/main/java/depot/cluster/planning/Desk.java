@@ -11,8 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -55,8 +57,9 @@ public final class Desk {
     WITHDRAW
   }
 
-  record Enquiry(String request, byte[] question, double secondsElapsed, Wish wish) {}
+  record Enquiry(String request, Asked question, double secondsElapsed, Wish wish) {}
 
+  private final Semaphore bulkRoom = new Semaphore(Requests.MOST_BULK_BYTES);
   private final String node;
   private final Capacity capacity;
   private final Work work;
@@ -78,8 +81,9 @@ public final class Desk {
   /// Takes a request and its answer through their formats.
   public static void rehearse(Question question, Listing answer) {
     JsonMapper json = JsonMapper.shared();
-    var enquiry = new Enquiry("", QuestionJson.write(question), 0, Wish.START);
-    QuestionJson.read(json.readValue(json.writeValueAsBytes(enquiry), Enquiry.class).question());
+    var enquiry = new Enquiry("", Asked.of(question), 0, Wish.START);
+    QuestionJson.read(
+        json.readValue(json.writeValueAsBytes(enquiry), Enquiry.class).question().json());
     for (RequestState state :
         List.of(
             new RequestState.Working("", new Progress(0, 0, 0)),
@@ -88,7 +92,7 @@ public final class Desk {
     }
   }
 
-  private RequestState answer(Enquiry enquiry) throws InterruptedException {
+  private @Nullable RequestState answer(Enquiry enquiry) throws InterruptedException {
     Bulletin bulletin;
     synchronized (requests) {
       bulletin = requests.get(enquiry.request());
@@ -102,33 +106,49 @@ public final class Desk {
     return bulletin.readAfter(HOLD);
   }
 
-  private RequestState admit(Enquiry enquiry) {
+  /// Null if the question was withheld, and is needed.
+  private @Nullable RequestState admit(Enquiry enquiry) {
+    if (enquiry.wish() == Wish.WITHDRAW) {
+      return remember(enquiry.request(), new RequestState.Withdrawn()).read();
+    }
+    if (enquiry.question().json().length == 0) {
+      return null;
+    }
+    int bulk = enquiry.question().bulk();
     long open = requests.values().stream().filter(bulletin -> !bulletin.hasEnded()).count();
-    if (enquiry.wish() != Wish.WITHDRAW && open >= (enquiry.wish() == Wish.START ? MOST_OPEN : 1)) {
+    if (open >= (enquiry.wish() == Wish.START ? MOST_OPEN : 1)
+        || bulkRoom.availablePermits() < bulk) {
       return new RequestState.Busy("%s is working on %s plans".formatted(node, open));
     }
-    Question question = QuestionJson.read(enquiry.question());
-    var bulletin = new Bulletin(new RequestState.Working(node, null));
-    requests.put(enquiry.request(), bulletin);
-    if (requests.size() > MOST_REMEMBERED) {
+    Question question = QuestionJson.read(enquiry.question().json());
+    Bulletin bulletin = remember(enquiry.request(), new RequestState.Working(node, null));
+    Deadline deadline =
+        Deadline.after(question.seconds(), nanoClock)
+            .begunAgo(enquiry.secondsElapsed())
+            .orWhen(bulletin::hasEnded);
+    String request = enquiry.request();
+    bulkRoom.acquireUninterruptibly(bulk);
+    Thread.ofPlatform()
+        .daemon()
+        .name("plan-" + request)
+        .start(() -> {
+          RequestState end = run(request, question, deadline, bulletin);
+          bulkRoom.release(bulk);
+          bulletin.post(end);
+        });
+    return bulletin.read();
+  }
+
+  private Bulletin remember(String request, RequestState state) {
+    if (requests.size() >= MOST_REMEMBERED) {
       requests.values().stream()
           .filter(Bulletin::hasEnded)
           .findFirst()
           .ifPresent(requests.values()::remove);
     }
-    if (enquiry.wish() == Wish.WITHDRAW) {
-      bulletin.post(new RequestState.Withdrawn());
-    } else {
-      Deadline deadline =
-          Deadline.after(question.seconds(), nanoClock)
-              .begunAgo(enquiry.secondsElapsed())
-              .orWhen(bulletin::hasEnded);
-      Thread.ofPlatform()
-          .daemon()
-          .name("plan-" + enquiry.request())
-          .start(() -> bulletin.post(run(enquiry.request(), question, deadline, bulletin)));
-    }
-    return bulletin.read();
+    var bulletin = new Bulletin(state);
+    requests.put(request, bulletin);
+    return bulletin;
   }
 
   private RequestState run(

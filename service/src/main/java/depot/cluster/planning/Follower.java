@@ -1,13 +1,11 @@
 package depot.cluster.planning;
 
-import depot.client.format.QuestionJson;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
 import depot.cluster.tree.Suspects;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
-import depot.plan.Question;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,13 +27,14 @@ record Follower(
     Wire wire,
     Suspects suspects,
     String request,
-    Question question,
+    Asked question,
     Deadline deadline,
     double forgivenSeconds) {
   private static final Logger log = LoggerFactory.getLogger(Follower.class);
   private static final Duration TIMEOUT = Desk.HOLD.plusMillis(1_500);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final double SECONDS_PAST_DEADLINE = 10;
+  private static final int SLOWEST_BYTES_PER_MILLISECOND = 4_000;
   private static final int MOST_PLANNERS_ASKED = 8;
 
   /// A successor gets back this much of the time that was lost. It must usually sit out an election
@@ -49,7 +48,7 @@ record Follower(
       List<String> planners = planners();
       var busy = new ArrayList<String>();
       for (String planner : planners) {
-        Optional<RequestState> state = enquire(planner, Desk.Wish.START_IF_IDLE);
+        Optional<RequestState> state = enquire(planner, Desk.Wish.START_IF_IDLE, question);
         if (state.orElse(null) instanceof RequestState.Busy) {
           busy.add(planner);
         } else if (state.isPresent()) {
@@ -76,7 +75,8 @@ record Follower(
     RequestState state = bulletin.read();
     while (state instanceof RequestState.Working working) {
       bulletin.post(working);
-      Optional<RequestState> news = resuming.enquire(working.planner(), Desk.Wish.START);
+      Optional<RequestState> news =
+          resuming.enquire(working.planner(), Desk.Wish.START, question.inBrief());
       if (news.isEmpty()) {
         log.info("{} does not answer for request {}; seeking another", working.planner(), request);
       }
@@ -87,13 +87,13 @@ record Follower(
 
   /// Tells every planner, since any might be asked to take the request over.
   void withdraw() {
-    planners().forEach(planner -> enquire(planner, Desk.Wish.WITHDRAW));
+    planners().forEach(planner -> enquire(planner, Desk.Wish.WITHDRAW, question.inBrief()));
   }
 
   private Optional<RequestState> placeAmong(List<String> planners) {
     Optional<RequestState> refusal = Optional.empty();
     for (String planner : planners) {
-      Optional<RequestState> state = enquire(planner, Desk.Wish.START);
+      Optional<RequestState> state = enquire(planner, Desk.Wish.START, question);
       if (state.orElse(null) instanceof RequestState.Busy) {
         refusal = state;
       } else if (state.isPresent()) {
@@ -115,7 +115,8 @@ record Follower(
         .toList();
   }
 
-  private Optional<RequestState> enquire(String planner, Desk.Wish wish) {
+  /// Empty if the planner does not answer, or neither knows the request nor was told its question.
+  private Optional<RequestState> enquire(String planner, Desk.Wish wish, Asked told) {
     Optional<Member> member = topology.map().member(planner);
     if (member.isEmpty()) {
       return Optional.empty();
@@ -123,16 +124,14 @@ record Follower(
     JsonMapper json = JsonMapper.shared();
     var enquiry =
         new Desk.Enquiry(
-            request,
-            QuestionJson.write(question),
-            Math.max(0, deadline.secondsElapsed() - forgivenSeconds),
-            wish);
+            request, told, Math.max(0, deadline.secondsElapsed() - forgivenSeconds), wish);
     // The ping runs beside the call, so a paused planner is a suspect by the time that it fails.
     suspects.check(planner);
     try {
+      Duration timeout = TIMEOUT.plusMillis(told.bulk() / SLOWEST_BYTES_PER_MILLISECOND);
       byte[] reply =
-          wire.call(member.get().endpoint(), Desk.METHOD, json.writeValueAsBytes(enquiry), TIMEOUT);
-      return Optional.of(json.readValue(reply, RequestState.class));
+          wire.call(member.get().endpoint(), Desk.METHOD, json.writeValueAsBytes(enquiry), timeout);
+      return Optional.ofNullable(json.readValue(reply, RequestState.class));
     } catch (WireException _) {
       return Optional.empty();
     }

@@ -1,6 +1,5 @@
 package depot.cluster.planning;
 
-import depot.client.format.QuestionJson;
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.Findings;
@@ -23,17 +22,27 @@ import tools.jackson.databind.json.JsonMapper;
 /// Requests for plans, on any node.
 ///
 /// A request that a client leaves to run is noted in the catalog. Any node that is asked about it
-/// then follows it too, so it outlives both its planner and the node that took it.
+/// then follows it too, so it outlives both its planner and the node that took it. A large question
+/// is not in the note (see [Asked]), so it outlives either of them but not both.
 public final class Requests {
+  /// A million packed candidates in four dimensions fit, and the wire's limit is a third more.
+  public static final int LARGEST_QUESTION_BYTES = 46 << 20;
+
+  /// The most bytes of large questions that a node follows, or a planner works on, at once.
+  static final int MOST_BULK_BYTES = 128 << 20;
+
   private static final Logger log = LoggerFactory.getLogger(Requests.class);
   private static final int MOST_FOLLOWED = 256;
   private static final RequestState FULL =
-      new RequestState.Busy("this node is following %s requests".formatted(MOST_FOLLOWED));
+      new RequestState.Busy("this node is following as many requests as it can");
+
+  /// The room is counted in bytes, and even a small request takes this share of it.
+  private static final int LEAST_SHARE = MOST_BULK_BYTES / MOST_FOLLOWED;
 
   /// What another node needs in order to follow a request.
   ///
   /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
-  private record Note(byte[] question, long askedAtMillis, RequestState state) {}
+  private record Note(Asked question, long askedAtMillis, RequestState state) {}
 
   private final Topology topology;
   private final Wire wire;
@@ -41,7 +50,7 @@ public final class Requests {
   private final Archive archive;
   private final LongSupplier nanoClock;
   private final InstantSource calendar;
-  private final Semaphore room = new Semaphore(MOST_FOLLOWED);
+  private final Semaphore room = new Semaphore(MOST_BULK_BYTES);
   private final Map<String, Bulletin> followed = new ConcurrentHashMap<>();
 
   public Requests(
@@ -61,27 +70,27 @@ public final class Requests {
 
   /// Waits for a final state.
   public RequestState answer(String request, Question question) throws InterruptedException {
-    if (!room.tryAcquire()) {
+    Follower follower = follower(request, Asked.of(question), 0);
+    if (!room.tryAcquire(shareOf(follower))) {
       return FULL;
     }
     try {
-      Follower follower = follower(request, question, 0);
       return follower.follow(new Bulletin(follower.place()));
     } finally {
-      room.release();
+      room.release(shareOf(follower));
     }
   }
 
   /// Returns once a planner has taken the request, or none would.
   public RequestState start(String request, Question question)
       throws InterruptedException, ArchiveUnavailableException {
-    Follower follower = follower(request, question, 0);
+    Follower follower = follower(request, Asked.of(question), 0);
     long askedAtMillis = calendar.millis();
     RequestState state = follower.place();
     if (!(state instanceof RequestState.Working)) {
       return state;
     }
-    var note = new Note(QuestionJson.write(question), askedAtMillis, state);
+    var note = new Note(follower.question().inBrief(), askedAtMillis, state);
     write(request, note);
     return follow(follower, note).read();
   }
@@ -115,13 +124,13 @@ public final class Requests {
   }
 
   private Bulletin follow(Follower follower, Note note) {
-    if (!room.tryAcquire()) {
+    if (!room.tryAcquire(shareOf(follower))) {
       return new Bulletin(note.state());
     }
     var bulletin = new Bulletin(note.state());
     Bulletin rival = followed.putIfAbsent(follower.request(), bulletin);
     if (rival != null) {
-      room.release();
+      room.release(shareOf(follower));
       return rival;
     }
     Thread.startVirtualThread(() -> followToTheEnd(follower, note, bulletin));
@@ -139,8 +148,12 @@ public final class Requests {
       log.info("The end of request {} is not noted: {}", follower.request(), e.toString());
     } finally {
       followed.remove(follower.request());
-      room.release();
+      room.release(shareOf(follower));
     }
+  }
+
+  private static int shareOf(Follower follower) {
+    return Math.max(LEAST_SHARE, follower.question().bulk());
   }
 
   private void write(String request, Note note) throws ArchiveUnavailableException {
@@ -148,13 +161,13 @@ public final class Requests {
   }
 
   private Follower follower(String request, Note note) {
-    Question question = QuestionJson.read(note.question());
+    Asked question = note.question();
     Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
     return follower(
         request, question, Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1));
   }
 
-  private Follower follower(String request, Question question, double secondsElapsed) {
+  private Follower follower(String request, Asked question, double secondsElapsed) {
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(secondsElapsed);
     return new Follower(topology, wire, suspects, request, question, deadline, 0);
   }

@@ -8,7 +8,6 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Covered;
 import depot.plan.Drops;
-import depot.plan.NetSurvey;
 import depot.plan.Survey;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -87,7 +86,12 @@ public final class Tree {
 
     @Override
     public Coverage pin(Deadline patience) {
-      var all = partitions().stream().map(partition -> new Coverage.Entry(partition, 0, 0));
+      return pin(partitions(), patience);
+    }
+
+    @Override
+    public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
+      var all = wanted.stream().map(partition -> new Coverage.Entry(partition, 0, 0));
       return run(new Errand.Pin(), all.toList(), patience).coverage();
     }
 
@@ -109,7 +113,7 @@ public final class Tree {
     private <R> Covered<R> run(Errand<R> errand, List<Coverage.Entry> entries, Deadline patience) {
       Report<R> report = gather(errand, entries.stream().map(this::taskFor).toList(), 0, patience);
       bytesMoved.addAndGet(report.bytesMoved());
-      if (errand instanceof Errand.Ask<R> ask && ask.survey() instanceof NetSurvey) {
+      if (errand instanceof Errand.Ask<R> ask && ask.survey().summarises()) {
         summaryBytesMoved.addAndGet(report.bytesMoved());
       }
       lastServedBy.putAll(report.servedBy());

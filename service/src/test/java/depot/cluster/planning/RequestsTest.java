@@ -10,9 +10,12 @@ import depot.cluster.archive.SamplePlans;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.tree.Suspects;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Progress;
 import depot.plan.Question;
 import depot.search.Deadline;
+import depot.search.Siting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -89,6 +92,17 @@ class RequestsTest {
     awaitState(1, new RequestState.Unavailable("gone", List.of(2)));
     assertThat(jobs).containsOnlyKeys("a on n0");
     assertThat(nodes.get(1).state("b")).isEmpty();
+  }
+
+  @Test
+  void aLargeQuestionOutlivesItsPlannerThoughOnlyOneNodeHasIt() throws Exception {
+    var among = new Siting.Among(new Points(Space.GEO, new double[20_000]));
+    nodes.get(3).start("a", new Question(5, 60, 1, 0.1, among, false, false, false, 0, null));
+    awaitState(4, new RequestState.Working("n0", PROGRESS));
+    network.dead.add("n0");
+    job("a on n1");
+
+    awaitState(4, new RequestState.Working("n1", PROGRESS));
   }
 
   @Test

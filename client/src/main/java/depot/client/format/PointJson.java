@@ -1,0 +1,42 @@
+package depot.client.format;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.Arrays;
+import tools.jackson.databind.node.ArrayNode;
+
+/// Points as arrays of coordinates, in the order of their space's axes.
+final class PointJson {
+  private PointJson() {}
+
+  static ArrayNode toTree(Points points) {
+    ArrayNode array = Fields.JSON.createArrayNode();
+    for (int point = 0; point < points.size(); point++) {
+      Arrays.stream(points.at(point)).forEach(array.addArray()::add);
+    }
+    return array;
+  }
+
+  static Points readAll(Space space, Fields array) {
+    var points = new Points.Builder(space);
+    array.list().forEach(at -> points.add(read(space, at), 0));
+    return points.build();
+  }
+
+  static double[] read(Space space, Fields at) {
+    double[] point = at.list().stream().mapToDouble(Fields::number).toArray();
+    at.require(_ -> point.length == space.axes(), "a point of " + space);
+    return allowed(space, point, at.path());
+  }
+
+  /// The coordinates of any number of points, once each is known to be allowed.
+  static double[] allowed(Space space, double[] coordinates, String path) {
+    for (int i = 0; i < coordinates.length; i++) {
+      if (!space.allows(i % space.axes(), coordinates[i])) {
+        throw new IllegalArgumentException(
+            path + ": " + space.objection(i % space.axes(), coordinates[i]).orElseThrow());
+      }
+    }
+    return coordinates;
+  }
+}

@@ -1,0 +1,68 @@
+package depot.geometry;
+
+import java.util.List;
+
+/// The points that lie in one of some polygons, if any are given, and in none of some others. The
+/// polygons bound longitude and latitude, or x and y. Safe to share between threads.
+public final class Area {
+  /// How much of a box is in the area. [#SOME] is also what is said when in doubt.
+  public enum Share {
+    NONE,
+    SOME,
+    ALL
+  }
+
+  private final Space space;
+  private final List<Polygon> within;
+  private final List<Polygon> exclude;
+  private final Outline wanted;
+  private final Outline unwanted;
+  private final int xAxis;
+  private final int yAxis;
+
+  public Area(Space space, List<Polygon> within, List<Polygon> exclude) {
+    this.space = space;
+    this.within = List.copyOf(within);
+    this.exclude = List.copyOf(exclude);
+    this.wanted = new Outline(within);
+    this.unwanted = new Outline(exclude);
+    this.xAxis = space == Space.GEO ? 1 : 0;
+    this.yAxis = 1 - xAxis;
+  }
+
+  public Space space() {
+    return space;
+  }
+
+  public List<Polygon> within() {
+    return within;
+  }
+
+  public List<Polygon> exclude() {
+    return exclude;
+  }
+
+  public boolean contains(double[] coordinates, int offset) {
+    double x = coordinates[offset + xAxis];
+    double y = coordinates[offset + yAxis];
+    return (within.isEmpty() || wanted.contains(x, y)) && !unwanted.contains(x, y);
+  }
+
+  /// @param box the least coordinate on each axis, then the greatest
+  public Share shareOf(double[] box) {
+    Share in = within.isEmpty() ? Share.ALL : shareOf(box, wanted);
+    Share out = shareOf(box, unwanted);
+    if (in == Share.NONE || out == Share.ALL) {
+      return Share.NONE;
+    }
+    return out == Share.NONE ? in : Share.SOME;
+  }
+
+  private Share shareOf(double[] box, Outline outline) {
+    if (outline.meets(
+        box[xAxis], box[yAxis], box[space.axes() + xAxis], box[space.axes() + yAxis])) {
+      return Share.SOME;
+    }
+    return outline.contains(box[xAxis], box[yAxis]) ? Share.ALL : Share.NONE;
+  }
+}

@@ -1,0 +1,46 @@
+package depot.geometry;
+
+/// Finds the nearest of some points by true distance, where a [KdTree] knows only rounded chords.
+/// Safe to share between threads.
+public final class Nearest {
+  private final Points targets;
+  private final KdTree tree;
+
+  public Nearest(Points targets) {
+    this(targets, new KdTree(targets.embed()));
+  }
+
+  /// @param tree over the targets' vectors
+  public Nearest(Points targets, KdTree tree) {
+    this.targets = targets;
+    this.tree = tree;
+  }
+
+  /// The index of the target nearest to one of some points. There must be a target.
+  public int to(Points points, int point) {
+    Space space = points.space();
+    var vector = new double[space.components()];
+    space.embed(points.coordinates(), points.offset(point), vector, 0);
+    int[] nearest = {tree.nearest(vector, 0)};
+    double[] least = {points.distance(point, targets, nearest[0])};
+    tree.within(
+        vector,
+        0,
+        space.toChord(least[0]) * (1 + 1e-12) + 4 * space.embeddingError(),
+        rival -> {
+          double distance = rival == nearest[0] ? least[0] : points.distance(point, targets, rival);
+          if (distance < least[0]) {
+            least[0] = distance;
+            nearest[0] = rival;
+          }
+        });
+    return nearest[0];
+  }
+
+  /// Infinite if there are no targets.
+  public double distance(Points points, int point) {
+    return targets.isEmpty()
+        ? Double.POSITIVE_INFINITY
+        : points.distance(point, targets, to(points, point));
+  }
+}

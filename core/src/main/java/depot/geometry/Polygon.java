@@ -1,0 +1,29 @@
+package depot.geometry;
+
+import java.util.List;
+
+/// A polygon as in GeoJSON: its edges are straight in x and y, which on a map are longitude and
+/// latitude. Its boundary belongs to it, and so does the boundary of a hole.
+///
+/// @param rings the shell and then the holes, in [Space#EUCLIDEAN_2], each ending where it began
+public record Polygon(List<Points> rings) {
+  public Polygon {
+    rings = List.copyOf(rings);
+    if (rings.isEmpty()) {
+      throw new IllegalArgumentException("a polygon has no rings");
+    }
+    for (Points ring : rings) {
+      if (ring.size() < 4) {
+        throw new IllegalArgumentException(
+            "a ring has %s positions, but needs at least 4".formatted(ring.size()));
+      }
+      if (ring.distance(0, ring, ring.size() - 1) != 0) {
+        throw new IllegalArgumentException("a ring does not end at the position where it began");
+      }
+    }
+  }
+
+  public int vertices() {
+    return rings.stream().mapToInt(Points::size).sum();
+  }
+}

@@ -1,0 +1,56 @@
+package depot.plan;
+
+import depot.geometry.Polygon;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/// The drops that a question is about. An empty list restricts nothing.
+///
+/// @param only the partitions, in order
+/// @param within a drop must be in one of these
+/// @param exclude and in none of these
+public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> exclude) {
+  public static final Scope EVERYTHING = new Scope(List.of(), List.of(), List.of());
+
+  /// The polygons travel with every survey, at 16 bytes a vertex.
+  public static final int MOST_VERTICES = 100_000;
+
+  public Scope {
+    only = only.stream().distinct().sorted().toList();
+    within = List.copyOf(within);
+    exclude = List.copyOf(exclude);
+    int vertices =
+        Stream.concat(within.stream(), exclude.stream()).mapToInt(Polygon::vertices).sum();
+    if (vertices > MOST_VERTICES) {
+      throw new IllegalArgumentException(
+          "within and exclude have %s vertices; simplify them to at most %s"
+              .formatted(vertices, MOST_VERTICES));
+    }
+  }
+
+  public boolean hasAllPartitions() {
+    return only.isEmpty();
+  }
+
+  public boolean hasArea() {
+    return !within.isEmpty() || !exclude.isEmpty();
+  }
+
+  /// @throws IllegalArgumentException if it names a partition that does not exist
+  public void requireAmong(Set<Integer> partitions) {
+    for (int partition : only) {
+      if (!partitions.contains(partition)) {
+        throw new IllegalArgumentException(
+            "only names partition %s, which is not among the %s that exist"
+                .formatted(partition, partitions.size()));
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "Scope[only=%s, within=%s polygons, exclude=%s polygons]"
+        .formatted(only, within.size(), exclude.size());
+  }
+}

@@ -1,0 +1,44 @@
+package depot.plan;
+
+import depot.geometry.Area;
+import depot.geometry.Space;
+import depot.search.Deadline;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/// The drops of a [Scope]. The five steps see no others, so none can become a site or a row of a
+/// certificate. Coverages still count all of a partition, which is how lost drops would show.
+record ScopedDrops(Drops all, SortedSet<Integer> partitions, @Nullable Area area) implements Drops {
+  static ScopedDrops of(Drops all, Scope scope) {
+    return new ScopedDrops(
+        all,
+        scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()),
+        scope.hasArea() ? new Area(all.space(), scope.within(), scope.exclude()) : null);
+  }
+
+  @Override
+  public Space space() {
+    return all.space();
+  }
+
+  @Override
+  public Coverage pin(Deadline patience) {
+    return all.pin(partitions, patience);
+  }
+
+  @Override
+  public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
+    return all.ask(cut, area == null ? survey : new AreaSurvey<>(area, survey), patience);
+  }
+
+  @Override
+  public long bytesMoved() {
+    return all.bytesMoved();
+  }
+
+  @Override
+  public long summaryBytesMoved() {
+    return all.summaryBytesMoved();
+  }
+}

@@ -1,0 +1,28 @@
+package depot.cluster.planning;
+
+import depot.client.format.QuestionJson;
+import depot.plan.Question;
+
+/// A question on its way to a planner.
+///
+/// One with candidate sites or polygons may run to megabytes. That is too much for the catalog, and
+/// to repeat four times a second, so only the node that took it has it, and sends it once.
+///
+/// @param json empty if it is withheld
+record Asked(byte[] json, double seconds) {
+  private static final int LARGEST_REPEATED_BYTES = 8 << 10;
+
+  static Asked of(Question question) {
+    return new Asked(QuestionJson.write(question), question.seconds());
+  }
+
+  /// Its share of a node's limit on large questions.
+  int bulk() {
+    return json.length > LARGEST_REPEATED_BYTES ? json.length : 0;
+  }
+
+  /// Withholds a large question.
+  Asked inBrief() {
+    return bulk() > 0 ? new Asked(new byte[0], seconds) : this;
+  }
+}
