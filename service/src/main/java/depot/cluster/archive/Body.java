@@ -114,7 +114,8 @@ record Body(byte[] bytes) {
   private static int candidateCoordinates(ByteBuffer back) {
     int count = back.remaining() < Integer.BYTES ? -1 : back.getInt();
     if (count < 0 || count > back.remaining() / Double.BYTES) {
-      throw new IllegalArgumentException("%s coordinates in %s bytes".formatted(count, back.remaining()));
+      throw new IllegalArgumentException(
+          "%s coordinates in %s bytes".formatted(count, back.remaining()));
     }
     return count;
   }
