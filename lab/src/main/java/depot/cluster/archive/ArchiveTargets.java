@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import depot.client.format.CertificateCsv;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Target;
+import depot.plan.Question;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,22 @@ public final class ArchiveTargets {
   }
 
   private static Header header(String request, @Nullable String name) {
-    return new Header(request, name, "2", true, Instant.EPOCH, 2, 12, 3.5, 2, "0".repeat(64), 70);
+    return new Header(
+        request,
+        name,
+        "2",
+        Question.Kind.PLAN,
+        true,
+        false,
+        Instant.EPOCH,
+        2,
+        12,
+        3.5,
+        2,
+        0,
+        0,
+        "0".repeat(64),
+        1,
+        70);
   }
 }
