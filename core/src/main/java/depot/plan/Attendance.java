@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.util.Optional;
 import depot.search.Deadline;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,9 @@ final class Attendance {
 
   /// Other planners wait while the final cut is pinned.
   private static final double PROMPT_SECONDS = 2;
+
+  /// For a partition that has already been waited for in vain.
+  private static final double GLANCE_SECONDS = 0.3;
 
   private final Drops drops;
   private final boolean allowPartial;
@@ -30,14 +34,17 @@ final class Attendance {
 
   /// Waits for every partition, and returns a cut of those that came.
   Cut await() {
-    Cut cut = pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft()));
+    // A pin ends a little short of its patience.
+    excused = allowPartial ? List.copyOf(drops.absentFor(0.9 * GRACE_SECONDS)) : List.of();
+    Cut cut = glance().orElseGet(() -> pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
+    
     excused = allowPartial ? cut.missing() : List.of();
     return cut;
   }
 
   /// A cut of the partitions that answer promptly.
   Cut pin() {
-    return pin(PROMPT_SECONDS);
+    return glance().orElseGet(() -> pin(PROMPT_SECONDS));
   }
 
   /// Whether a cut lacks only partitions that a partial plan has already waited for in vain.
@@ -59,6 +66,11 @@ final class Attendance {
   /// Whether all of these have had their second chance.
   boolean hasWaitedOut(List<Integer> partitions) {
     return silentTwice.containsAll(partitions);
+  }
+
+  /// Every pin would otherwise spend all its patience on the excused.
+  private Optional<Cut> glance() {
+    return excused.isEmpty() ? Optional.empty() : Optional.of(pin(GLANCE_SECONDS)).filter(this::suffices);
   }
 
   private Cut pin(double seconds) {

@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.util.Set;
 import depot.geometry.Space;
 import depot.search.Deadline;
 import java.util.SortedSet;
@@ -22,6 +23,12 @@ public interface Drops {
   /// A cut of some partitions, which should not wait for the others.
   default Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
     return pin(patience).restrictedTo(wanted);
+  }
+
+  /// The partitions that have missed every pin for this long, whichever plans asked. Only a hint as
+  /// to how long they are worth waiting for.
+  default Set<Integer> absentFor(double seconds) {
+    return Set.of();
   }
 
   /// Puts a survey to each partition of a cut, once, at exactly the cut's version. Patience is for

@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.util.Set;
 import depot.geometry.Area;
 import depot.geometry.Space;
 import depot.search.Deadline;
@@ -30,6 +31,11 @@ record ScopedDrops(Drops all, SortedSet<Integer> partitions, @Nullable Area area
   @Override
   public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
     return all.ask(cut, area == null ? survey : new AreaSurvey<>(area, survey), patience);
+  }
+
+  @Override
+  public Set<Integer> absentFor(double seconds) {
+    return all.absentFor(seconds);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.util.Set;
 import static depot.plan.PlannerTest.assertExact;
 import static depot.plan.Plans.issued;
 import static java.util.Objects.requireNonNull;
@@ -35,7 +36,8 @@ class FailingDropsTest {
   private Publisher publisher = Publisher.ALONE;
   private final NetMemory memory = new NetMemory();
   private long summaryBytes;
-  private boolean doubled;
+  private Set<Integer> longAbsent = Set.of();
+ private boolean doubled;
 
   /// Any at all make the planner pin a final cut, though its deadline leaves no time to search.
   private double seconds = 1e-9;
@@ -156,6 +158,18 @@ class FailingDropsTest {
   }
 
   @Test
+  void aPartialPlanHardlyWaitsForAPartitionThatIsLongGoneButWaitsForAnother() {
+    longAbsent = Set.of(1);
+    assertThat(issued(ask(true, null)).complete()).isTrue();
+    unpinned.add(1);
+    assertThat(issued(ask(true, null)).missing()).containsExactly(1);
+    assertThat(nanos / 1e9).isLessThan(1);
+    unpinned.add(2);
+    assertThat(issued(ask(true, null)).missing()).containsExactly(1, 2);
+    assertThat(nanos / 1e9).isGreaterThan(5);
+  }
+
+  @Test
   void aSummaryCountedTwiceNeverBecomesAPlan() {
     doubled = true;
     assertThatThrownBy(() -> ask(false, null)).hasMessageContaining("covered twice");
@@ -239,6 +253,11 @@ class FailingDropsTest {
         merged = survey.merge(merged, doubled ? survey.merge(part, part) : part);
       }
       return merged;
+    }
+
+    @Override
+    public Set<Integer> absentFor(double seconds) {
+      return longAbsent;
     }
 
     @Override

@@ -57,7 +57,7 @@ final class PlanRoutes {
       try {
         return route.answer(call);
       } catch (ArchiveUnavailableException e) {
-        throw new ProblemException(503, String.valueOf(e.getMessage()));
+        throw new ProblemException(503, String.valueOf(e.getMessage())).with("missing", List.of());
       }
     };
   }

@@ -95,7 +95,7 @@ public final class Router {
     }
     Reply refusal =
         starting
-            .map(reason -> new ProblemException(503, reason).reply())
+            .map(reason -> new ProblemException(503, reason).with("missing", List.of()).reply())
             .orElseGet(() -> refusal(method, String.join("/", path), allowed));
     return new Match("unknown", _ -> refusal, Map.of());
   }

@@ -66,6 +66,10 @@ public final class Capacity {
   private final int cores;
   private final Row longSeats;
   private final Row shortSeats;
+
+  /// In an outage the others fill with plans that wait for the missing partitions.
+  private final Row spareForPartialPlans;
+
   private final List<Seat> taken = new ArrayList<>();
 
   public Capacity(int cores, long heapBytes) {
@@ -73,12 +77,16 @@ public final class Capacity {
     this.cores = cores;
     this.longSeats = Row.sharing(heapBytes / 2, LONG_SEAT_BYTES);
     this.shortSeats = Row.sharing(heapBytes / 4, SHORT_SEAT_BYTES);
-  }
+ this.spareForPartialPlans = new Row(new Semaphore(1, true), heapBytes / 16);
+ }
 
   /// Waits, first come first served; empty if no seat came free within `patience`.
   Optional<Seat> await(Question question, Deadline deadline, Deadline patience)
       throws InterruptedException {
     Row kind = question.seconds() > LONG_SECONDS ? longSeats : shortSeats;
+    if (question.allowPartial() && kind.free().availablePermits() == 0) {
+      kind = shorterQueue(spareForPartialPlans, kind);
+    }
     if (!kind.free().tryAcquire(patience.timeLeft().toNanos(), TimeUnit.NANOSECONDS)) {
       return Optional.empty();
     }
@@ -90,6 +98,10 @@ public final class Capacity {
       taken.add(new Seat(kind, deadline, threads));
       return Optional.of(taken.getLast());
     }
+  }
+
+  private static Row shorterQueue(Row preferred, Row other) {
+    return preferred.free().getQueueLength() <= other.free().getQueueLength() ? preferred : other;
   }
 
   private static double weight(Deadline deadline) {

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import java.util.Set;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Partitions;
@@ -31,7 +32,8 @@ public final class Tree {
 
   private final Courier courier;
   private final Suspects suspects;
-  private final int fanIn;
+  private final Absences absences = new Absences();
+ private final int fanIn;
   private final LongSupplier nanoClock;
 
   /// @param surveyors platform threads, about one for each core
@@ -92,7 +94,15 @@ public final class Tree {
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
       var all = wanted.stream().map(partition -> new Coverage.Entry(partition, 0, 0));
-      return run(new Errand.Pin(), all.toList(), patience).coverage();
+      long startNanos = nanoClock.getAsLong();
+      Coverage cut = run(new Errand.Pin(), all.toList(), patience).coverage();
+      absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
+      return cut;
+    }
+
+    @Override
+    public Set<Integer> absentFor(double seconds) {
+      return absences.lasting(seconds, nanoClock.getAsLong());
     }
 
     @Override

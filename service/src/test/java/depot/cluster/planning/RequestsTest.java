@@ -1,5 +1,6 @@
 package depot.cluster.planning;
 
+import depot.search.Siting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -137,6 +138,15 @@ class RequestsTest {
     assertThat(capacity.await(NIGHTLY, after(600), after(0)).orElseThrow().threads()).isEqualTo(16);
     assertThat(capacity.await(whatIf, after(1), after(0)).orElseThrow().threads()).isOne();
     assertThat(capacity.await(whatIf, after(1), after(0))).isEmpty();
+  }
+
+  @Test
+  void aPartialPlanIsSeatedWhileOthersFillThePlanner() throws InterruptedException {
+    var capacity = new Capacity(16, 0);
+    var partial = new Question(5, 1, 1, 0.1, Siting.ANYWHERE, true, false, false, 0, null);
+    assertThat(capacity.await(Question.of(5, 1), after(1), after(0))).isPresent();
+    assertThat(capacity.await(Question.of(5, 1), after(1), after(0))).isEmpty();
+    assertThat(capacity.await(partial, after(1), after(0))).isPresent();
   }
 
   @Test
