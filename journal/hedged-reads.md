@@ -30,6 +30,14 @@ doubled, abandoned, and started again behind its own remains, and after 41 s the
 partitions, all of them healthy. Now no call lags until another has ended, and patience limits only how long the root looks for
 a replica: one that is alive and at work gets two minutes more. That run has not been repeated; a test holds both rules.
 
+**Slow or hung.** Those two minutes also went to a read that hung on every replica, against a promise to refuse after `seconds` plus 10.
+A ping cannot see that, since the node answers. A counter in the index walks could, but every walk would have to keep it, and the
+mathematics would know of the cluster. The thread's processor time needs neither: a read that is heavy, starved of cores or waiting on a
+slow disk still uses some, and one that is deadlocked or waiting on a dead disk uses none. A node gives up on its own read after 3 s without any
+(`Surveyors`), and a queued read counts the progress of those ahead. Nothing changes on the wire, since the leaf just reports without that
+partition. The planner asks twice, and each time may try three replicas, so such a refusal can still come up to about 10 s late; that is
+arithmetic, and only the tree's part has a test. A read that spins for ever still gets its two minutes.
+
 **On real processes.** A five-second plan of 2,000 sites over 5 million courier drops, on six nodes; single runs, on 16 cores
 overloaded fivefold, so the factors say little.
 

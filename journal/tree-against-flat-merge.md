@@ -33,5 +33,7 @@ leaf and each child of an inner node, and twice the largest message. Limiting ho
 is too many. `SlicedNet` fetches it in runs of the Z-order, each of at most 262,144 cells, cut where a coarser net says that the
 cells are; a run that overflows is cut again. A property test holds the result equal to that of one survey.
 
-**Still open.** Every node gets all the sites, though a regional partition needs few of them. Those are nearly all of an audit's
-bytes: about 19 of 20 MB on courier.
+**Left as it is.** Every node gets all the sites, though a regional partition needs few of them. Those are nearly all of an audit's
+bytes: about 19 of 20 MB on 600 nodes, and 0.5 of 0.6 MB on 16. But the tree spreads them, so no link carries over half a megabyte and the tally
+above takes 39 ms. Sending fewer would need each partition's extent in the cut, and a proof at each leaf that no site left out is nearer, to
+save a few of those milliseconds on regional data and none on mixed. See [first-plan.md](first-plan.md) for where the time does go.
