@@ -1,9 +1,9 @@
 package depot.plan;
 
-import java.util.Optional;
 import depot.search.Deadline;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -36,8 +36,11 @@ final class Attendance {
   Cut await() {
     // A pin ends a little short of its patience.
     excused = allowPartial ? List.copyOf(drops.absentFor(0.9 * GRACE_SECONDS)) : List.of();
-    Cut cut = glance().orElseGet(() -> pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
-    
+    Cut cut =
+        glance()
+            .orElseGet(() ->
+                pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
+
     excused = allowPartial ? cut.missing() : List.of();
     return cut;
   }
@@ -70,7 +73,9 @@ final class Attendance {
 
   /// Every pin would otherwise spend all its patience on the excused.
   private Optional<Cut> glance() {
-    return excused.isEmpty() ? Optional.empty() : Optional.of(pin(GLANCE_SECONDS)).filter(this::suffices);
+    return excused.isEmpty()
+        ? Optional.empty()
+        : Optional.of(pin(GLANCE_SECONDS)).filter(this::suffices);
   }
 
   private Cut pin(double seconds) {

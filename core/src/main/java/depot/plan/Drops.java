@@ -1,8 +1,8 @@
 package depot.plan;
 
-import java.util.Set;
 import depot.geometry.Space;
 import depot.search.Deadline;
+import java.util.Set;
 import java.util.SortedSet;
 
 /// All that a planner knows of the drops, whether files hold them or a cluster. Safe to call from

@@ -1,9 +1,9 @@
 package depot.plan;
 
-import java.util.Set;
 import depot.geometry.Area;
 import depot.geometry.Space;
 import depot.search.Deadline;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;

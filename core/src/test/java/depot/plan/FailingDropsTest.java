@@ -1,6 +1,5 @@
 package depot.plan;
 
-import java.util.Set;
 import static depot.plan.PlannerTest.assertExact;
 import static depot.plan.Plans.issued;
 import static java.util.Objects.requireNonNull;
@@ -18,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -37,7 +37,7 @@ class FailingDropsTest {
   private final NetMemory memory = new NetMemory();
   private long summaryBytes;
   private Set<Integer> longAbsent = Set.of();
- private boolean doubled;
+  private boolean doubled;
 
   /// Any at all make the planner pin a final cut, though its deadline leaves no time to search.
   private double seconds = 1e-9;

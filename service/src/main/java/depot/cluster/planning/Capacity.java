@@ -77,8 +77,8 @@ public final class Capacity {
     this.cores = cores;
     this.longSeats = Row.sharing(heapBytes / 2, LONG_SEAT_BYTES);
     this.shortSeats = Row.sharing(heapBytes / 4, SHORT_SEAT_BYTES);
- this.spareForPartialPlans = new Row(new Semaphore(1, true), heapBytes / 16);
- }
+    this.spareForPartialPlans = new Row(new Semaphore(1, true), heapBytes / 16);
+  }
 
   /// Waits, first come first served; empty if no seat came free within `patience`.
   Optional<Seat> await(Question question, Deadline deadline, Deadline patience)

@@ -33,7 +33,8 @@ final class Absences {
   synchronized Set<Integer> lasting(double seconds, long nowNanos) {
     forgetBefore(nowNanos);
     return spells.entrySet().stream()
-        .filter(spell -> spell.getValue().lastNanos() - spell.getValue().firstNanos() >= seconds * 1e9)
+        .filter(
+            spell -> spell.getValue().lastNanos() - spell.getValue().firstNanos() >= seconds * 1e9)
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

@@ -1,6 +1,5 @@
 package depot.cluster.tree;
 
-import java.util.Set;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Partitions;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +33,7 @@ public final class Tree {
   private final Courier courier;
   private final Suspects suspects;
   private final Absences absences = new Absences();
- private final int fanIn;
+  private final int fanIn;
   private final LongSupplier nanoClock;
 
   /// @param surveyors platform threads, about one for each core

@@ -1,6 +1,5 @@
 package depot.cluster.planning;
 
-import depot.search.Siting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
