@@ -43,6 +43,8 @@ class Run:
                 commands.interrupted_ingest(self.drops, PARTITIONS - 1, self.random("ingest"))
                 commands.plan_and_verify()
                 commands.unavailable_partition(faults.settle("commands"))
+            probes.partition_destroyed(self.cluster, self.record, faults.settle("the end"), self.drops,
+                                       copies=2 + self.options.seed % 2)
         except Stuck as fault:
             print(f"The cluster never became whole after {fault}")
         finally:

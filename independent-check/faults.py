@@ -12,7 +12,7 @@ GIVE_UP_AFTER = 150
 PROCESS_FAULTS = ["kill_leader", "pause_leader", "pause_planner", "kill_all", "kill_all_and_empty", "empty_disk",
                   "ancient_disk", "forgetful_witness", "forgetful_catalog", "flip_stopped", "flip_running",
                   "two_replicas_down", "lose_planner_and_catalog_leader", "long_absence", "flapping",
-                  "drain_and_crash", "add_node", "forget_during_move"]
+                  "drain_and_crash", "add_node", "forget_during_move", "remove_and_return", "declare_lost"]
 NETWORK_FAULTS = ["isolate_leader", "isolate_catalog_leader", "one_way_cut", "split_brain"]
 
 
@@ -199,7 +199,12 @@ class Faults:
         start(*victims)
 
     def administer(self, node, action):
-        self.record.call("admin", self.cluster.any_url(), "POST", f"/v1/admin/nodes/{node.id}/{action}", b"")
+        path = f"/v1/admin/nodes/{node.id}/{action}"
+        for _ in range(60):
+            if self.record.call("admin", self.cluster.any_url(), "POST", path, b"")["status"] == 200:
+                return
+            time.sleep(0.5)
+        self.record.expect("F2", f"{path} is accepted", True, False)
 
     def drain_and_crash(self):
         node = self.leader()
@@ -224,6 +229,26 @@ class Faults:
         self.settle("drain")
         self.administer(leaving, "activate")
         self.wait(2, 4)
+
+    def remove_and_return(self):
+        node = self.random.choice([self.leader(), self.catalog_leader()])
+        self.administer(node, "drain")
+        self.administer(node, "remove")
+        self.restart_on(node, self.random.choice([None, self.ancient.get(node)]))
+        self.wait(3, 5)
+        self.administer(node, "activate")
+
+    def declare_lost(self):
+        """A restart while a peer is down stalls, until the operator gives that peer up. No disk is damaged."""
+        gone, restarted = self.random.sample(self.members(self.busy_group()), 2)
+        kill(gone)
+        self.outage([restarted], 0, 1)
+        self.wait(4, 6)
+        self.administer(gone, "lost?acceptRisk=true")
+        self.wait(6, 10)
+        gone.start()
+        self.wait(3, 6)
+        self.administer(gone, "activate")
 
     def add_node(self):
         if len(self.nodes) < 6:

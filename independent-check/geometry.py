@@ -5,7 +5,8 @@ EARTH = 6_371_008.8
 
 
 class Flat:
-    noise = 1e-13
+    noise = 0
+    chord_noise = 0
 
     def vector(self, place):
         return tuple(place)
@@ -26,13 +27,19 @@ class Flat:
 
 class Sphere:
     noise = 1e-8
+    chord_noise = 1e-15
 
     def vector(self, place):
         lat, lon = map(math.radians, place)
         return math.cos(lat) * math.cos(lon), math.cos(lat) * math.sin(lon), math.sin(lat)
 
     def distance(self, a, b):
-        return 2 * EARTH * math.atan2(math.dist(a, b), math.dist(a, [-x for x in b]))
+        """Between places. Haversines of their differences keep the digits that vectors lose under a metre."""
+        rise, turn, middle = (math.radians(x) / 2 for x in (a[0] - b[0], a[1] - b[1], a[0] + b[0]))
+        scale = math.cos(math.radians(a[0])) * math.cos(math.radians(b[0]))
+        apart = math.sin(rise) ** 2 + scale * math.sin(turn) ** 2
+        from_antipode = math.sin(middle) ** 2 + scale * math.cos(turn) ** 2
+        return 2 * EARTH * math.atan2(math.sqrt(apart), math.sqrt(from_antipode))
 
     def chord(self, distance):
         return 2 * math.sin(min(distance / EARTH, math.pi) / 2)

@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections import Counter
 
-from cluster import kill, start
+from cluster import REPAIR_AFTER, kill, start
 from drops import csv, encode
 from planners import read_drops
 from record import digest, exchange
@@ -39,6 +39,23 @@ def empty_cluster(cluster, record, writers, planners, random):
     for k in (2, 3, 4):
         for one_round in (False, True):
             planners.post(planners.question(k=k, seconds=0, oneRound=one_round))
+
+
+def partition_destroyed(cluster, record, status, drops, copies):
+    """Beyond the fault model, so it comes last: the partition must stay missing, not start again with less."""
+    victims = [cluster.named(replica["node"]) for replica in status["partitions"][1]["replicas"]]
+    kill(*victims)
+    for node in victims[:copies]:
+        shutil.rmtree(node.dir / "groups/partition-1")
+    start(*victims)
+    time.sleep(REPAIR_AFTER + 10)
+    url = cluster.any_url()
+    put = record.call("probe", url, "PUT", "/v1/partitions/1/batches/after", csv(drops.axes, drops.addresses[:1]),
+                      {"Content-Type": "text/csv"}, 30)
+    record.expect("F3", f"a batch, with {copies} copies gone", 503, put["status"], put["body"])
+    plan = record.call("probe", url, "POST", "/v1/plans", '{"k": 3, "seconds": 0, "allowPartial": true}', timeout=30)
+    record.expect("F3", f"what a plan misses, with {copies} copies gone", [1],
+                  plan["body"].get("missing") if plan["status"] else None)
 
 
 class Commands:

@@ -38,8 +38,8 @@ class Recomputation:
             at = self.geometry.vector(place)
             chords = list(map(math.dist, self.sites, repeat(at)))
             least, second = sorted(chords + [math.inf])[:2]
-            nearest, tie = chords.index(least), least * (1 + 1e-9) + 1e-15
-            distance = self.geometry.distance(at, self.sites[nearest])
+            nearest, tie = chords.index(least), least * (1 + 1e-9) + self.geometry.chord_noise
+            distance = self.geometry.distance(place, self.plan["sites"][nearest]["at"])
             tallies = ([surely[nearest], maybe[nearest]] if second > tie
                        else [tally for tally, chord in zip(maybe, chords) if chord <= tie])
             for tally in tallies:
@@ -66,7 +66,7 @@ class Recomputation:
             if not (least[0] <= site["drops"] <= most[0] and self.rounded_up(site["radius"], least[1], most[1])):
                 yield "P5", f"{site} should have drops and radius from {least} to {most}"
         farthest = plan["farthestDrop"]
-        distance = min(self.geometry.distance(self.geometry.vector(farthest["at"]), site) for site in self.sites)
+        distance = min(self.geometry.distance(farthest["at"], site["at"]) for site in plan["sites"])
         if tuple(farthest["at"]) not in self.held.get(farthest["partition"], ()) or distance < radius * (1 - 1e-9):
             yield "P4", f"{farthest} is not the farthest drop"
 
