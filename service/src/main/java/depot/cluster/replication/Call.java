@@ -21,7 +21,7 @@ import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.protobuf.lite.ProtoLiteUtils;
 
-/// The unary gRPC calls between peers: Raft's three, and ours for replicas that are starting.
+/// The gRPC calls between peers: Raft's three, and ours for replicas that are starting.
 ///
 /// Ratis's own gRPC services are not used. They can't carry a secret without TLS, and would open
 /// its client and administration protocols to the network.
@@ -50,7 +50,7 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
       of(
           "Append",
           proto(AppendEntriesRequestProto.getDefaultInstance()),
-          proto(AppendEntriesReplyProto.getDefaultInstance()));
+          proto(AppendEntriesReplyProto.getDefaultInstance())).repeated();
   static final Call<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
       of(
           "Vote",
@@ -94,7 +94,10 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
     return Manifest.digestOf((SERVICE + ":" + secret.orElse("")).getBytes(UTF_8));
   }
 
-  private static Metadata.Key<byte[]> key(String name) {
+  /// For a [Conversation].
+private Call<Q, R> repeated() { return new Call<>(method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build()); }
+
+private static Metadata.Key<byte[]> key(String name) {
     return Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
   }
 

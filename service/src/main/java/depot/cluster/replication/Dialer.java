@@ -35,7 +35,7 @@ final class Dialer implements AutoCloseable {
 
   /// gRPC backs off for up to two minutes after a failure, as TCP does across a cut. So a line that
   /// has failed is dropped, and the next call dials afresh.
-  private final class Line {
+  final class Line {
     final String address;
     final ManagedChannel channel;
     final Metadata headers = new Metadata();
@@ -60,7 +60,9 @@ final class Dialer implements AutoCloseable {
               .build();
     }
 
-    boolean brokenBy(Status.Code failure) {
+    void prove() { provenAtNanos = System.nanoTime(); }
+
+boolean brokenBy(Status.Code failure) {
       long unprovenNanos = System.nanoTime() - provenAtNanos;
       return (failure == Status.Code.UNAVAILABLE && unprovenNanos > REDIAL_NANOS)
           || (failure == Status.Code.DEADLINE_EXCEEDED && unprovenNanos > DEAD_LINE_NANOS);
@@ -105,23 +107,21 @@ final class Dialer implements AutoCloseable {
     try {
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
       R reply = ClientCalls.blockingUnaryCall(line.channel, call.method(), options, request);
-      line.provenAtNanos = System.nanoTime();
-      return reply;
-    } catch (StatusRuntimeException e) {
-      Status status = e.getStatus();
-      if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
-        line.provenAtNanos = System.nanoTime();
-        throw new Refusal(id + ": " + status.getDescription());
-      }
-      if (line.brokenBy(status.getCode()) && lines.remove(id, line)) {
-        // Calls in flight end by their deadlines.
-        line.channel.shutdown();
-      }
-      throw new IOException("%s at %s: %s".formatted(id, line.address, e.getMessage()), e);
-    }
-  }
+line.prove();
+return reply;
+} catch (StatusRuntimeException e) { throw failure(id, line, e.getStatus()); }
+}
 
-  private Line line(String id) throws IOException {
+IOException failure(String id, Line line, Status status) {
+if (status.getCode() == Status.Code.FAILED_PRECONDITION) { line.prove(); return new Refusal(id + ": " + status.getDescription()); }
+if (line.brokenBy(status.getCode()) && lines.remove(id, line)) {
+// Calls in flight end by their own timeouts.
+line.channel.shutdown();
+}
+return new IOException("%s at %s: %s %s".formatted(id, line.address, status.getCode(), status.getDescription()), status.getCause());
+}
+
+Line line(String id) throws IOException {
     String address = addresses.get(id);
     if (address == null || network.loop().isShuttingDown()) {
       throw new IOException("can't call %s at %s".formatted(id, address));

@@ -39,6 +39,7 @@ final class Feeder extends LogAppenderBase {
   private final Dialer dialer;
   private final Applier applier;
   private final String followerId;
+private final Conversation<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
   private final Semaphore news = new Semaphore(0);
   private volatile long heardAtNanos = System.nanoTime();
   private volatile long answeredAtNanos = System.nanoTime();
@@ -54,7 +55,8 @@ final class Feeder extends LogAppenderBase {
     this.dialer = dialer;
     this.applier = (Applier) division.getStateMachine();
     this.followerId = follower.getId().toString();
-    follower.setAttemptedToInstallSnapshot();
+    this.appends = new Conversation<>(dialer, followerId, Call.APPEND);
+follower.setAttemptedToInstallSnapshot();
     follower.setNextIndex(division.getRaftLog().getNextIndex());
   }
 
@@ -76,7 +78,7 @@ final class Feeder extends LogAppenderBase {
   @Override
   public void run() throws InterruptedException {
     applier.feeders().put(followerId, this);
-    try {
+    try (appends) {
       while (isRunning()) {
         if (leftBehind()) {
           getLeaderState().restart(this);
@@ -113,7 +115,7 @@ final class Feeder extends LogAppenderBase {
     }
   }
 
-  private boolean exchange() {
+  private boolean exchange() throws InterruptedException {
     long next = getFollower().getNextIndex();
     try {
       TermIndex previous = getPrevious(next);
@@ -158,7 +160,7 @@ final class Feeder extends LogAppenderBase {
     return entries;
   }
 
-  private void send(TermIndex previous, List<LogEntryProto> entries) throws IOException {
+  private void send(TermIndex previous, List<LogEntryProto> entries) throws IOException, InterruptedException {
     FollowerInfo follower = getFollower();
     AppendEntriesRequestProto request =
         getLeaderState()
@@ -167,7 +169,7 @@ final class Feeder extends LogAppenderBase {
     sentCommitIndex = request.getLeaderCommit();
     follower.updateLastRpcSendTime(entries.isEmpty());
     Duration patience = entries.isEmpty() ? HEARTBEAT_PATIENCE : APPEND_PATIENCE;
-    AppendEntriesReplyProto reply = dialer.call(followerId, Call.APPEND, request, patience);
+    AppendEntriesReplyProto reply = appends.ask(request, patience);
     heardAtNanos = answeredAtNanos = System.nanoTime();
     follower.updateLastRpcResponseTime();
     switch (reply.getResult()) {

@@ -50,7 +50,7 @@ final class RatisReplication implements Replication {
   }
 
   private void route() {
-    listener.on(Call.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
+    listener.onEach(Call.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
     listener.on(Call.VOTE, call -> serving(call.getServerRequest()).vote(call));
     listener.on(Call.TAKE_OVER, call -> serving(call.getServerRequest()).takeOver(call));
     listener.on(Call.STANDINGS, this::standings);
