@@ -50,6 +50,7 @@ declares it lost.
 | A leader elected during a joint change drops the old list before that is committed. `{A,B,C}` and `{A,B,D}` could then have two leaders | Reading only | One member changes at a time |
 | With no previous entry in an append, the follower may commit one entry too many | Reading only | Every log begins with a checkpoint |
 | One failed write of the term leaves a candidate with no election, for good | Filling three disks: a group stayed leaderless | `Watchdog` starts it over |
+| A leader elected during a removal keeps the removed member's appender, and can never add it again | The fault suite, seed 2408 | That `Feeder` drops itself |
 | A leader checks its majority only when idle | Reading only | `Watchdog` resigns after 3 s |
 | No directory is ever synced, nor a truncation | The fault suite, for the truncation | See [catching up](catching-up.md) |
 

@@ -48,9 +48,10 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
 
   static final Call<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
       of(
-          "Append",
-          proto(AppendEntriesRequestProto.getDefaultInstance()),
-          proto(AppendEntriesReplyProto.getDefaultInstance())).repeated();
+              "Append",
+              proto(AppendEntriesRequestProto.getDefaultInstance()),
+              proto(AppendEntriesReplyProto.getDefaultInstance()))
+          .repeated();
   static final Call<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
       of(
           "Vote",
@@ -95,9 +96,12 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
   }
 
   /// For a [Conversation].
-private Call<Q, R> repeated() { return new Call<>(method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build()); }
+  private Call<Q, R> repeated() {
+    return new Call<>(
+        method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build());
+  }
 
-private static Metadata.Key<byte[]> key(String name) {
+  private static Metadata.Key<byte[]> key(String name) {
     return Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
   }
 

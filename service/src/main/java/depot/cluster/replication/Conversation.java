@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
-import org.jspecify.annotations.Nullable;
 import org.apache.ratis.thirdparty.io.grpc.StatusException;
 import org.apache.ratis.thirdparty.io.grpc.stub.BlockingClientCall;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.jspecify.annotations.Nullable;
 
 /// One thread's repeated calls to one peer, over a stream that stays open. Setting up a call costs
 /// more than a heartbeat does. Any failure ends the stream, so a late reply is never mistaken.
@@ -31,7 +31,11 @@ final class Conversation<Q, R> implements AutoCloseable {
   R ask(Q request, Duration timeout) throws IOException, InterruptedException {
     if (open == null) {
       Dialer.Line line = dialer.line(id);
-      open = new Open<>(line, ClientCalls.blockingBidiStreamingCall(line.channel, call.method(), CallOptions.DEFAULT));
+      open =
+          new Open<>(
+              line,
+              ClientCalls.blockingBidiStreamingCall(
+                  line.channel, call.method(), CallOptions.DEFAULT));
     }
     Open<Q, R> current = open;
     Status failure;
@@ -48,8 +52,8 @@ final class Conversation<Q, R> implements AutoCloseable {
     } catch (StatusException e) {
       failure = e.getStatus();
     } catch (IllegalStateException e) {
-failure = Status.UNAVAILABLE.withCause(e);
-} catch (TimeoutException e) {
+      failure = Status.UNAVAILABLE.withCause(e);
+    } catch (TimeoutException e) {
       failure = Status.DEADLINE_EXCEEDED;
     }
     close();
@@ -60,16 +64,20 @@ failure = Status.UNAVAILABLE.withCause(e);
   public void close() {
     if (open != null) {
       BlockingClientCall<Q, R> stream = open.stream;
-open = null;
-stream.cancel("ended by the caller", null);
-Thread.startVirtualThread(() -> drain(stream));
-} }
+      open = null;
+      stream.cancel("ended by the caller", null);
+      Thread.startVirtualThread(() -> drain(stream));
+    }
+  }
 
-/// A reply that had already arrived holds a pooled buffer until it is read.
-private static void drain(BlockingClientCall<?, ?> stream) {
-try { while (stream.hasNext()) { stream.read(); } }
-catch (StatusException | InterruptedException expected) {
-// The cancellation itself comes last.
-}
-}
+  /// A reply that had already arrived holds a pooled buffer until it is read.
+  private static void drain(BlockingClientCall<?, ?> stream) {
+    try {
+      while (stream.hasNext()) {
+        stream.read();
+      }
+    } catch (StatusException | InterruptedException expected) {
+      // The cancellation itself comes last.
+    }
+  }
 }

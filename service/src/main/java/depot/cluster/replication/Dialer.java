@@ -60,9 +60,11 @@ final class Dialer implements AutoCloseable {
               .build();
     }
 
-    void prove() { provenAtNanos = System.nanoTime(); }
+    void prove() {
+      provenAtNanos = System.nanoTime();
+    }
 
-boolean brokenBy(Status.Code failure) {
+    boolean brokenBy(Status.Code failure) {
       long unprovenNanos = System.nanoTime() - provenAtNanos;
       return (failure == Status.Code.UNAVAILABLE && unprovenNanos > REDIAL_NANOS)
           || (failure == Status.Code.DEADLINE_EXCEEDED && unprovenNanos > DEAD_LINE_NANOS);
@@ -107,21 +109,28 @@ boolean brokenBy(Status.Code failure) {
     try {
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
       R reply = ClientCalls.blockingUnaryCall(line.channel, call.method(), options, request);
-line.prove();
-return reply;
-} catch (StatusRuntimeException e) { throw failure(id, line, e.getStatus()); }
-}
+      line.prove();
+      return reply;
+    } catch (StatusRuntimeException e) {
+      throw failure(id, line, e.getStatus());
+    }
+  }
 
-IOException failure(String id, Line line, Status status) {
-if (status.getCode() == Status.Code.FAILED_PRECONDITION) { line.prove(); return new Refusal(id + ": " + status.getDescription()); }
-if (line.brokenBy(status.getCode()) && lines.remove(id, line)) {
-// Calls in flight end by their own timeouts.
-line.channel.shutdown();
-}
-return new IOException("%s at %s: %s %s".formatted(id, line.address, status.getCode(), status.getDescription()), status.getCause());
-}
+  IOException failure(String id, Line line, Status status) {
+    if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
+      line.prove();
+      return new Refusal(id + ": " + status.getDescription());
+    }
+    if (line.brokenBy(status.getCode()) && lines.remove(id, line)) {
+      // Calls in flight end by their own timeouts.
+      line.channel.shutdown();
+    }
+    return new IOException(
+        "%s at %s: %s %s".formatted(id, line.address, status.getCode(), status.getDescription()),
+        status.getCause());
+  }
 
-Line line(String id) throws IOException {
+  Line line(String id) throws IOException {
     String address = addresses.get(id);
     if (address == null || network.loop().isShuttingDown()) {
       throw new IOException("can't call %s at %s".formatted(id, address));

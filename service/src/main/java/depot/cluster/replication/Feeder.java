@@ -39,7 +39,7 @@ final class Feeder extends LogAppenderBase {
   private final Dialer dialer;
   private final Applier applier;
   private final String followerId;
-private final Conversation<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
+  private final Conversation<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
   private final Semaphore news = new Semaphore(0);
   private volatile long heardAtNanos = System.nanoTime();
   private volatile long answeredAtNanos = System.nanoTime();
@@ -56,7 +56,7 @@ private final Conversation<AppendEntriesRequestProto, AppendEntriesReplyProto> a
     this.applier = (Applier) division.getStateMachine();
     this.followerId = follower.getId().toString();
     this.appends = new Conversation<>(dialer, followerId, Call.APPEND);
-follower.setAttemptedToInstallSnapshot();
+    follower.setAttemptedToInstallSnapshot();
     follower.setNextIndex(division.getRaftLog().getNextIndex());
   }
 
@@ -160,7 +160,8 @@ follower.setAttemptedToInstallSnapshot();
     return entries;
   }
 
-  private void send(TermIndex previous, List<LogEntryProto> entries) throws IOException, InterruptedException {
+  private void send(TermIndex previous, List<LogEntryProto> entries)
+      throws IOException, InterruptedException {
     FollowerInfo follower = getFollower();
     AppendEntriesRequestProto request =
         getLeaderState()

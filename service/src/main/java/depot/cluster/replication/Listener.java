@@ -1,6 +1,5 @@
 package depot.cluster.replication;
 
-import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
@@ -37,31 +37,44 @@ final class Listener implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private @Nullable Server server;
 
-<Q, R> void on(Call<Q, R> call, Handler<Q, R> handler) {
-service.addMethod(call.method(), ServerCalls.asyncUnaryCall((request, reply) -> threads.execute(() -> answer(handler, request, reply, reply::onCompleted))));
-}
+  <Q, R> void on(Call<Q, R> call, Handler<Q, R> handler) {
+    service.addMethod(
+        call.method(),
+        ServerCalls.asyncUnaryCall((request, reply) ->
+            threads.execute(() -> answer(handler, request, reply, reply::onCompleted))));
+  }
 
-/// Answers a [Conversation], one request at a time.
-<Q, R> void onEach(Call<Q, R> call, Handler<Q, R> handler) {
-service.addMethod(call.method(), ServerCalls.asyncBidiStreamingCall(replies -> converse(handler, (ServerCallStreamObserver<R>) replies)));
-}
+  /// Answers a [Conversation], one request at a time.
+  <Q, R> void onEach(Call<Q, R> call, Handler<Q, R> handler) {
+    service.addMethod(
+        call.method(),
+        ServerCalls.asyncBidiStreamingCall(
+            replies -> converse(handler, (ServerCallStreamObserver<R>) replies)));
+  }
 
-private <Q, R> StreamObserver<Q> converse(Handler<Q, R> handler, ServerCallStreamObserver<R> replies) {
-replies.disableAutoRequest();
-replies.request(1);
-return new StreamObserver<>() {
-@Override public void onNext(Q request) { threads.execute(() -> answer(handler, request, replies, () -> replies.request(1))); }
+  private <Q, R> StreamObserver<Q> converse(
+      Handler<Q, R> handler, ServerCallStreamObserver<R> replies) {
+    replies.disableAutoRequest();
+    replies.request(1);
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(Q request) {
+        threads.execute(() -> answer(handler, request, replies, () -> replies.request(1)));
+      }
 
-@Override public void onError(Throwable cancelled) {}
+      @Override
+      public void onError(Throwable cancelled) {}
 
-@Override public void onCompleted() {}
-};
-}
+      @Override
+      public void onCompleted() {}
+    };
+  }
 
-private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> reply, Runnable afterwards) {
-try {
-reply.onNext(handler.answer(request));
-afterwards.run();
+  private static <Q, R> void answer(
+      Handler<Q, R> handler, Q request, StreamObserver<R> reply, Runnable afterwards) {
+    try {
+      reply.onNext(handler.answer(request));
+      afterwards.run();
     } catch (Refusal e) {
       reply.onError(Status.FAILED_PRECONDITION.withDescription(e.getMessage()).asException());
     } catch (IOException | RuntimeException e) {
