@@ -7,6 +7,8 @@ import depot.workload.Traffic;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class TrafficBench implements Callable<Integer> {
-  private static final int MOST_IN_FLIGHT = 2_000;
+  private static final int MOST_IN_FLIGHT = 8_000;
 
   @Option(names = "--url", required = true, split = ",")
   URI[] urls;
@@ -47,7 +49,8 @@ public final class TrafficBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var connection = Connection.to(urls);
+    var token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
+    try (var connection = new Connection(List.of(urls), token, Connection.USUAL_PATIENCE);
         var senders = Executors.newVirtualThreadPerTaskExecutor()) {
       var client = new PartitionClient(connection);
       var workload = Workload.named("courier", 1_000_000_000, client.shape().partitions(), seed);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +49,7 @@ public final class Clients implements AutoCloseable {
   private final Queue<History.Span> wrongClocks = new ConcurrentLinkedQueue<>();
   private final Map<String, String> responses = new ConcurrentHashMap<>();
   private final Supplier<List<URI>> nodes;
+  private final Set<URI> silent = ConcurrentHashMap.newKeySet();
   private final Optional<String> secret;
 
   public Clients(Supplier<List<URI>> nodes, Optional<String> secret) {
@@ -64,6 +66,13 @@ public final class Clients implements AutoCloseable {
     return all.get(random.nextInt(all.size()));
   }
 
+  /// Any node but those whose last request timed out, for checks that a dead machine would only
+  /// slow.
+  URI answeringNode(RandomGenerator random) {
+    List<URI> answering = nodes.get().stream().filter(node -> !silent.contains(node)).toList();
+    return answering.isEmpty() ? anyNode(random) : answering.get(random.nextInt(answering.size()));
+  }
+
   /// One attempt. If the thread is interrupted, it counts as unanswered.
   public Exchange send(URI node, Request request) {
     long sentMicros = nowMicros();
@@ -74,10 +83,13 @@ public final class Clients implements AutoCloseable {
       var answer = reply.get(request.timeout.toNanos(), NANOSECONDS);
       status = answer.statusCode();
       response = answer.body();
+      silent.remove(node);
     } catch (ExecutionException | TimeoutException | InterruptedException failure) {
       reply.cancel(true);
       response = failure.toString();
-      if (failure instanceof InterruptedException) {
+      if (failure instanceof TimeoutException) {
+        silent.add(node);
+      } else if (failure instanceof InterruptedException) {
         Thread.currentThread().interrupt();
       }
     }
@@ -96,11 +108,11 @@ public final class Clients implements AutoCloseable {
   }
 
   /// Tries one node after another until the answer is conclusive, or the thread is interrupted.
-  public Exchange insist(Request request, RandomGenerator random) throws InterruptedException {
-    Exchange exchange = send(anyNode(random), request);
+  public Exchange insist(Request request, Supplier<URI> choice) throws InterruptedException {
+    Exchange exchange = send(choice.get(), request);
     for (int attempt = 1; exchange.inconclusive(); attempt++) {
       Thread.sleep(RETRY_PAUSE.multipliedBy(Math.ceilDiv(Math.min(attempt, 40), 4)));
-      exchange = send(anyNode(random), request);
+      exchange = send(choice.get(), request);
     }
     return exchange;
   }

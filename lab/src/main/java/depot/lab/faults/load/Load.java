@@ -67,7 +67,7 @@ public final class Load implements AutoCloseable {
 
   /// Asks any node, once, for a complete plan.
   public Exchange plan(double seconds) {
-    return plan(clients.anyNode(nextRandom()), seconds);
+    return plan(clients.answeringNode(nextRandom()), seconds);
   }
 
   public Exchange plan(URI node, double seconds) {
@@ -176,7 +176,7 @@ public final class Load implements AutoCloseable {
         open.add(request.target());
         Errand errand =
             (_, random) -> {
-              clients.insist(request, random);
+              clients.insist(request, () -> clients.answeringNode(random));
               open.remove(request.target());
               settled.countDown();
             };

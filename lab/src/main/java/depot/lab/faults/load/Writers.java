@@ -62,7 +62,7 @@ final class Writers {
         var node = clients.anyNode(random);
         helpers.execute(() -> clients.send(node, request));
       }
-      clients.insist(request, random);
+      clients.insist(request, () -> clients.anyNode(random));
       if (random.nextDouble() < SHARE_SPOILT) {
         sendSpoilt(request, batch.drops(), random);
       }
