@@ -55,7 +55,8 @@ public final class Audit {
     return vectors;
   }
 
-  boolean counts() {
+  /// Whether this is a [#tally].
+  public boolean counts() {
     return beyond < 0;
   }
 }

@@ -21,6 +21,11 @@ record AreaSurvey<R>(Area area, Survey<R> survey) implements Survey<R> {
   }
 
   @Override
+  public boolean recurs() {
+    return survey.recurs();
+  }
+
+  @Override
   public R nothing() {
     return survey.nothing();
   }

@@ -12,6 +12,12 @@ public record AuditSurvey(Audit audit) implements Survey<Verdict> {
     return audit.of(holding.partition(), holding.segments());
   }
 
+  /// A tally is repeated when it has taken so long that its cut is too old to publish.
+  @Override
+  public boolean recurs() {
+    return audit.counts();
+  }
+
   @Override
   public Verdict nothing() {
     return Verdict.NONE;

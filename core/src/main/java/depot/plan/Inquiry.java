@@ -38,7 +38,7 @@ final class Inquiry implements Approach {
   private final int mostCells;
   private @Nullable Draft draft;
 
-  /// What the search reached on its own cut.
+  /// What the latest search reached on its own cut.
   private double searchedRadius = Double.POSITIVE_INFINITY;
 
   Inquiry(
@@ -108,6 +108,7 @@ final class Inquiry implements Approach {
         draft = last;
         tally = cut.tally(last.network());
       }
+      searchedRadius = tally.radius();
     }
     if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
       var findings = new Findings(tally.radius(), tally.worst(problem.space()));

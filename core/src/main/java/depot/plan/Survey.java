@@ -36,6 +36,11 @@ public interface Survey<R> {
     return false;
   }
 
+  /// Whether it may well be put again, unchanged, to a slightly later cut.
+  default boolean recurs() {
+    return false;
+  }
+
   default Covered<R> none() {
     return new Covered<>(Coverage.NONE, nothing());
   }

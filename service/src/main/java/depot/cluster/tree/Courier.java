@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /// Takes one branch of an errand to its node, this one or another, and brings back a report that
 /// has been checked against what was asked.
-record Courier(Topology topology, Wire wire, Partitions partitions, Surveyors surveyors) {
+record Courier(
+    Topology topology, Wire wire, Partitions partitions, Surveyors surveyors, Recall recall) {
   static final String METHOD = "tree.gather";
 
   private static final Logger log = LoggerFactory.getLogger(Courier.class);
@@ -80,7 +81,7 @@ record Courier(Topology topology, Wire wire, Partitions partitions, Surveyors su
   private <R> Report<R> serve(Errand<R> errand, Branch branch) {
     Task task = branch.tasks().getFirst();
     return errand
-        .run(partitions, task.entry())
+        .run(partitions, recall, task.entry())
         .map(covered -> new Report<>(covered, Map.of(task.partition(), branch.node()), 0))
         .orElseGet(() -> Report.nothing(errand));
   }

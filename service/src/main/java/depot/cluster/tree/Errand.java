@@ -11,7 +11,7 @@ import java.util.Optional;
 /// What each partition is asked to do. Pins and surveys travel the same tree in the same way.
 sealed interface Errand<R> {
   /// Empty if this node cannot answer, though another replica may.
-  Optional<Covered<R>> run(Partitions partitions, Coverage.Entry entry);
+  Optional<Covered<R>> run(Partitions partitions, Recall recall, Coverage.Entry entry);
 
   /// Whether a partition that was asked about `asked` may answer for `answered`.
   boolean accepts(Coverage.Entry asked, Coverage.Entry answered);
@@ -42,7 +42,7 @@ sealed interface Errand<R> {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
     @Override
-    public Optional<Covered<Pin>> run(Partitions partitions, Coverage.Entry entry) {
+    public Optional<Covered<Pin>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
       return partitions
           .pin(entry.partition(), COMMIT_TIMEOUT)
           .map(pinned -> new Covered<>(Coverage.of(pinned), this));
@@ -87,8 +87,9 @@ sealed interface Errand<R> {
   /// Puts a survey, which is encoded once however many nodes pass it on.
   record Ask<R>(Survey<R> survey, byte[] encoded) implements Errand<R> {
     @Override
-    public Optional<Covered<R>> run(Partitions partitions, Coverage.Entry entry) {
-      return partitions.read(entry.partition(), entry.version(), survey::run);
+    public Optional<Covered<R>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
+      return partitions.read(
+          entry.partition(), entry.version(), holding -> recall.run(survey, encoded, holding));
     }
 
     @Override

@@ -45,7 +45,9 @@ public final class Tree {
       Executor surveyors,
       int fanIn,
       LongSupplier nanoClock) {
-    this.courier = new Courier(topology, wire, partitions, new Surveyors(surveyors, nanoClock));
+    this.courier =
+        new Courier(
+            topology, wire, partitions, new Surveyors(surveyors, nanoClock), new Recall(nanoClock));
     this.suspects = suspects;
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
