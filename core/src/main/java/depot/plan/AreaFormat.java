@@ -31,8 +31,9 @@ final class AreaFormat {
 
   static AreaSurvey<?> decode(ByteBuffer bytes, Space space) {
     var area = new Area(space, polygons(bytes), polygons(bytes));
-    if (bytes.remaining() > 1 && bytes.get(bytes.position() + 1) == SurveyFormat.AREA) {
-      throw new IllegalArgumentException("not the bytes of a survey: an area within an area");
+    int at = bytes.position();
+    if (bytes.remaining() > 2 && (bytes.get(at + 1) == SurveyFormat.AREA || bytes.get(at + 2) != space.ordinal())) {
+      throw new IllegalArgumentException("not the bytes of a survey: an area holds another, or another space");
     }
     return new AreaSurvey<>(area, SurveyFormat.decode(bytes));
   }

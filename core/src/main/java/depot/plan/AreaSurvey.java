@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /// Puts another survey to the drops of an area alone.
-record AreaSurvey<R>(Area area, Survey<R> survey) implements Survey<R> {
+public record AreaSurvey<R>(Area area, Survey<R> survey) implements Survey<R> {
   @Override
   public R answer(Holding holding) {
     List<Holding.Layer> clipped =

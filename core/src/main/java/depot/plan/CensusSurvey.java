@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// Asks each partition for its count of drops. Inside an [AreaSurvey], those of the area.
-record CensusSurvey(Space space) implements Survey<Coverage> {
+public record CensusSurvey(Space space) implements Survey<Coverage> {
   @Override
   public Coverage answer(Holding holding) {
     return Coverage.of(holding.entry());

@@ -1,5 +1,8 @@
 package depot.lab.fuzz;
 
+import depot.client.format.DropCsv;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.cli.local.Roster;
 import depot.client.format.BadInputException;
 import depot.client.format.CertificateCsv;
@@ -22,6 +25,8 @@ final class DocumentTargets {
       "url":"http://127.0.0.1:7400","raftPort":7401,"pid":17,"dir":"n0","log":"n0.log",
       "command":["java","node"]}]}
       """;
+
+  private static final byte[] CANDIDATES = DropCsv.write(Points.of(Space.GEO, 1, 2, 3, 4));
 
   private DocumentTargets() {}
 
@@ -54,7 +59,7 @@ final class DocumentTargets {
   /// `plan.json` and `certificate.csv`, as far as `depot verify` takes them.
   private static void plan(byte[] input) {
     List<byte[]> documents = Samples.parts(input);
-    Plan plan = PlanJson.read(documents.getFirst(), documents.getLast());
+    Plan plan = PlanJson.read(documents.getFirst(), documents.getLast(), () -> CANDIDATES);
     var verifier = new Verifier(plan);
     verifier.accept(0, Samples.drops(plan.space(), 12));
     verifier.finish(Set.of(0), 1);

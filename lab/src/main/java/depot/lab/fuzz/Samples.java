@@ -62,7 +62,10 @@ public final class Samples {
   public static List<String> questions() {
     return List.of(
         "{\"k\":2,\"seconds\":0,\"name\":\"nightly\",\"sites\":\"drops\",\"threads\":1}",
-        "{\"k\":1,\"seconds\":0,\"factor\":1.5,\"epsilon\":0.5,\"allowPartial\":true,\"fresh\":true,\"oneRound\":true}");
+        "{\"k\":1,\"seconds\":0,\"factor\":1.5,\"epsilon\":0.5,\"allowPartial\":true,\"fresh\":true,\"oneRound\":true}",
+        "{\"radius\":\"900km\",\"seconds\":0,\"space\":\"geo\",\"fixed\":[[1,2]],\"only\":[0]}",
+        "{\"score\":[[1,2]],\"space\":\"geo\",\"exclude\":{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[9,0],[9,9],[0,0]]]}}",
+        "{\"k\":1,\"seconds\":0,\"space\":\"geo\",\"sites\":[[1,2],[3,4]]}");
   }
 
   /// The planner's answers to [#questions], on the sphere.

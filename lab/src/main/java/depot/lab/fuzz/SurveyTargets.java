@@ -1,5 +1,9 @@
 package depot.lab.fuzz;
 
+import depot.geometry.Area;
+import depot.geometry.Polygon;
+import depot.plan.AreaSurvey;
+import depot.plan.CensusSurvey;
 import depot.audit.Audit;
 import depot.geometry.Grid;
 import depot.geometry.Points;
@@ -59,6 +63,10 @@ public final class SurveyTargets {
       surveys.add(new AuditSurvey(Audit.tally(points)));
       surveys.add(new AuditSurvey(Audit.beyond(points, 0.5)));
       surveys.add(new RollCallSurvey(points.concat(Samples.extremes(space))));
+      var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
+      var area = new Area(space, List.of(), List.of(triangle));
+      surveys.add(new AreaSurvey<>(area, new CensusSurvey(space)));
+      surveys.add(new AreaSurvey<>(area, new AuditSurvey(Audit.tally(points))));
     }
     return surveys;
   }
