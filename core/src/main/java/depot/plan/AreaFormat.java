@@ -32,8 +32,10 @@ final class AreaFormat {
   static AreaSurvey<?> decode(ByteBuffer bytes, Space space) {
     var area = new Area(space, polygons(bytes), polygons(bytes));
     int at = bytes.position();
-    if (bytes.remaining() > 2 && (bytes.get(at + 1) == SurveyFormat.AREA || bytes.get(at + 2) != space.ordinal())) {
-      throw new IllegalArgumentException("not the bytes of a survey: an area holds another, or another space");
+    if (bytes.remaining() > 2
+        && (bytes.get(at + 1) == SurveyFormat.AREA || bytes.get(at + 2) != space.ordinal())) {
+      throw new IllegalArgumentException(
+          "not the bytes of a survey: an area holds another, or another space");
     }
     return new AreaSurvey<>(area, SurveyFormat.decode(bytes));
   }

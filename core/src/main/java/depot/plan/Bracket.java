@@ -2,6 +2,7 @@ package depot.plan;
 
 import depot.bound.Certificate;
 import depot.geometry.Points;
+import depot.solver.FarthestFirst;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -41,8 +42,10 @@ final class Bracket {
 
   /// @param reaching sites that an audit has found to reach the radius
   synchronized void offer(Points reaching) {
-    if (reaching.size() < sites.size()) {
-      sites = reaching;
+    // A search leaves the sites that it has no use for on top of others.
+    Points distinct = FarthestFirst.traverse(reaching, reaching.size());
+    if (distinct.size() < sites.size()) {
+      sites = distinct;
       narrowed.accept(this);
     }
   }

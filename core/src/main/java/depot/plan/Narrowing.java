@@ -8,14 +8,23 @@ import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.solver.FarthestFirst;
+import java.util.List;
+import java.util.OptionalInt;
 
 /// Narrows a [Bracket] from both ends, with the two searches for a given k.
 ///
 /// In d dimensions the radius goes as k^(-1/d). So each round searches at one k, sees what radius
 /// or bound comes of it, and from that estimates the k that would just have met the question's.
+/// Adding sites to a layout keeps its work and removing them undoes it, so the estimates start low.
+/// See journal/fewest-sites.md.
 final class Narrowing {
-  /// The share of the time left that each round takes. The first are only for finding the scale.
-  private static final double[] SHARES = {0.1, 0.2, 0.35, 0.5, 0.6, 1};
+  /// @param share of the time left
+  /// @param growth the part of the estimated shortfall of sites that the next round adds: less than
+  ///   all while the search is still improving fast, and more before the last
+  private record Round(double share, double growth) {}
+
+  private static final List<Round> ROUNDS =
+      List.of(new Round(0.3, 0.6), new Round(0.5, 1), new Round(0.6, 1.3), new Round(1, 1));
 
   private final Question question;
   private final Bracket bracket;
@@ -23,7 +32,7 @@ final class Narrowing {
   private final Sampler nets;
   private final Space space;
   private final Reach reach;
-  private final int firstGuess;
+  private final double firstGuess;
 
   Narrowing(Question question, Bracket bracket, Cut cut, Sampler nets) {
     this.question = question;
@@ -32,7 +41,7 @@ final class Narrowing {
     this.nets = nets;
     this.space = cut.drops().space();
     this.reach = new Reach(question, cut);
-    this.firstGuess = (int) Math.sqrt((double) bracket.sites().size() * bracket.leastSites());
+    this.firstGuess = 0.9 * Math.sqrt((double) bracket.sites().size() * bracket.leastSites());
   }
 
   void run(Effort effort) {
@@ -43,75 +52,84 @@ final class Narrowing {
 
   private void shedSites(Effort effort) {
     double guess = firstGuess;
-    Points sites = bracket.sites();
-    for (int round = 0; round < SHARES.length; round++) {
-      int fewest = Math.max(1, bracket.leastSites());
-      if (effort.deadline().passed() || bracket.sites().size() <= fewest) {
+    Draft last = null;
+    for (Round round : ROUNDS) {
+      OptionalInt k = open(Math.ceil(guess), effort);
+      if (k.isEmpty()) {
         return;
       }
-      int k = Math.clamp((long) Math.ceil(guess), fewest, bracket.sites().size() - 1);
-      Problem problem = question.problem(space, k);
-      Draft start =
-          round == 0
-              ? Draft.solve(problem, Draft.coarseNet(problem, nets), cut)
-              : new Draft(
-                  problem, resized(sites, problem), Certificate.none(space), cut.coverage(), true);
-      var searches = searches(start, cut.beside(problem.fixed()).audit(start.sites(), 0).radius());
+      Searches searches =
+          searches(last == null ? fresh(k.getAsInt()) : resized(last, k.getAsInt()));
       searches.shrinkRadius(share(effort, round));
-      sites = searches.best().sites();
-      bracket.offer(reach.isMetBy(searches.radius()) ? sites : reach.completed(sites));
-      guess = k * Math.pow(searches.radius() / question.radius(), space.axes());
+      last = searches.best();
+      boolean met = reach.isMetBy(searches.radius());
+      bracket.offer(met ? last.sites() : reach.completed(last.sites()));
+      double exponent = space.axes() * (met ? 1 : round.growth());
+      guess = k.getAsInt() * Math.pow(searches.radius() / question.radius(), exponent);
     }
-  }
-
-  /// Leaves out the sites that stand nearest to others, or adds some where drops are worst served.
-  private Points resized(Points sites, Problem problem) {
-    if (sites.size() >= problem.k()) {
-      return FarthestFirst.traverse(sites, problem.k());
-    }
-    Points worst = cut.beside(problem.fixed()).audit(sites, question.radius() / 2).worst();
-    if (worst.isEmpty()) {
-      return sites;
-    }
-    var rest =
-        new Problem(space, problem.k() - sites.size(), problem.siting(), problem.network(sites));
-    return sites.concat(Greedy.on(worst, rest).sites());
   }
 
   private void proveMore(Effort effort) {
     double guess = firstGuess;
-    Certificate last = Certificate.none(space);
-    int lastK = 0;
-    for (int round = 0; round < SHARES.length; round++) {
-      int fewest = Math.max(1, bracket.leastSites());
-      if (effort.deadline().passed() || bracket.sites().size() <= fewest) {
+    Draft last = null;
+    for (Round round : ROUNDS) {
+      OptionalInt k = open(Math.floor(guess), effort);
+      if (k.isEmpty()) {
         return;
       }
-      int k = Math.clamp((long) guess, fewest, bracket.sites().size() - 1);
-      Problem problem = question.problem(space, k);
-      Draft start = Draft.solve(problem, Draft.coarseNet(problem, nets), cut);
+      Draft start = fresh(k.getAsInt());
       // What k sites cannot do, fewer cannot.
-      start = k <= lastK ? start.with(last) : start;
-      var searches = searches(start, cut.beside(problem.fixed()).audit(start.sites(), 0).radius());
-      searches.raiseBound(share(effort, round));
-      last = searches.best().certificate();
-      lastK = k;
-      if (last.lowerBound() >= reach.beyond()) {
-        bracket.offer(last, k);
+      if (last != null && k.getAsInt() <= last.problem().k()) {
+        start = start.with(last.certificate());
       }
-      guess = k * Math.pow(last.lowerBound() / reach.beyond(), space.axes());
+      Searches searches = searches(start);
+      searches.raiseBound(share(effort, round));
+      last = searches.best();
+      double bound = last.certificate().lowerBound();
+      if (bound >= reach.beyond()) {
+        bracket.offer(last.certificate(), k.getAsInt());
+      }
+      guess = k.getAsInt() * Math.pow(bound / reach.beyond(), space.axes());
     }
   }
 
-  private Searches searches(Draft start, double radius) {
-    return new Searches(start, radius, cut, nets, 1, _ -> {});
+  /// The k nearest to a guess that is not yet known to be enough or too few; empty if there is
+  /// none, or no time to try it.
+  private OptionalInt open(double guess, Effort effort) {
+    int least = Math.max(1, bracket.leastSites());
+    int most = bracket.sites().size() - 1;
+    return effort.deadline().passed() || least > most
+        ? OptionalInt.empty()
+        : OptionalInt.of(Math.clamp((long) guess, least, most));
   }
 
-  private static Effort share(Effort effort, int round) {
+  private Draft fresh(int k) {
+    Problem problem = question.problem(space, k);
+    return Draft.solve(problem, Draft.coarseNet(problem, nets), cut);
+  }
+
+  /// Leaves out the sites that stand nearest to others, or adds some where drops are worst served.
+  private Draft resized(Draft last, int k) {
+    Points sites = FarthestFirst.traverse(last.sites(), k);
+    Points worst =
+        sites.size() < k
+            ? cut.audit(last.network(), question.radius() / 2).worst()
+            : Points.of(space);
+    if (!worst.isEmpty()) {
+      var rest = new Problem(space, k - sites.size(), question.siting(), last.network());
+      sites = sites.concat(Greedy.on(worst, rest).sites());
+    }
+    return new Draft(
+        question.problem(space, k), sites, Certificate.none(space), cut.coverage(), false);
+  }
+
+  private Searches searches(Draft start) {
+    return new Searches(start, cut.tally(start.network()).radius(), cut, nets, 1, _ -> {});
+  }
+
+  private static Effort share(Effort effort, Round round) {
     Deadline deadline = effort.deadline();
     return new Effort(
-        effort.threads(),
-        deadline.fromNow(SHARES[round] * deadline.secondsLeft()),
-        effort.seed() + round);
+        effort.threads(), deadline.fromNow(round.share() * deadline.secondsLeft()), effort.seed());
   }
 }

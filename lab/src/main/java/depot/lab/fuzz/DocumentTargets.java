@@ -1,14 +1,14 @@
 package depot.lab.fuzz;
 
-import depot.client.format.DropCsv;
-import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.cli.local.Roster;
 import depot.client.format.BadInputException;
 import depot.client.format.CertificateCsv;
+import depot.client.format.DropCsv;
 import depot.client.format.PlanJson;
 import depot.client.format.QuestionJson;
 import depot.client.format.SiteFormats;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.verify.Verifier;
 import java.io.IOException;

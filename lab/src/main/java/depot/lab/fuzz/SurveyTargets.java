@@ -1,15 +1,15 @@
 package depot.lab.fuzz;
 
-import depot.geometry.Area;
-import depot.geometry.Polygon;
-import depot.plan.AreaSurvey;
-import depot.plan.CensusSurvey;
 import depot.audit.Audit;
+import depot.geometry.Area;
 import depot.geometry.Grid;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.SegmentTargets;
+import depot.plan.AreaSurvey;
 import depot.plan.AuditSurvey;
+import depot.plan.CensusSurvey;
 import depot.plan.Coverage;
 import depot.plan.Holding;
 import depot.plan.NetSurvey;
