@@ -24,7 +24,7 @@ final class Inquiry implements Approach {
   private static final double USUAL_PIN_SECONDS = 0.1;
 
   private static final double ROWS_PUBLISHED_A_SECOND = 2e6;
-  private static final double CERTIFICATE_SHARE = 0.025;
+  private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MOST_CERTIFICATE_SECONDS = 0.5;
 
   private final Question question;
@@ -86,12 +86,12 @@ final class Inquiry implements Approach {
     }
   }
 
-  /// Publishing is a synced round trip, as a pin is, and then the certificate's bytes: those of the
-  /// earlier plan's, or of one that grows with the time given.
+  /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one
+  /// that grows with the time given. Its few fixed hundredths of a second may make the plan late.
   private double secondsToPinAndPublish(double pinSeconds, Draft start) {
     double earlier = start.certificate().rows().size() / ROWS_PUBLISHED_A_SECOND;
     double grown = Math.min(CERTIFICATE_SHARE * question.seconds(), MOST_CERTIFICATE_SECONDS);
-    return 2 * Math.min(pinSeconds, USUAL_PIN_SECONDS) + Math.max(earlier, grown);
+    return Math.min(pinSeconds, USUAL_PIN_SECONDS) + Math.max(earlier, grown);
   }
 
   /// Audits and repairs on the final cut until the guaranteed factor holds.

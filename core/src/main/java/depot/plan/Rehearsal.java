@@ -5,7 +5,6 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.search.Deadline;
 import java.nio.ByteBuffer;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
@@ -26,11 +25,6 @@ public final class Rehearsal implements Drops {
   public Rehearsal(Space space) {
     this.space = space;
     this.holdings = IntStream.range(0, PARTITIONS).mapToObj(this::holding).toList();
-  }
-
-  public Outcome answer(Question question, Deadline deadline) {
-    return new Planner(this, Publisher.ALONE, InstantSource.system(), 0)
-        .answer(question, deadline, null, _ -> {});
   }
 
   @Override

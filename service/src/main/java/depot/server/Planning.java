@@ -14,6 +14,7 @@ import depot.cluster.planning.Requests;
 import depot.cluster.tree.Suspects;
 import depot.cluster.tree.Tree;
 import depot.cluster.wire.Wire;
+import depot.plan.Drops;
 import depot.plan.NetMemory;
 import depot.plan.Outcome;
 import depot.plan.Plan;
@@ -71,6 +72,10 @@ final class Planning implements AutoCloseable {
     var _ =
         tending.scheduleWithFixedDelay(
             this::tend, TENDING_GAP_SECONDS, TENDING_GAP_SECONDS, TimeUnit.SECONDS);
+  }
+
+  Drops drops() {
+    return tree.drops();
   }
 
   void addTo(Router router) {

@@ -39,7 +39,7 @@ final class Services implements Tenant, AutoCloseable {
     planning =
         new Planning(
             topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
-    warmUp = new WarmUp(topology, partitions::dropsHeld);
+    warmUp = new WarmUp(topology, partitions::dropsHeld, planning::drops);
   }
 
   void addTo(Router router) {

@@ -5,13 +5,18 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
 import depot.cluster.planning.Desk;
+import depot.plan.Drops;
 import depot.plan.Outcome;
 import depot.plan.Plan;
+import depot.plan.Planner;
+import depot.plan.Publisher;
 import depot.plan.Question;
 import depot.plan.Rehearsal;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,16 +31,19 @@ final class WarmUp implements AutoCloseable {
   private static final int AMPLE_CORES = 8;
 
   private static final int SITES = 300;
-  private static final int FIRST_PLANS = 3;
+  private static final int USUAL_SITES = 2_000;
+  private static final int THREADS = 4;
   private static final double SEARCH_SECONDS = 1.5;
 
   private final Topology topology;
   private final LongSupplier dropsHeld;
+  private final Supplier<Drops> cluster;
   private final Thread thread;
 
-  WarmUp(Topology topology, LongSupplier dropsHeld) {
+  WarmUp(Topology topology, LongSupplier dropsHeld, Supplier<Drops> cluster) {
     this.topology = topology;
     this.dropsHeld = dropsHeld;
+    this.cluster = cluster;
     this.thread = Thread.ofPlatform().daemon().name("warm-up").start(this::run);
   }
 
@@ -46,17 +54,16 @@ final class WarmUp implements AutoCloseable {
 
   private void run() {
     boolean planner = topology.self().has(Role.PLANNER);
-    boolean eager = planner && Runtime.getRuntime().availableProcessors() >= AMPLE_CORES;
     try {
-      while (!eager && dropsHeld.getAsLong() < DROPS_WORTH_IT) {
+      if (planner && Runtime.getRuntime().availableProcessors() >= AMPLE_CORES) {
+        rehearse(SEARCH_SECONDS);
+      }
+      while (topology.self().has(Role.DATA) && dropsHeld.getAsLong() < DROPS_WORTH_IT) {
         Thread.sleep(BETWEEN_LOOKS);
       }
-      var drops = new Rehearsal(topology.map().space());
-      for (int plan = 0; plan < FIRST_PLANS; plan++) {
-        rehearse(drops, 0);
-      }
+      rehearse(0);
       if (planner) {
-        rehearse(drops, SEARCH_SECONDS);
+        runDry();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -65,11 +72,26 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  private static void rehearse(Rehearsal drops, double seconds) throws ArchiveUnavailableException {
-    Question question = Question.of(SITES, seconds).withThreads(2);
-    Deadline deadline = Deadline.after(seconds, System::nanoTime);
-    if (drops.answer(question, deadline) instanceof Outcome.Issued(Plan plan)) {
-      Desk.rehearse(question, Archive.rehearse(plan));
+  /// Plans for made-up drops, in this process.
+  private void rehearse(double lastSeconds) throws ArchiveUnavailableException {
+    var drops = new Rehearsal(topology.map().space());
+    for (double seconds : new double[] {0, 0, lastSeconds}) {
+      Question question = Question.of(SITES, seconds).withThreads(THREADS);
+      if (answer(drops, question) instanceof Outcome.Issued(Plan plan)) {
+        Desk.rehearse(question, Archive.rehearse(plan));
+      }
     }
+  }
+
+  /// Plans for the real drops, which takes every node through its part. Nothing is published.
+  private void runDry() {
+    for (double seconds : new double[] {0, SEARCH_SECONDS}) {
+      answer(cluster.get(), Question.of(USUAL_SITES, seconds).withThreads(THREADS));
+    }
+  }
+
+  private static Outcome answer(Drops drops, Question question) {
+    return new Planner(drops, Publisher.ALONE, InstantSource.system(), 0)
+        .answer(question, Deadline.after(question.seconds(), System::nanoTime), null, _ -> {});
   }
 }
