@@ -27,11 +27,24 @@ final class Ascent {
   /// Settling ends at this part of the growing pace.
   private static final double CALMEST = 0.03;
 
-  /// Parts of k: the most that is held back for the last shave, and the risk above which the total
-  /// weight says nothing about the radius.
+  /// A warm start begins at this part of the pace, and doubles it in each round.
+  private static final double WARM_PACE = 1.0 / 16;
+
+  /// The most that is held back for the last shave, as a part of k.
   private static final double MOST_RESERVE = 0.003;
 
+  /// With this part of k at risk, the total weight says nothing about the radius. It is steered by
+  /// all the same after a number of rounds.
   private static final double WILD = 0.08;
+
+  private static final int WILD_ROUNDS = 8;
+
+  /// Growing stops with time left for so many proofs, and so does settling. Growing may run over by
+  /// a part while it waits for a surplus.
+  private static final double PROOFS_AFTER_GROWING = 1.8;
+
+  private static final double PROOFS_AFTER_SETTLING = 2.6;
+  private static final double OVERTIME = 1.15;
 
   /// A total this little above k may be no more than the programme's inaccuracy.
   private static final double NOISE = 0.003;
@@ -67,13 +80,10 @@ final class Ascent {
     double shortest = SHORTEST_STAGE_SECONDS;
     if (warm) {
       shortest = Math.max(shortest, tactics.resume(steering.radius()));
-      pace /= 16;
+      pace *= WARM_PACE;
     }
     for (int done = 0; done < MOST_STAGES && !ledger.closed(); done++) {
-      double left = deadline.secondsLeft();
-      int stages = 1 + (int) Math.max(0, Math.log(left / shortest) / Math.log(STAGE_RATIO));
-      Deadline stage =
-          deadline.fromNow(left * (STAGE_RATIO - 1) / (Math.pow(STAGE_RATIO, stages) - 1));
+      Deadline stage = nextStage(shortest);
       shortest = (STAGE_RATIO - 1) * stage.secondsLeft();
       tactics.beginStage(stage.secondsLeft(), steering.radius());
       Inspection last = grow(stage);
@@ -84,6 +94,13 @@ final class Ascent {
         steering.advance();
       }
     }
+  }
+
+  /// The first of as many stages as fit, the last of which ends at the deadline.
+  private Deadline nextStage(double shortest) {
+    double left = deadline.secondsLeft();
+    double stages = 1 + Math.floor(Math.max(0, Math.log(left / shortest) / Math.log(STAGE_RATIO)));
+    return deadline.fromNow(left * (STAGE_RATIO - 1) / (Math.pow(STAGE_RATIO, stages) - 1));
   }
 
   private Inspection grow(Deadline stage) {
@@ -97,21 +114,26 @@ final class Ascent {
       double ratio =
           Math.min(before + found.risk() / 2, programme.rows().total())
               / (k + NOISE + reserve + Math.min(risk, WILD * k));
-      double late = Math.max(stage.fraction() / GROWING, (double) round / MOST_GROWING_ROUNDS);
-      late = Math.max(late, 1.8 * found.proofSeconds() / stage.secondsLeft());
-      if (round >= 3 && late > (ratio > 1 ? 1 : 1.15)) {
+      if (round >= 3 && lateness(stage, round, found) > (ratio > 1 ? 1 : OVERTIME)) {
         return found;
       }
-      if (found.risk() < WILD * k || round > 8) {
+      if (found.risk() < WILD * k || round > WILD_ROUNDS) {
         steering.steer(ratio, tactics.inflation());
       }
     }
   }
 
+  /// Reaches 1 when it is time to stop growing.
+  private static double lateness(Deadline stage, int round, Inspection found) {
+    return Math.max(
+        Math.max(stage.fraction() / GROWING, (double) round / MOST_GROWING_ROUNDS),
+        PROOFS_AFTER_GROWING * found.proofSeconds() / stage.secondsLeft());
+  }
+
   private void settle(Deadline span, double proofSeconds) {
     for (int round = 0; programme.rows().total() > k; round++) {
       double progress = Math.max(span.fraction() / SETTLING, (double) round / MOST_SETTLING_ROUNDS);
-      if (progress >= 1 || span.secondsLeft() < 2.6 * proofSeconds) {
+      if (progress >= 1 || span.secondsLeft() < PROOFS_AFTER_SETTLING * proofSeconds) {
         return;
       }
       Inspection found = tactics.inspect(steering.radius(), progress);
@@ -120,6 +142,7 @@ final class Ascent {
     }
   }
 
+  /// A proof that falls short has found every overloaded ball, so the next one loses far less.
   private boolean prove(Deadline stage) {
     double radius = steering.radius();
     for (int proof = 0; proof < MOST_PROOFS && programme.rows().total() > k; proof++) {
@@ -127,7 +150,6 @@ final class Ascent {
       reserve = Math.min(MOST_RESERVE * k, programme.rows().total() - shaved.rows().total());
       if (shaved.rows().total() > k) {
         ledger.offer(programme.drops(), shaved.rows(), radius / tactics.inflation());
-
         return true;
       }
       if (stage.passed() && proof >= 2) {

@@ -36,7 +36,7 @@ public final class BoundSearch {
       Sampler sampler,
       Effort effort,
       Consumer<Certificate> better) {
-    var translation = Translation.around(start.rows(), problem);
+    var translation = Translation.around(start, problem);
     var ledger =
         new Ledger(
             problem,

@@ -10,7 +10,7 @@ import depot.search.Problem;
 final class ExactTactics implements Tactics {
   /// More rows are worth more than more rounds, down to about this many rounds in a stage of one
   /// second. Longer stages do best with slightly more.
-  private static final double ROUNDS = 20;
+  private static final double ROUNDS = 23;
 
   /// Limits on the rows for each site. With fewer, the weights fit the known balls and no others;
   /// with more, a certificate gains little and is slow to verify.
@@ -29,6 +29,11 @@ final class ExactTactics implements Tactics {
 
   private static final double SETTLING_SHARE = 0.4;
   private static final double TOLERANCE = 0.007;
+
+  /// The share and the limit at which a warm start looks for its balls.
+  private static final double ALMOST_ALL = 4;
+
+  private static final double ALMOST_FULL = 0.995;
 
   private final Problem problem;
   private final Programme programme;
@@ -51,14 +56,15 @@ final class ExactTactics implements Tactics {
   /// A certificate does not say which balls were full. One sweep finds them again.
   @Override
   public double resume(double radius) {
-    Inspection full = oracle.inspect(programme.rows(), radius, 4, 0.995);
+    Inspection full = oracle.inspect(programme.rows(), radius, ALMOST_ALL, ALMOST_FULL);
     programme.advance(full.balls(), radius, pace() / 64);
+    // A stage that is not several times too long for these rows had better take all the time.
     return ROUNDS * full.proofSeconds() * 4;
   }
 
   @Override
   public void beginStage(double seconds, double radius) {
-    secondsForARound = Math.pow(seconds, 0.85) / ROUNDS;
+    secondsForARound = Math.pow(seconds, 0.9) / ROUNDS;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static depot.bound.Neighbours.square;
 
 import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -46,7 +47,7 @@ final class Lattice {
         });
     int[] slots = byNode.values().stream().mapToInt(Nearest::slot).sorted().toArray();
     return pool.drops()
-        .select(java.util.Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
+        .select(Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
   }
 
   /// Nodes are known by a hash alone: a collision would cost one row.

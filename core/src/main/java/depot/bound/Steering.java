@@ -9,7 +9,7 @@ package depot.bound;
 final class Steering {
   private static final double MOST_TRUST = 0.05;
   private static final double FINEST_STEP = 1e-6;
-  private static final double DAMPING = 0.2;
+  private static final double DAMPING = 0.3;
 
   /// No step is shorter than this part of the trust.
   private static final double LEAST_STEP = 1.0 / 16;

@@ -11,7 +11,7 @@ import java.util.function.ObjIntConsumer;
 /// Finds overloaded balls on a surface, by a [CircleSweep] around each row.
 record SweepOracle(Space space, Workers workers) implements Oracle {
   /// Measured: settling loses about this part of the weight that lies above the limit.
-  private static final double RISK_FOR_AN_EXCESS = 0.36;
+  private static final double RISK_FOR_AN_EXCESS = 0.34;
 
   /// Gathering the neighbours of a tile takes about as long as this many sweeps.
   private static final int SWEEPS_FOR_A_GATHER = 3;

@@ -18,8 +18,9 @@ record Translation(double[] origin) {
   /// An axis is moved if the drops span less than this part of their distance from zero.
   private static final double FAR = 1e-3;
 
-  /// @param extremes drops that span about as much as all of them do
-  static Translation around(Points extremes, Problem problem) {
+  /// The rows of a good certificate reach to within a few radii of every drop.
+  static Translation around(Certificate certificate, Problem problem) {
+    Points extremes = certificate.rows();
     int axes = extremes.space().axes();
     Box box = Box.around(extremes.coordinates(), axes, 0, extremes.size());
     var origin = new double[axes];
@@ -29,7 +30,7 @@ record Translation(double[] origin) {
             && !(problem.siting() instanceof Siting.Among);
     for (int axis = 0; axis < axes && movable; axis++) {
       double low = box.low()[axis];
-      origin[axis] = box.side(axis) < FAR * Math.abs(low) ? low : 0;
+      origin[axis] = box.side(axis) + 4 * certificate.lowerBound() < FAR * Math.abs(low) ? low : 0;
     }
     return new Translation(origin);
   }

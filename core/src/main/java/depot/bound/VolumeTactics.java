@@ -14,7 +14,7 @@ import java.util.stream.Gatherers;
 /// come from the [BoxOracle].
 ///
 /// A check costs a high power of how nearly full the balls are. So the programme works with
-/// inflated balls, which leaves room in the real ones; the finer the lattice, the less is needed.
+/// inflated balls, which leaves room in the real ones; how much *room* is steered by what a proof would cost.
 final class VolumeTactics implements Tactics {
   /// Limits on the lattice's spacing, as parts of the radius.
   private static final double COARSEST = 0.75;
@@ -31,6 +31,7 @@ final class VolumeTactics implements Tactics {
 
   private static final double BEARABLE_RISK = 0.06;
 
+  /// The part of k that a proof may shave beyond what the samples showed.
   private static final double UNSEEN_RISK = 0.006;
 
   /// A stage lasts as long as this many rounds would without their inspections.

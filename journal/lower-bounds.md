@@ -1,0 +1,77 @@
+# Raising the lower bound
+
+Farthest-first proves 23.9 km on courier, where the best radius found is about 36. The most that any certificate of our form
+can prove is the optimum of a linear programme: put the greatest weight on drops, with at most 1 in any ball, and find the
+largest radius at which the total is above k. On courier that seems to be about 33.3 km. **So a factor of 1.05 is out of reach
+of the bound**: it would take a radius under 35 km. What can be won is getting near 33.3 soon, on any data.
+
+All figures are from 8 cores of a 32-core machine whose other cores were at a load of 20 to 110, for k = 2,000 unless they say
+otherwise. They are single runs unless a range is given. `lab/run bound` repeats the results. The trials of settings used
+throwaway drivers; commit 3e3fc40 has most of those settings as system properties.
+
+## What ships
+
+@@TABLE@@
+
+## The method
+
+A greedy sweep packing opens. Then come stages, each four times as long as the last. In each, the programme *grows* (rows and
+balls come and go, and the radius is steered), *settles* (radius and rows fixed, ever smaller steps), and is *shaved*.
+
+**The shave is the whole proof.** On a surface, each row in turn gives up the excess of the heaviest ball on whose rim it lies.
+Weights only fall, so one parallel pass with no locks leaves no ball overloaded. There is no second pass to check the first, and
+a bug anywhere else in the search can only cost quality. In a volume, branch and bound over boxes does the same.
+
+**The programme is solved by iterative scaling**, which takes one ball at a time and needs no transposed matrix. The notes'
+primal-dual method was not rebuilt, so the two have not been raced on one machine.
+
+## What mattered on a surface
+
+The figure is the total weight left after the shave at a fixed 33 km, in 12 s on one core; 2,000 would prove it, and 10 more are
+worth 0.1 km.
+
+| Change | Weight |
+|---|---|
+| 35,000 / 50,000 / 70,000 rows (77 / 39 / 28 rounds) | 1,916 / 1,935 / 1,954 |
+| 90,000 / 130,000 / 180,000 rows (25 / 15 / 9 rounds, other settings) | 1,945 / 1,920 / 1,857 |
+| Rows swept evenly / in proportion to their weight | 1,935 / 1,952 |
+| Pace 3 / 1 / 0.3, for 74 rounds with 15% of the rows swept | 1,868 / 1,923 / 1,935 |
+| Balls in a fixed / a fresh random order | 1,917 / 1,923 |
+
+- I expected the solver of the programme to be the bottleneck. It is the finding of overloaded balls: given the chance, the
+  weights fit the known balls and overload the rest. A slow pace beats a fast one, and the sweep takes half the time.
+- Rows matter more than rounds, down to some 25 rounds. So the clock sets the number of rows, and no length is a constant.
+- **Moving the radius while the weights settle fails, either way.** Lowering it takes rows out of the known balls, the weights
+  grow into the gap, and the shave's loss went from 10 to 40. Raising it to spend a surplus lost most of the one-second runs. The
+  radius is now fixed before settling, with a margin from the overload that the sweeps measure.
+- Shaving at a radius 0.8% lower, to rescue a narrow failure, recovered only a quarter of a large loss.
+- Steering by the sign of the surplus alone (Rprop) stalled in the noise. Newton's step alone cannot work where the total jumps,
+  as it does for three drops and one site. The step is Newton's within Rprop's limits, and small inputs end in a bisection.
+- At 1e15, where doubles are 1/8 apart, centres could not be named and the search proved nothing beyond the packing (5.30).
+  Moving the drops to the origin, exactly, gave 6.20 in 6 s.
+
+## One method for all dimensions lost, both ways
+
+| | 10 s, uniform-2d | 5 to 7 s of search, uniform-3d |
+|---|---|---|
+| Rows by pricing, weights fitted to every ball | **0.01244** | 0.0442 (25,000 rows), 0.0463 (60,000), 0.0467 (130,000) |
+| Rows on a lattice, smooth weights, inflated balls | 0.01228 | **0.0484** |
+| Rows on a lattice, equal weights | | 0.0475 |
+
+The 3-D figures are extrapolated from the weight left at a fixed radius. In a volume there are too many distinct balls for cuts
+to converge: 50,000 new overloads turned up in every round. What works is to keep the weights smooth, solve for slightly larger
+balls than are proved, and cut only what still sticks out. A proof's cost rises as about the cube of the inverse of that room, so
+the room is steered by the measured cost of proving samples. The two cases share the programme, its solver, the stages and the
+steering, and differ in `Tactics`.
+
+- Greedy dives to heavy balls fit the noise where rows are dense (0.0481, against 0.0484 with random balls as well), but are
+  needed where they are sparse: on Gaussian clumps, 3 dives for each unit of weight gave 0.0314 and 15 gave 0.0335.
+- Feeding the proof's own findings back took those clumps from 0.0346 to 0.0355; the shave's loss fell from 268 to 50, 19 and 10.
+- Pricing new rows gained nothing in a volume (0.0335 either way).
+
+## What is still weak
+
+- A cold JVM spends most of a second compiling. The first one-second search of a process proves only the packing.
+- A stage that fails its proof adds nothing, and the bound stays at the stage before, 1.5% lower on courier at 10 s.
+- In a volume, the first second or two rarely beat the packing, and a warm start inherits the radius but not the weights.
+- A thin sheet in four dimensions is checked as if it filled its boxes, and gains only 4% over the packing in 6 s.
