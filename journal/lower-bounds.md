@@ -11,7 +11,19 @@ throwaway drivers; commit 3e3fc40 has most of those settings as system propertie
 
 ## What ships
 
-@@TABLE@@
+Eight threads, with the nets fetched on the same cores. `depot verify`'s check confirmed the last certificate of every run.
+
+| Workload | Farthest-first | Packing, 0.1 to 0.8 s | 1 s | 3 s | 10 s | 60 s | Its check |
+|---|---|---|---|---|---|---|---|
+| courier, 100 million, km | 23.86 | 28.52 | 31.25 to 31.75 | 32.64 | 33.01 to 33.02 | 33.228 | 1.7 s |
+| The same, nets at hand | | 28.58 | 31.7 to 32.1 | 32.72 | 33.03 to 33.08 | | |
+| The notes' C++, checks not counted | 24.50 | 29.60 | 32.38 | 32.85 | 33.10 | 33.226 | |
+| uniform-2d, 10 million | 0.00977 | 0.01083 | | 0.01223 | 0.01244 to 0.01249 | 0.01261 | 1.8 s |
+| uniform-3d | 0.0341 | 0.0378 | | | 0.0473 to 0.0478 | 0.0486 | 8 s |
+| uniform-4d | 0.0690 | 0.0738 | | | 0.0923 to 0.0937 | 0.0974 to 0.0986 | 13 to 19 s |
+
+On planted, farthest-first's witnesses already prove the optimum. A second ten-second search of courier, started from the first,
+went from 33.085 to 33.139.
 
 ## The method
 
@@ -42,7 +54,7 @@ worth 0.1 km.
   weights fit the known balls and overload the rest. A slow pace beats a fast one, and the sweep takes half the time.
 - Rows matter more than rounds, down to some 25 rounds. So the clock sets the number of rows, and no length is a constant.
 - **Moving the radius while the weights settle fails, either way.** Lowering it takes rows out of the known balls, the weights
-  grow into the gap, and the shave's loss went from 10 to 40. Raising it to spend a surplus lost most of the one-second runs. The
+  grow into the gap, and the shave's loss went from 21 to 40 in one round. Raising it to spend a surplus lost most of the one-second runs. The
   radius is now fixed before settling, with a margin from the overload that the sweeps measure.
 - Shaving at a radius 0.8% lower, to rescue a narrow failure, recovered only a quarter of a large loss.
 - Steering by the sign of the surplus alone (Rprop) stalled in the noise. Newton's step alone cannot work where the total jumps,
@@ -60,7 +72,7 @@ worth 0.1 km.
 
 The 3-D figures are extrapolated from the weight left at a fixed radius. In a volume there are too many distinct balls for cuts
 to converge: 50,000 new overloads turned up in every round. What works is to keep the weights smooth, solve for slightly larger
-balls than are proved, and cut only what still sticks out. A proof's cost rises as about the cube of the inverse of that room, so
+balls than are proved, and cut only what still sticks out. A proof's cost rises steeply as that room shrinks, so
 the room is steered by the measured cost of proving samples. The two cases share the programme, its solver, the stages and the
 steering, and differ in `Tactics`.
 

@@ -46,8 +46,7 @@ final class Lattice {
           }
         });
     int[] slots = byNode.values().stream().mapToInt(Nearest::slot).sorted().toArray();
-    return pool.drops()
-        .select(Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
+    return pool.drops().select(Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
   }
 
   /// Nodes are known by a hash alone: a collision would cost one row.

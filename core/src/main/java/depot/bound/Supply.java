@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 /// Keeps the search supplied with [Pool]: it works on one net while a finer one is fetched.
 final class Supply {
   private static final int FEWEST = 50_000;
-  private static final int MOST = 4_000_000;
+  private static final int MOST = 1 << 22;
 
   /// Cells smaller than this part of the radius would add nothing that a proof could use.
   private static final double FINEST = 1e-4;

@@ -14,7 +14,8 @@ import java.util.stream.Gatherers;
 /// come from the [BoxOracle].
 ///
 /// A check costs a high power of how nearly full the balls are. So the programme works with
-/// inflated balls, which leaves room in the real ones; how much *room* is steered by what a proof would cost.
+/// inflated balls, which leaves room in the real ones; how much *room* is steered by what a proof
+/// would cost.
 final class VolumeTactics implements Tactics {
   /// Limits on the lattice's spacing, as parts of the radius.
   private static final double COARSEST = 0.75;
@@ -106,6 +107,9 @@ final class VolumeTactics implements Tactics {
       layOut(radius);
       double measured = Math.log((double) laidOut / fewer) / Math.log(refinement);
       dimension = Math.clamp(measured, 2, problem.space().axes());
+    } else if (affordable > FASTEST_GROWTH) {
+      // Rows that were let go at one radius may be needed at another, and there is time to spare.
+      layOut(radius);
     }
   }
 

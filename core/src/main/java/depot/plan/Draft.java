@@ -7,6 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Rounding;
 import depot.geometry.ZOrder;
 import depot.search.Auditor.Findings;
+import depot.search.Deadline;
 import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Problem;
@@ -25,6 +26,9 @@ record Draft(
     Problem problem, Points sites, Certificate certificate, Coverage source, boolean seasoned) {
   /// Enough for one audit to confirm 2+ε on a map, at the usual ε.
   private static final int CELLS_PER_SITE = 64;
+
+  private static final long PACKING_CELLS_PER_SITE = 512;
+  private static final int PACKING_THREADS = 4;
 
   static Points coarseNet(Problem problem, Sampler nets) {
     return nets.sample(0, Math.clamp((long) CELLS_PER_SITE * problem.k(), 16_384, 1 << 20))
@@ -61,9 +65,9 @@ record Draft(
   /// the same holds with 3 in place of 2.
   Draft repaired(double factor, Findings findings, Sampler nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
-    Draft best = this;
-    Points latest = sites;
     double radius = findings.radius();
+    Draft best = keeps(factor, radius) ? this : packed(nets);
+    Points latest = sites;
     for (int round = 0; !best.keeps(factor, radius); round++) {
       int before = working.size();
       working = working.merge(exhaustive(findings.worst()), Integer.MAX_VALUE);
@@ -90,6 +94,15 @@ record Draft(
       }
     }
     return best;
+  }
+
+  /// With the witnesses of a greedy packing, whose higher bound often spares every round of repair.
+  /// Its work is small and fixed, so it runs on a clock that stands still.
+  private Draft packed(Sampler nets) {
+    Points drops =
+        nets.sample(0, Math.clamp(PACKING_CELLS_PER_SITE * problem.k(), 16_384, 1 << 20)).points();
+    var effort = new Effort(PACKING_THREADS, Deadline.after(1, () -> 0), 0);
+    return with(BoundSearch.pack(problem, certificate, drops, effort));
   }
 
   /// This draft with nothing that the cut cannot vouch for. Versions only grow, so the drops are
