@@ -5,14 +5,16 @@ const scriptUrl = (id) => URL.createObjectURL(new Blob([document.getElementById(
 
 const zoomed = (far, near) => ['interpolate', ['linear'], ['zoom'], 3, far, 10, near];
 
+const dot = (scale) => zoomed(['*', scale, ['get', 'pixels']], 4.5 * scale);
+
 /** Bottom to top. Each layer draws the source of its own name. */
 const LAYERS = [
   ['land', 'fill', {'fill-color': '#fbfbf8', 'fill-outline-color': '#9aa7b3'}],
   ['density', 'fill', {'fill-antialias': false, 'fill-color': ['interpolate', ['linear'], ['get', 'shade'], 0, '#fbeccb', 0.55, '#f5a04a', 1, '#8f1d4c']}],
   ['borders', 'line', {'line-color': '#9aa7b3', 'line-width': 0.6}],
   ['reach', 'line', {'line-color': '#12408a', 'line-opacity': zoomed(0.25, 0.6), 'line-width': zoomed(0.5, 1.2)}],
-  ['other', 'circle', {'circle-color': '#00866b', 'circle-radius': zoomed(1.8, 5)}],
-  ['sites', 'circle', {'circle-color': '#12408a', 'circle-radius': zoomed(1.2, 4)}],
+  ['other', 'circle', {'circle-color': '#00866b', 'circle-radius': dot(1.3)}],
+  ['sites', 'circle', {'circle-color': ['case', ['get', 'fixed'], 'black', '#12408a'], 'circle-radius': dot(1)}],
   ['farthest', 'circle', {'circle-color': 'white', 'circle-radius': 5, 'circle-stroke-color': '#b3141e', 'circle-stroke-width': 3}],
 ];
 
@@ -103,7 +105,8 @@ class Chart {
   }
 
   dots(plan) {
-    return plan.sites.map((site, index) => feature('Point', this.projection.toMap(site.at), {index}));
+    const pixels = Math.max(1.2, Math.min(4.5, 50 / Math.sqrt(plan.sites.length)));
+    return plan.sites.map((site, index) => feature('Point', this.projection.toMap(site.at), {index, pixels, fixed: Boolean(site.fixed)}));
   }
 
   draw(layer, features) {

@@ -18,17 +18,9 @@ async function call(path, options = {}) {
 const getJson = async (path) => (await call(path)).json();
 
 function downloadsOf(plan) {
-  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.lowerBound === undefined ? [] : ['certificate.csv'])];
+  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv'])];
   const blobAt = (path) => async () => (await call(`/v1/plans/${plan.id}${path}`)).blob();
   return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)])]);
-}
-
-function questionIn(form) {
-  const {k, seconds, sites, name, fresh, allowPartial} = form.elements;
-  return {
-    k: Number(k.value), seconds: Number(seconds.value), sites: sites.value,
-    fresh: fresh.checked, allowPartial: allowPartial.checked, ...(name.value && {name: name.value}),
-  };
 }
 
 /** Asks, and follows the request to its plan. The node holds each reply for a moment, so this does not spin. */

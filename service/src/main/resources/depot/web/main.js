@@ -11,7 +11,7 @@ let space;
 
 function show(plan, downloads) {
   shown = plan;
-  describePlan(plan, downloads);
+  describePlan(plan, downloads, (at) => chart?.goTo(at));
   chart?.show(plan);
   compareWith(null);
 }
@@ -35,14 +35,14 @@ async function listArchive(path, newer) {
   const fetched = (plan) => getJson(`/v1/plans/${plan.id}`);
   fillTable('archive', ['Plan', 'Depots', 'Radius', 'Factor', ''], plans.map((plan) => [
     link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}`, async () => showServed(await fetched(plan))),
-    count(plan.k), length(space, plan.radius), factorText(plan.factor),
+    plan.kind === 'score' ? 'score' : count(plan.k), length(space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetched(plan))),
   ]));
   Object.assign($('older'), {hidden: !page.next, onclick: attempt(() => listArchive(page.next, plans))});
 }
 
 async function whatIf() {
-  const question = questionIn($('question'));
+  const question = await questionIn($('question'), space);
   const bar = Object.assign($('progress').firstChild, {max: question.seconds || 1, value: 0});
   const busy = (is) => {
     $('ask').disabled = is;
@@ -54,8 +54,7 @@ async function whatIf() {
     await showServed(await ask(question, (withdraw) => ($('withdraw').onclick = attempt(withdraw)), (progress) => {
       bar.value = progress.seconds ?? 0;
       if (progress.radius === undefined) return;
-      $('progress-words').textContent = `So far: radius ${length(space, progress.radius)}, ` +
-        `bound ${length(space, progress.lowerBound, Math.floor)}, factor ${factorText(progress.factor)}`;
+      $('progress-words').textContent = `So far: ${figures({...progress, space}).map((figure) => figure.join(' ').toLowerCase()).join(', ')}`;
     }));
   } finally {
     busy(false);
@@ -73,7 +72,7 @@ async function connect() {
   checkHealth();
   try {
     await showServed(await getJson(`/v1/plans/${/^#plan=(\d+)$/.exec(location.hash)?.[1] ?? 'latest'}`));
-    $('question').elements.k.value = shown.k;
+    $('question').elements.k.value = shown.k || 1;
   } catch (failure) {
     await listArchive('/v1/plans?limit=10', []);
     if (failure.status !== 404 || location.hash) throw failure;
@@ -81,7 +80,7 @@ async function connect() {
   }
 }
 
-$('show-farthest').onclick = () => chart?.goTo(shown.farthestDrop.at);
+$('question').onchange = () => showFieldsOfGoal($('question'));
 $('stop-comparing').onclick = () => compareWith(null);
 $('question').onsubmit = attempt(whatIf);
 $('login').onsubmit = attempt(({target}) => {

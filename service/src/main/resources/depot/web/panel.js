@@ -35,14 +35,15 @@ function save(name, blob) {
 const titleOf = (plan) => `Plan ${plan.id}${plan.name ? ` “${plan.name}”` : ''}`;
 
 /** @param downloads from a file's name to a function that gives its blob */
-function describePlan(plan, downloads) {
+function describePlan(plan, downloads, goTo) {
   $('plan').hidden = false;
   $('no-plan').hidden = true;
   $('plan-title').textContent = titleOf(plan);
   $('headline').textContent = headline(plan);
-  $('radius').textContent = length(plan.space, plan.radius);
-  $('bound').textContent = plan.lowerBound === undefined ? '–' : length(plan.space, plan.lowerBound, Math.floor);
-  $('factor').textContent = factorText(plan.factor);
+  $('figures').replaceChildren(...figures(plan).map(([name, value]) => element('div', {}, element('dt', {}, name), element('dd', {}, value))));
+  const suspects = (plan.suspects ?? []).slice(0, 8).map((it) => link(`depot ${it.site} (${counted(it.drops, 'drop')})`, () => goTo(it.at)));
+  $('suspects').replaceChildren(...(suspects.length ? [`Isolated, and perhaps bad geocodes (${count(plan.suspects.length)}): `, ...suspects] : []));
+  $('show-farthest').onclick = () => goTo(plan.farthestDrop.at);
   $('notes').replaceChildren(...notes(plan).map((note) => element('li', {}, note)));
   $('warnings').replaceChildren(...warnings(plan).map(([style, text]) => element('p', {className: `banner ${style}`}, text)));
   $('show-farthest').hidden = !plan.farthestDrop;

@@ -16,9 +16,21 @@ function length(space, value, round = Math.ceil) {
 
 const factorText = (factor) => (factor ? (Math.ceil(factor * 1000) / 1000).toFixed(3) : '–');
 
+/** The two figures that stand beside the radius, as [name, value]. */
+function proof(plan) {
+  if (plan.leastSites !== undefined) return [['New depots', count(plan.k)], ['At least', count(plan.leastSites)]];
+  if (plan.lowerBound === undefined) return [];
+  return [['Lower bound', length(plan.space, plan.lowerBound, Math.floor)], ['Factor', factorText(plan.factor)]];
+}
+
+const figures = (plan) => [['Radius', length(plan.space, plan.radius)], ...proof(plan)];
+
 function headline(plan) {
   const reach = `${plan.drops === 1 ? 'The one drop' : `Every one of ${count(plan.drops)} drops`} is within ` +
     `${length(plan.space, plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
+  if (plan.kind === 'fewest') {
+    return `${reach} Reaching ${length(plan.space, plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}; this has ${count(plan.k)}.`;
+  }
   if (!plan.lowerBound) return reach;
   return `${reach} No plan can do better than ${length(plan.space, plan.lowerBound, Math.floor)}, ` +
     `so this is within ${(Math.ceil((plan.factor - 1) * 1000) / 10).toFixed(1)}% of the best.`;
@@ -27,6 +39,8 @@ function headline(plan) {
 function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString()}.`];
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
+  const fixed = plan.sites.filter((site) => site.fixed).length;
+  if (fixed) lines.push(`${count(fixed)} of the depots were given, and are drawn in black.`);
   if (plan.movement) {
     lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius since plan ${plan.movement.fromPlan}.`);
   }
@@ -40,6 +54,8 @@ function warnings(plan) {
     found.push(['alarm', `PARTIAL PLAN: the drops of partition${plan.missing.length === 1 ? '' : 's'} ` +
       `${plan.missing.join(', ')} are left out, and may be far from every depot.`]);
   }
+  if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
+  if (plan.leftOut) found.push(['', `${counted(plan.leftOut, 'drop')} outside the area that was asked for ${plan.leftOut === 1 ? 'is' : 'are'} left out.`]);
   if (plan.superseded) found.push(['', `SUPERSEDED: there is a newer plan${plan.name ? ` named “${plan.name}”` : ''}.`]);
   return found;
 }

@@ -62,6 +62,7 @@ class MapIT {
             click(page, "1");
             assertThat(page.locator("#warnings")).containsText("SUPERSEDED");
             screenshot(page, 1, "superseded");
+            askTheOtherQuestions(page);
           });
     }
   }
@@ -101,8 +102,32 @@ class MapIT {
         });
   }
 
+  private void askTheOtherQuestions(Page page) throws IOException {
+    Path mine =
+        Files.writeString(
+            directory.resolve("mine.csv"),
+            "name,lon,lat\n\"Troy, NY\",-73.7,42.7\nReno,-119.8,39.5\n");
+    Path west =
+        Files.writeString(
+            directory.resolve("west.json"),
+            "{\"type\":\"Polygon\",\"coordinates\":[[[-180,0],[-125,0],[-125,80],[-180,80],[-180,0]]]}");
+    page.getByText("My depots, candidates and area").click();
+    page.locator("[name=fixed]").setInputFiles(mine);
+    page.locator("[name=exclude]").setInputFiles(west);
+    page.locator("[name=goal]").selectOption("radius");
+    page.locator("[name=radius]").fill("400km");
+    page.locator("#ask").click();
+    assertThat(page.locator("#headline")).containsText("Reaching 400 km takes at least");
+    assertThat(page.locator("#notes")).containsText("2 of the depots were given");
+    assertThat(page.locator("#warnings")).containsText("are left out");
+    screenshot(page, 3, "fewest");
+    page.locator("[name=goal]").selectOption("score");
+    page.locator("#ask").click();
+    assertThat(page.locator("#headline")).containsText("one of 2 depots");
+  }
+
   private static void ask(Page page, int k, int seconds) {
-    page.getByLabel("Depots").fill(Integer.toString(k));
+    page.locator("[name=k]").fill(Integer.toString(k));
     page.getByLabel("Seconds").fill(Integer.toString(seconds));
     page.locator("#ask").click();
   }

@@ -1,0 +1,45 @@
+// From the what-if form to the body of POST /v1/plans. The node judges the values.
+
+const SPELLINGS = {lat: /^lat(itude)?$/, lon: /^(lon|lng|long|longitude)$/, x: /^x$/, y: /^y$/, z: /^z$/, w: /^w$/};
+
+function fieldsOf(line) {
+  return [...`${line},`.matchAll(/("(?:[^"]|"")*"|[^,]*),/g)].map(([, field]) => field.replace(/^"|"$/g, '').trim());
+}
+
+async function pointsIn(file, space) {
+  const [header, ...rows] = (await file.text()).trimEnd().split(/\r?\n/).map(fieldsOf);
+  const axes = space === 'geo' ? ['lat', 'lon'] : ['x', 'y', 'z', 'w'].slice(0, Number(space.at(-1)));
+  const columns = axes.map((axis) => header.findIndex((name) => SPELLINGS[axis].test(name.toLowerCase())));
+  if (columns.includes(-1)) throw new Error(`${file.name} needs the columns ${axes.join(',')}.`);
+  return rows.map((row, index) => columns.map((column) => {
+    if (row.length !== header.length || !row[column] || !Number.isFinite(Number(row[column]))) {
+      throw new Error(`${file.name}:${index + 2}: “${row.join(',')}” is not a point.`);
+    }
+    return Number(row[column]);
+  }));
+}
+
+async function questionIn(form, space) {
+  const field = form.elements;
+  const points = (input) => input.files[0] && pointsIn(input.files[0], space);
+  const polygons = async (input) => input.files[0] && JSON.parse(await input.files[0].text());
+  const scope = {
+    only: field.only.value.match(/\d+/g)?.map(Number), within: await polygons(field.within), exclude: await polygons(field.exclude),
+    allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
+  };
+  const mine = await points(field.fixed);
+  if (field.goal.value === 'score') {
+    if (!mine) throw new Error('Choose a file under “My depots” to score.');
+    return {score: mine, ...scope};
+  }
+  const radius = Number(field.radius.value) || field.radius.value;
+  return {
+    ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),
+    seconds: Number(field.seconds.value), fresh: field.fresh.checked,
+    fixed: mine, sites: await points(field.candidates) ?? field.sites.value, ...scope,
+  };
+}
+
+function showFieldsOfGoal(form) {
+  for (const label of form.querySelectorAll('[data-goal]')) label.hidden = label.dataset.goal !== form.elements.goal.value;
+}
