@@ -20,10 +20,26 @@ Eight threads, with the nets fetched on the same cores. `depot verify`'s check c
 | The notes' C++, checks not counted | 24.50 | 29.60 | 32.38 | 32.85 | 33.10 | 33.226 | |
 | uniform-2d, 10 million | 0.00977 | 0.01083 | | 0.01223 | 0.01244 to 0.01249 | 0.01261 | 1.8 s |
 | uniform-3d | 0.0341 | 0.0378 | | | 0.0473 to 0.0478 | 0.0486 | 8 s |
-| uniform-4d | 0.0690 | 0.0738 | | | 0.0923 to 0.0937 | 0.0974 to 0.0986 | 13 to 19 s |
+| uniform-4d | 0.0690 | 0.0738 | | | 0.0923 to 0.0937 | 0.0980 | 18 s |
 
 On planted, farthest-first's witnesses already prove the optimum. A second ten-second search of courier, started from the first,
 went from 33.085 to 33.139.
+
+The 60 s figure for uniform-4d is the one run of the final code. Three earlier ones gave 0.0974, 0.0975 and 0.0986; the limit on a
+net was then just under 2^22 cells, which probably left the first two a level short. Two threads reach 31.9 to 32.1 km on courier in
+4 s, and 33.03 in 40 s.
+
+Other shapes, 2 million drops, 5 s:
+
+| | Farthest-first | Packing | Weighted | | | Farthest-first | Packing | Weighted |
+|---|---|---|---|---|---|---|---|---|
+| rings | 0.0625 | 0.0835 | 0.0851 | | far-square | 5.03 | 5.30 | 6.16 |
+| heavy-tail | 0.355 | 0.391 | 0.428 | | line (optimum 2.5e-4) | 2.41e-4 | 2.47e-4 | 2.475e-4 |
+| outliers | 0.0101 | 0.0112 | 0.0130 | | clumps-3d | 0.0245 | 0.0270 | 0.0290 |
+| globe, km | 196 | 232 | 273 | | clumps-4d | 0.0348 | 0.0367 | 0.0406 |
+| pole, km | 5.14 | 5.94 | 7.00 | | sheet-4d | 0.0268 | 0.0320 | 0.0336 |
+
+On 30 million courier drops in 10 s, k = 20,000 goes from 6.62 km to 8.69, and k = 100,000 from 2.53 to the packing's 2.91.
 
 ## The method
 
@@ -83,7 +99,7 @@ steering, and differ in `Tactics`.
 
 ## What is still weak
 
-- A cold JVM spends most of a second compiling. The first one-second search of a process proves only the packing.
+- A cold JVM spends most of a second compiling. Without a rehearsal, a first one-second search proves only the packing.
 - A stage that fails its proof adds nothing, and the bound stays at the stage before, 1.5% lower on courier at 10 s.
 - In a volume, the first second or two rarely beat the packing, and a warm start inherits the radius but not the weights.
-- A thin sheet in four dimensions is checked as if it filled its boxes, and gains only 4% over the packing in 6 s.
+- A thin sheet in four dimensions is checked as if it filled its boxes, and gains only 5% over the packing in 5 s.
