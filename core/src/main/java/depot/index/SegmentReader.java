@@ -92,6 +92,7 @@ public class SegmentReader {
         node.isLeaf() || (node.link() >= start && node.link() < node.offset() - record.length),
         node,
         "links outside itself");
+    require(areAllowed(node.box(), 2), node, "has a box outside its space");
     return node;
   }
 

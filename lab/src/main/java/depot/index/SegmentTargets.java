@@ -1,5 +1,7 @@
 package depot.index;
 
+import depot.plan.DensitySurvey;
+import depot.plan.Holding;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -28,7 +30,8 @@ public final class SegmentTargets {
     return List.of(
         over("segment", SegmentTargets::merge),
         over("segment-net", SegmentTargets::nets),
-        over("segment-audit", SegmentTargets::audits));
+        over("segment-audit", SegmentTargets::audits),
+over("segment-area", SegmentTargets::areas));
   }
 
   /// Makes the checksums of the segment in `[from, to)` right, whatever it holds.
@@ -83,6 +86,11 @@ public final class SegmentTargets {
     Audit.tally(sites).of(0, List.of(segment));
     Audit.beyond(sites, 0.1).of(0, List.of(segment));
     RollCall.of(sites, List.of(segment));
+  }
+
+  private static void areas(Segment segment) {
+    new DensitySurvey(segment.space(), 0.25, 16).answer(Holding.of(0, 1, List.of(segment)));
+    audits(segment.clippedTo(Samples.area(segment.space())));
   }
 
   private static void resealSubtree(byte[] segment, int start, int end, int recordBytes) {

@@ -1,5 +1,13 @@
 package depot.cli;
 
+import depot.geometry.Points;
+import depot.cluster.partition.Answer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.util.Map;
+import depot.geometry.Points;import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+
 import static java.util.Objects.requireNonNull;
 
 import depot.client.format.BadInputException;
@@ -25,33 +33,42 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/// Drops in CSV files, one file for each partition.
-record FileSource(DropFiles files, int threads, Terminal terminal) implements Source {
+/// Drops in files: each is a partition, or else a column deals their rows into partitions.
+record FileSource(DropFiles files, FileOptions reading, int threads, Terminal terminal) implements Source {
   @Override
-  public Answer answer(Question question, Consumer<Space> vet) {
-    Set<Integer> partitions = files.byPartition().keySet();
-    question.scope().requireAmong(partitions);
-    return within(question.scope())
-        .plan(question, vet.andThen(space -> question.requireSuits(space, partitions)));
+  public Answer answer(Question question, Consumer<Space> vet) throws IOException {
+    Scope scope = question.scope();
+    var asked = Set.copyOf(scope.only());
+    var piles = new ConcurrentSkipListMap<Integer, Pile>();
+    if (!isDealt()) {
+      scope.requireAmong(files.byPartition().keySet());
+      within(scope).byPartition().keySet().forEach(partition -> piles.put(partition, new Pile()));
+    }
+    Set<Integer> expected = isDealt() ? asked : files.byPartition().keySet();
+    Space space =
+        read("Reading", scope, (partition, drops) -> {
+          vet.accept(drops.space());
+          question.requireSuits(drops.space(), expected);
+          if (asked.isEmpty() || asked.contains(partition)) {
+            piles.computeIfAbsent(partition, _ -> new Pile()).add(drops);
+          }
+        });
+    scope.requireAmong(piles.keySet());
+    return plan(question, space, piles);
+  }
+
+  private boolean isDealt() {
+    return files.columns().partition().isPresent();
   }
 
   /// The other files need not be read.
-  private FileSource within(Scope scope) {
+  private DropFiles within(Scope scope) {
     var wanted = new TreeMap<>(files.byPartition());
     wanted.keySet().retainAll(Set.copyOf(scope.only()));
-    return wanted.isEmpty() ? this : new FileSource(new DropFiles(wanted), threads, terminal);
+    return wanted.isEmpty() || isDealt() ? files : new DropFiles(wanted, files.columns());
   }
 
-  private Answer plan(Question question, Consumer<Space> vet) {
-    var piles = new TreeMap<Integer, Pile>();
-    files.byPartition().keySet().forEach(partition -> piles.put(partition, new Pile()));
-    Space space =
-        read(
-            "Reading",
-            chunk -> {
-              vet.accept(chunk.drops().space());
-              requireNonNull(piles.get(chunk.partition())).add(chunk.drops());
-            });
+  private Answer plan(Question question, Space space, Map<Integer, Pile> piles) {
     try (var pool = new ForkJoinPool(threads)) {
       List<Holding> holdings =
           pool.submit(() ->
@@ -75,10 +92,17 @@ record FileSource(DropFiles files, int threads, Terminal terminal) implements So
   }
 
   @Override
-  public Set<Integer> feed(Plan plan, Verifier verifier) {
-    within(plan.question().scope())
-        .read("Verifying", chunk -> verifier.accept(chunk.partition(), chunk.drops()));
-    return files.byPartition().keySet();
+  public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
+    Scope scope = plan.question().scope();
+    var asked = Set.copyOf(scope.only());
+    Set<Integer> seen = ConcurrentHashMap.newKeySet();
+    read("Verifying", scope, (partition, drops) -> {
+      seen.add(partition);
+      if (asked.isEmpty() || asked.contains(partition)) {
+        verifier.accept(partition, drops);
+      }
+    });
+    return isDealt() ? seen : files.byPartition().keySet();
   }
 
   @Override
@@ -86,7 +110,7 @@ record FileSource(DropFiles files, int threads, Terminal terminal) implements So
 
   private void requireDrops(List<Holding> holdings) {
     if (holdings.stream().allMatch(holding -> holding.entry().drops() == 0)) {
-      int others = holdings.size() - 1;
+      int others = (isDealt() ? files.byPartition().size() : holdings.size()) - 1;
       throw new BadInputException(
           files.byPartition().firstEntry().getValue() + ":2",
           "there are no drops after the header"
@@ -94,8 +118,7 @@ record FileSource(DropFiles files, int threads, Terminal terminal) implements So
     }
   }
 
-  private Space read(String work, Consumer<DropFiles.Chunk> sink) {
-    LongConsumer meter = terminal.meter(work, files.bytes(), "bytes");
-    return files.read(threads, sink.andThen(chunk -> meter.accept(chunk.bytes())), terminal::warn);
+  private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink) throws IOException {
+    return reading.read(within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
   }
 }

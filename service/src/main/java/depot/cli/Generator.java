@@ -1,5 +1,6 @@
 package depot.cli;
 
+import depot.client.format.DropFile;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import depot.client.Backfill;
@@ -129,7 +130,7 @@ record Generator(Workload workload, List<Integer> partitions, int threads, Termi
   private void requireNoLeftovers(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
-        if (DropFiles.partitionNamedBy(file).orElse(0) >= workload.partitions()) {
+        if (DropFile.of(file).partitionNamed().orElse(0) >= workload.partitions()) {
           throw new BadInputException(
               file.toString(),
               "it would be mistaken for a partition of these drops; remove it, or choose another --out");

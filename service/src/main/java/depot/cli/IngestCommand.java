@@ -1,5 +1,10 @@
 package depot.cli;
 
+import depot.client.format.DropFile;
+import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.Backfill;
@@ -30,12 +35,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/// `depot ingest`: CSV files into a cluster.
+/// `depot ingest`: files of drops into a cluster.
 @Command(
     name = "ingest",
     mixinStandardHelpOptions = true,
     description = {
-      "Saves the drops of CSV files in a cluster.",
+      "Saves the drops of files in a cluster.",
       "If it is interrupted, run it again: the same file is never counted twice. A file is known by"
           + " its name and its rows, so don't rename, edit or add to one that has been sent."
     })
@@ -44,16 +49,12 @@ final class IngestCommand implements Callable<Integer> {
   /// drops of a load that was begun before the change.
   private static final int BATCH_DROPS = 65_536;
 
-  /// A batch is named by this many of its first drops: enough to tell tomorrow's `17.csv` from
-  /// today's, while a file that has since been edited or added to meets a conflict.
-  private static final int NAMING_DROPS = 16;
-
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "CSV files, or directories of them.")
+      description = "As for 'depot plan': CSV, gzipped CSV, Parquet, directories, or - for stdin.")
   private List<Path> paths;
 
   @Spec private CommandSpec spec;
@@ -72,24 +73,31 @@ final class IngestCommand implements Callable<Integer> {
       description = "Batches in flight (default: ${DEFAULT-VALUE}).")
   private int parallel;
 
+  @Mixin private FileOptions reading;
+
   @Override
   public Integer call() throws IOException {
-    DropFiles files = DropFiles.of(paths);
+    DropFiles given = reading.files(paths);
+    if (onlyPartition != null && given.columns().partition().isPresent()) {
+      throw new IllegalArgumentException("give either --partition or --partition-column");
+    }
     try (Terminal terminal = Terminal.of(spec);
-        Connection connection = cluster.connect()) {
+        Connection connection = cluster.connect();
+        var spool = new Spool()) {
       var client = new PartitionClient(connection);
       PartitionClient.Shape shape = client.shape();
-      files.byPartition().values().forEach(file -> requireKnown(file, shape.partitions()));
-      LongConsumer meter =
-          terminal.meter("Ingesting", check(files, shape.space(), terminal), "drops");
+      if (given.columns().partition().isEmpty()) {
+        given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
+      }
+      DropFiles files = spool.withoutPipes(given);
+      var names = new BatchNames();
+      LongConsumer meter = terminal.meter("Ingesting", check(files, shape, names, terminal), "drops");
       var saved = new LongAdder();
       try (var backfill =
           new Backfill(
               client, parallel, batch -> meter.andThen(saved::add).accept(batch.drops()))) {
-        files.read(
-            THREADS,
-            chunk -> send(fileOf(files, chunk, shape.space()), chunk, backfill),
-            terminal::warn);
+        reading.readAgain(files, THREADS, chunk ->
+            dealt(files, chunk).forEach((partition, drops) -> send(partition, drops, batch -> names.of(chunk, batch), backfill)));
         backfill.finish();
       }
       terminal.result(
@@ -114,32 +122,33 @@ final class IngestCommand implements Callable<Integer> {
   }
 
   /// Counts the drops. Correcting a bad row shifts the batches after it, so none may be saved
-  /// before it is found. A pipe can be read only once, and so goes unchecked.
-  private static long check(DropFiles files, Space space, Terminal terminal) {
+  /// before it is found.
+  private long check(DropFiles files, PartitionClient.Shape shape, BatchNames names, Terminal terminal) throws IOException {
     var drops = new LongAdder();
-    if (files.byPartition().values().stream().allMatch(Files::isRegularFile)) {
-      LongConsumer meter = terminal.meter("Checking", files.bytes(), "bytes");
-      files.read(
-          THREADS,
-          chunk -> {
-            fileOf(files, chunk, space);
-            drops.add(chunk.drops().size());
-            meter.accept(chunk.bytes());
-          },
-          _ -> {});
-    }
+    reading.read(files, THREADS, "Checking", terminal, chunk -> {
+      if (chunk.drops().space() != shape.space()) {
+        throw new BadInputException(
+            chunk.file().toString(),
+            "it is of space %s, but the cluster is of %s".formatted(chunk.drops().space(), shape.space()));
+      }
+      requireKnown(chunk.file(), dealt(files, chunk).lastKey(), shape);
+      names.note(chunk);
+      drops.add(chunk.drops().size());
+    });
     return drops.sum();
   }
 
-  private void send(Path file, DropFiles.Chunk chunk, Backfill backfill) {
-    Points all = chunk.drops();
+  private SortedMap<Integer, Points> dealt(DropFiles files, DropFiles.Chunk chunk) {
+    return files.columns().partition().isPresent()
+        ? chunk.byPartition()
+        : new TreeMap<>(Map.of(partitionOf(chunk.file()), chunk.drops()));
+  }
+
+  private static void send(int partition, Points all, IntFunction<String> names, Backfill backfill) {
     for (int first = 0; first < all.size(); first += BATCH_DROPS) {
       Points drops = slice(all, first, BATCH_DROPS);
-      byte[] name = (file.getFileName() + "\n").getBytes(UTF_8);
-      Digest digest = Digest.of(List.of(name, DropBlock.encode(slice(drops, 0, NAMING_DROPS))));
-      String id = "line-%s-%s-%s".formatted(chunk.firstLine(), first, digest);
       try {
-        backfill.add(partitionOf(file), id, () -> drops);
+        backfill.add(partition, names.apply(first / BATCH_DROPS), () -> drops);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
@@ -151,33 +160,21 @@ final class IngestCommand implements Callable<Integer> {
     return new Points(all.space(), Arrays.copyOfRange(all.coordinates(), all.offset(first), end));
   }
 
-  private int partitionOf(Path file) {
+  private int partitionOf(DropFile file) {
     return onlyPartition != null
         ? onlyPartition
-        : DropFiles.partitionNamedBy(file)
+        : file.partitionNamed()
             .orElseThrow(() ->
                 new BadInputException(
                     file.toString(),
-                    "it is not named for a partition, as 17.csv is; give --partition"));
+                    "it is not named for a partition, as 17.csv is; give --partition or --partition-column"));
   }
 
-  private void requireKnown(Path file, int partitions) {
-    int partition = partitionOf(file);
-    if (partition < 0 || partition >= partitions) {
+  private static void requireKnown(DropFile file, int partition, PartitionClient.Shape shape) {
+    if (partition < 0 || partition >= shape.partitions()) {
       throw new BadInputException(
           file.toString(),
-          "there is no partition %s; they go from 0 to %s".formatted(partition, partitions - 1));
+          "there is no partition %s; they go from 0 to %s".formatted(partition, shape.partitions() - 1));
     }
-  }
-
-  /// Where a chunk came from, provided that it is of the cluster's space.
-  private static Path fileOf(DropFiles files, DropFiles.Chunk chunk, Space space) {
-    Path file = Objects.requireNonNull(files.byPartition().get(chunk.partition()));
-    if (chunk.drops().space() != space) {
-      throw new BadInputException(
-          file.toString(),
-          "it is of space %s, but the cluster is of %s".formatted(chunk.drops().space(), space));
-    }
-    return file;
   }
 }

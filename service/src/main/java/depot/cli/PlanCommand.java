@@ -38,7 +38,7 @@ final class PlanCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description = {
-        "CSV with the columns lat,lon or x,y[,z[,w]], or a directory of such files.",
+        "CSV, gzipped CSV or Parquet with the columns lat,lon or x,y[,z[,w]]; GeoParquet; a directory of such files; or - for stdin.",
         "Each is a partition: 17.csv is partition 17, and others are numbered by position."
       })
   private List<Path> files = List.of();
@@ -112,6 +112,8 @@ final class PlanCommand implements Callable<Integer> {
       description = "Such as 'nightly'. A cluster keeps named plans for good.")
   private @Nullable String name;
 
+  @Mixin private FileOptions reading;
+
   @Mixin private Threads threads;
 
   @Override
@@ -142,7 +144,7 @@ final class PlanCommand implements Callable<Integer> {
             scope.scope());
     requireRoom(out);
     try (Terminal terminal = Terminal.of(spec);
-        Source source = Source.of(files, cluster, threads.here(), terminal)) {
+        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
       return deliver(
           source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
           out,

@@ -53,6 +53,8 @@ final class ScoreCommand implements Callable<Integer> {
   @Option(names = "--name", description = "A cluster keeps named scores for good.")
   private @Nullable String name;
 
+  @Mixin private FileOptions reading;
+
   @Mixin private Threads threads;
 
   @Override
@@ -76,7 +78,7 @@ final class ScoreCommand implements Callable<Integer> {
       PlanCommand.requireRoom(out);
     }
     try (Terminal terminal = Terminal.of(spec);
-        Source source = Source.of(files, cluster, threads.here(), terminal)) {
+        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
       return PlanCommand.deliver(source.answer(question, _ -> {}), out, terminal);
     }
   }

@@ -18,14 +18,16 @@ import tools.jackson.databind.JsonNode;
 sealed interface Source extends AutoCloseable permits FileSource, ClusterSource {
   /// @param threads for the work that this process does
   static Source of(
-      List<Path> files, @Nullable ClusterOptions cluster, int threads, Terminal terminal)
+      List<Path> files, FileOptions reading, @Nullable ClusterOptions cluster, int threads, Terminal terminal)
       throws IOException {
     if (files.isEmpty() == (cluster == null)) {
-      throw new IllegalArgumentException("give either CSV files of drops or --url");
+      throw new IllegalArgumentException("give either files of drops or --url");
     }
-    return cluster == null
-        ? new FileSource(DropFiles.of(files), threads, terminal)
-        : new ClusterSource(cluster.connect(), threads, terminal);
+    if (cluster == null) {
+      return new FileSource(reading.files(files), reading, threads, terminal);
+    }
+    reading.requireNone();
+    return new ClusterSource(cluster.connect(), threads, terminal);
   }
 
   /// @param density the drops as the map draws them, or a null node if that could not be had

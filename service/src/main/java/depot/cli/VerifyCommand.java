@@ -43,12 +43,14 @@ final class VerifyCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
+  @Mixin private FileOptions reading;
+
   @Mixin private Threads threads;
 
   @Override
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec);
-        Source source = Source.of(files, cluster, threads.here(), terminal)) {
+        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
       return verify(directory, source, threads.here(), terminal);
     }
   }

@@ -1,5 +1,7 @@
 package depot.client.format;
 
+import java.io.EOFException;
+import java.util.zip.ZipException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -36,6 +38,8 @@ public final class BadInputException extends IllegalArgumentException {
         switch (cause) {
           case NoSuchFileException _ -> "there is no such file";
           case AccessDeniedException _ -> "permission to read it is denied";
+          case EOFException _ -> "it is cut off in the middle of its gzip";
+          case ZipException _ -> "its gzip is damaged: " + cause.getMessage();
           default -> "cannot be read: " + cause.getMessage();
         });
   }

@@ -1,5 +1,6 @@
 package depot.client.format;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 /// Whole rows of a CSV file, at the start of a buffer. The block at line 1 begins with the header.
@@ -9,13 +10,13 @@ record Block(byte[] bytes, int length, long firstLine) {
     return new Block(bytes, bytes.length, 1);
   }
 
+  List<String> lines() {
+    return new String(bytes, 0, length, UTF_8).lines().toList();
+  }
+
   /// The text of a line, by its number in the file.
   String line(long number) {
-    return new String(bytes, 0, length, UTF_8)
-        .lines()
-        .skip(number - firstLine)
-        .findFirst()
-        .orElse("");
+    return lines().stream().skip(number - firstLine).findFirst().orElse("");
   }
 
   boolean endsWithLineBreak() {

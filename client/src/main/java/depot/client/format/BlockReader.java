@@ -20,20 +20,10 @@ final class BlockReader implements AutoCloseable {
   private long nextLine = 1;
   private boolean finished;
 
-  BlockReader(String source, InputStream in) throws IOException {
+  BlockReader(String source, InputStream in, Columns columns) throws IOException {
     this.in = in;
     unread = Header.withoutMark(in.readNBytes(Header.MOST_BYTES));
-    header = Header.parse(source, unread);
-  }
-
-  static BlockReader open(Path file) throws IOException {
-    InputStream in = Files.newInputStream(file);
-    try {
-      return new BlockReader(file.toString(), in);
-    } catch (IOException | RuntimeException e) {
-      in.close();
-      throw e;
-    }
+    header = Header.parse(source, unread, columns);
   }
 
   Header header() {

@@ -23,18 +23,18 @@ public final class DropCsv {
   /// @throws BadInputException naming the line and the value of the first bad row
   public static Points read(String source, byte[] csv) {
     Block block = Block.whole(csv);
-    return Rows.parse(Header.parse(source, block.bytes()), block);
+    return Rows.parse(Header.parse(source, block.bytes(), Columns.USUAL), block, false).drops();
   }
 
   /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
   ///
   /// @throws BadInputException also if the header is not of the cluster's space
   public static void read(String source, byte[] csv, Space space, Consumer<Points> sink) {
-    try (var blocks = new BlockReader(source, new ByteArrayInputStream(csv))) {
+    try (var blocks = new BlockReader(source, new ByteArrayInputStream(csv), Columns.USUAL)) {
       Header header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, BlockReader.BLOCK_BYTES)];
       for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
-        sink.accept(Rows.parse(header, block.get()));
+        sink.accept(Rows.parse(header, block.get(), false).drops());
       }
     } catch (IOException e) {
       throw BadInputException.unreadable(source, e);

@@ -1,61 +1,61 @@
 package depot.client.format;
 
-import depot.geometry.Points;
-import depot.geometry.Space;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
-import java.util.OptionalInt;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.nio.file.Path;
+import depot.geometry.Points;
+import java.util.SortedMap;
+import depot.geometry.Space;
 import java.util.stream.Stream;
-
-/// CSV files of drops, one for each partition, in the format of [DropCsv].
-public record DropFiles(SortedMap<Integer, Path> byPartition) {
-  private static final Pattern NUMBERED = Pattern.compile("(\\d{1,9})\\.(?i:csv)");
-
-  /// Consecutive rows of one file. The same file always gives the same chunks.
+import java.util.TreeMap;
+/// Files of drops: CSV as in [DropCsv], gzipped or not, Parquet or GeoParquet. Each is a partition,
+/// unless a column says otherwise.
+public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns columns) {
+  /// Consecutive rows of one file, with at least one drop. The same file always gives the same
+  /// chunks.
   ///
+  /// @param number rises along the file
+  /// @param byPartition the same drops, dealt out in their order
   /// @param bytes how much of the file they took
-  public record Chunk(int partition, long firstLine, Points drops, int bytes) {}
+  public record Chunk(DropFile file, long number, Points drops, SortedMap<Integer, Points> byPartition, long bytes) {}
 
   public DropFiles {
     if (byPartition.isEmpty()) {
-      throw new IllegalArgumentException("there are no CSV files to read");
+      throw new IllegalArgumentException("there are no files to read");
     }
     byPartition = Collections.unmodifiableSortedMap(new TreeMap<>(byPartition));
   }
 
-  /// `17.csv` is partition 17, and any other file takes its position in the list, from 0. If that
-  /// gives two files one number, all go by position. A directory stands for its CSV files.
-  ///
-  /// @throws BadInputException if a file is absent, or is given twice and so would count twice
   public static DropFiles of(List<Path> paths) {
-    List<Path> files = expand(paths);
-    var byName = new TreeMap<Integer, Path>();
-    var byPosition = new TreeMap<Integer, Path>();
-    for (Path file : files) {
-      byName.put(partitionNamedBy(file).orElse(byPosition.size()), file);
-      byPosition.put(byPosition.size(), file);
-    }
-    return new DropFiles(byName.size() == files.size() ? byName : byPosition);
+    return of(paths, Columns.USUAL);
   }
 
-  public static OptionalInt partitionNamedBy(Path file) {
-    Matcher name = NUMBERED.matcher(String.valueOf(file.getFileName()));
-    return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
+  /// `17.csv` is partition 17, and any other file takes its position in the list, from 0. If that
+  /// gives two files one number, all go by position. A directory stands for its files of drops, and
+  /// `-` for the standard input.
+  ///
+  /// @throws BadInputException if a file is absent, or is given twice and so would count twice
+  public static DropFiles of(List<Path> paths, Columns columns) {
+    List<DropFile> files = expand(paths);
+    var byName = new TreeMap<Integer, DropFile>();
+    var byPosition = new TreeMap<Integer, DropFile>();
+    for (DropFile file : files) {
+      byName.put(file.partitionNamed().orElse(byPosition.size()), file);
+      byPosition.put(byPosition.size(), file);
+    }
+    return new DropFiles(byName.size() == files.size() ? byName : byPosition, columns);
   }
 
   /// The size of all the files; a pipe counts as nothing.
   public long bytes() {
-    return byPartition.values().stream().mapToLong(file -> file.toFile().length()).sum();
+    return byPartition.values().stream().mapToLong(DropFile::bytes).sum();
   }
 
   /// Reads every file once, and returns the space that they share.
@@ -64,18 +64,23 @@ public record DropFiles(SortedMap<Integer, Path> byPartition) {
   /// @param warnings hears of what is suspect but allowed
   /// @throws BadInputException naming the file, the line and the value of a bad row
   public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
-    return new ParallelRead(byPartition, sink, warnings).run(threads);
+    return new ParallelRead(byPartition, new Feed.Manner(columns, false, warnings), sink, _ -> {}).run(threads);
   }
 
-  private static List<Path> expand(List<Path> paths) {
-    var files = new ArrayList<Path>();
+  /// Reads as the other method does, but hands bad rows to `rejects`, from many threads. A bad
+  /// file, such as one that is cut off or whose quotes are broken, is still an error.
+  public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings, Consumer<List<Reject>> rejects) {
+    return new ParallelRead(byPartition, new Feed.Manner(columns, true, warnings), sink, rejects).run(threads);
+  }
+
+  private static List<DropFile> expand(List<Path> paths) {
+    var files = new ArrayList<DropFile>();
     var seen = new HashSet<Path>();
     for (Path path : paths) {
       try {
-        for (Path file : Files.isDirectory(path) ? csvFilesIn(path) : List.of(path)) {
+        for (DropFile file : Files.isDirectory(path) ? filesIn(path) : List.of(DropFile.of(path))) {
           // A pipe has no real path.
-          boolean special = Files.exists(file) && !Files.isRegularFile(file);
-          if (!seen.add(special ? file : file.toRealPath())) {
+          if (!seen.add(file.isPipe() ? file.path() : file.path().toRealPath())) {
             throw new BadInputException(file.toString(), "it is given twice");
           }
           files.add(file);
@@ -87,14 +92,21 @@ public record DropFiles(SortedMap<Integer, Path> byPartition) {
     return files;
   }
 
-  private static List<Path> csvFilesIn(Path directory) throws IOException {
+  private static Collection<DropFile> filesIn(Path directory) throws IOException {
+    var byStem = new LinkedHashMap<String, DropFile>();
     try (Stream<Path> entries = Files.list(directory)) {
-      List<Path> files =
-          entries.filter(file -> file.toString().matches(".*\\.(?i:csv)")).sorted().toList();
-      if (files.isEmpty()) {
-        throw new BadInputException(directory.toString(), "there is no CSV file in it");
+      for (DropFile file : entries.sorted().map(DropFile::of).toList()) {
+        DropFile twin = file.stem().map(stem -> byStem.put(stem, file)).orElse(null);
+        if (twin != null) {
+          throw new BadInputException(file.toString(),
+              "it may hold the same drops as %s; name the files that you mean".formatted(twin));
+        }
       }
-      return files;
     }
+    if (byStem.isEmpty()) {
+      throw new BadInputException(directory.toString(), "there is no CSV or Parquet file in it");
+    }
+    return byStem.values();
   }
 }
+

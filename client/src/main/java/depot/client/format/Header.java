@@ -1,49 +1,98 @@
 package depot.client.format;
 
-import static depot.client.format.BadInputException.quote;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import depot.geometry.Space;
+import java.util.ArrayList;
 import java.util.Arrays;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvReader;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import depot.geometry.Space;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static depot.client.format.BadInputException.quote;
+import de.siegmar.fastcsv.reader.CsvParseException;
 
-/// The first row of a CSV file, which says what space its points are in and where their coordinates
-/// are.
+/// The names of a file's columns, which say what space its points are in and where their
+/// coordinates are.
+///
+/// A row is read into *slots*: one for each axis, and then one for its partition.
 ///
 /// @param names each column's name, with spellings made one
-/// @param axisByColumn -1 for a column that holds no coordinate
-record Header(String source, Space space, List<String> names, int[] axisByColumn) {
+/// @param slotByColumn -1 for a column that fills no slot
+record Header(String source, Space space, List<String> names, int[] slotByColumn) {
   static final int MOST_BYTES = 1 << 16;
+  private static final int MOST_PARTITIONS = 1_000_000;
 
   /// The first space whose columns are all there is the file's.
   private static final List<Space> PREFERENCE =
       List.of(Space.GEO, Space.EUCLIDEAN_4, Space.EUCLIDEAN_3, Space.EUCLIDEAN_2);
 
-  /// @param start the file from its beginning, at least to the end of the header
-  static Header parse(String source, byte[] start) {
+  /// @param start a CSV file from its beginning, at least to the end of the header
+  static Header parse(String source, byte[] start, Columns columns) {
     CsvRecord row = firstRow(source, start);
-    List<String> names = row.getFields().stream().map(Header::usualSpelling).toList();
-    String text = quote(String.join(",", row.getFields()));
-    long line = row.getStartingLineNumber();
-    Optional<Space> found =
-        PREFERENCE.stream().filter(space -> names.containsAll(space.axisNames())).findFirst();
-    if (found.isEmpty()) {
-      throw new BadInputException(
-          source, line, "the header %s names neither lat,lon nor x,y[,z[,w]]".formatted(text));
+    try {
+      return of(source, row.getFields(), columns);
+    } catch (BadInputException bad) {
+      throw new BadInputException(source, row.getStartingLineNumber(), bad.reason());
     }
-    List<String> axes = found.get().axisNames();
-    for (String axis : axes) {
-      if (names.indexOf(axis) != names.lastIndexOf(axis)) {
-        throw new BadInputException(
-            source, line, "the header %s names %s twice".formatted(text, axis));
+  }
+
+  static Header of(String source, List<String> written, Columns columns) {
+    Space space =
+        columns.space()
+            .or(() -> usualSpace(written))
+            .orElseThrow(() -> objection(source, written, "names neither lat,lon nor x,y[,z[,w]]"));
+    List<String> names = written.stream().map(Header::usualSpelling).toList();
+    var wanted = new ArrayList<String>();
+    space.axisNames().forEach(axis -> wanted.add(columns.byAxis().getOrDefault(axis, axis)));
+    columns.partition().ifPresent(wanted::add);
+    var slotByColumn = new int[names.size()];
+    Arrays.fill(slotByColumn, -1);
+    for (int slot = 0; slot < wanted.size(); slot++) {
+      // A name that was given beats other spellings of it; among usual names none is preferred.
+      boolean exact = (slot == space.axes() || columns.space().isPresent()) && written.contains(wanted.get(slot));
+      List<String> among = exact ? written : names;
+      String name = exact ? wanted.get(slot) : usualSpelling(wanted.get(slot));
+      int column = among.indexOf(name);
+      if (column < 0) {
+        throw objection(source, written, "has no column " + quote(wanted.get(slot)));
+      } else if (column != among.lastIndexOf(name)) {
+        throw objection(source, written, "names %s twice".formatted(wanted.get(slot)));
+      } else if (slotByColumn[column] >= 0) {
+        throw new BadInputException(source, "the column %s is given two uses".formatted(quote(name)));
       }
+      slotByColumn[column] = slot;
     }
-    return new Header(source, found.get(), names, names.stream().mapToInt(axes::indexOf).toArray());
+    return new Header(source, space, names, slotByColumn);
+  }
+
+  private static BadInputException objection(String source, List<String> written, String fault) {
+    return new BadInputException(source, "the header %s %s".formatted(quote(String.join(",", written)), fault));
+  }
+
+  /// The space that columns of these names are taken to be of.
+  static Optional<Space> usualSpace(List<String> written) {
+    List<String> names = written.stream().map(Header::usualSpelling).toList();
+    return PREFERENCE.stream().filter(space -> names.containsAll(space.axisNames())).findFirst();
+  }
+
+  int slots() {
+    return Arrays.stream(slotByColumn).max().orElseThrow() + 1;
+  }
+
+  boolean allows(int slot, double value) {
+    return slot < space.axes()
+        ? space.allows(slot, value)
+        : value >= 0 && value < MOST_PARTITIONS && value == Math.rint(value);
+  }
+
+  /// Why a slot does not take a value, which the file gave as `text`.
+  String objection(int slot, double value, String text) {
+    if (slot == space.axes()) {
+      return "partition %s is not a whole number from 0 to %s".formatted(quote(text), MOST_PARTITIONS - 1);
+    }
+    String name = space.axisNames().get(slot);
+    return space.objection(slot, value).orElseThrow().replace(name + " " + value, name + " " + quote(text));
   }
 
   /// @param holder what is in the expected space, such as another file
@@ -90,3 +139,4 @@ record Header(String source, Space space, List<String> names, int[] axisByColumn
     };
   }
 }
+

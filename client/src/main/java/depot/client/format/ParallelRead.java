@@ -1,5 +1,6 @@
 package depot.client.format;
 
+import java.util.List;
 import depot.client.format.DropFiles.Chunk;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -17,24 +18,26 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /// One pass over many files. Each thread takes a file of its own while there are any, and then
-/// helps with those still open, so one huge file is parsed by them all. A thread holds one block at
+/// helps with those still open, so one huge file is parsed by them all. A thread holds one piece at
 /// a time.
 final class ParallelRead {
-  private record OpenFile(int partition, BlockReader blocks) {}
+  private record OpenFile(int partition, DropFile file, Feed feed) {}
 
-  private record Failure(int partition, long line, Throwable cause) {}
+  private record Failure(int partition, long piece, Throwable cause) {}
 
-  private final Iterator<Map.Entry<Integer, Path>> unopened;
+  private final Iterator<Map.Entry<Integer, DropFile>> unopened;
   private final Consumer<Chunk> sink;
-  private final Consumer<String> warnings;
+  private final Feed.Manner manner;
+  private final Consumer<List<Reject>> rejects;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
   private final OpenFile first;
   private boolean firstTaken;
 
-  ParallelRead(SortedMap<Integer, Path> files, Consumer<Chunk> sink, Consumer<String> warnings) {
+  ParallelRead(SortedMap<Integer, DropFile> files, Feed.Manner manner, Consumer<Chunk> sink, Consumer<List<Reject>> rejects) {
     this.sink = sink;
-    this.warnings = warnings;
+    this.manner = manner;
+    this.rejects = rejects;
     unopened = files.entrySet().iterator();
     first = open(unopened.next());
   }
@@ -45,18 +48,18 @@ final class ParallelRead {
         pool.execute(this::work);
       }
     }
-    open.forEach(file -> file.blocks.close());
-    // Blocks are taken in order and every one taken is parsed, so this is its file's first bad row.
+    open.forEach(file -> file.feed.close());
+    // Pieces are taken in order and every one taken is parsed, so this is its file's first bad row.
     Optional<Failure> earliest =
         failures.stream()
-            .min(Comparator.comparingInt(Failure::partition).thenComparingLong(Failure::line));
+            .min(Comparator.comparingInt(Failure::partition).thenComparingLong(Failure::piece));
     if (earliest.isPresent()) {
       if (earliest.get().cause instanceof Error error) {
         throw error;
       }
       throw (RuntimeException) earliest.get().cause;
     }
-    return first.blocks.header().space();
+    return first.feed.header().space();
   }
 
   private void work() {
@@ -82,14 +85,14 @@ final class ParallelRead {
       return Optional.ofNullable(open.peek());
     }
     OpenFile file = open(unopened.next());
-    Header expected = first.blocks.header();
-    file.blocks.header().requireSpace(expected.space(), expected.source());
+    Header expected = first.feed.header();
+    file.feed.header().requireSpace(expected.space(), expected.source());
     return Optional.of(file);
   }
 
-  private OpenFile open(Map.Entry<Integer, Path> entry) {
+  private OpenFile open(Map.Entry<Integer, DropFile> entry) {
     try {
-      var file = new OpenFile(entry.getKey(), BlockReader.open(entry.getValue()));
+      var file = new OpenFile(entry.getKey(), entry.getValue(), Feed.open(entry.getValue(), manner));
       open.add(file);
       return file;
     } catch (IOException e) {
@@ -100,29 +103,30 @@ final class ParallelRead {
   private void drain(OpenFile file, byte[] buffer) {
     try {
       while (failures.isEmpty()) {
-        Optional<Block> block = file.blocks.next(buffer);
-        if (block.isEmpty()) {
+        Optional<Feed.Piece> piece = file.feed.next(buffer);
+        if (piece.isEmpty()) {
           open.remove(file);
           return;
         }
-        parse(file, block.get());
+        parse(file, piece.get());
       }
     } catch (IOException e) {
-      throw BadInputException.unreadable(file.blocks.header().source(), e);
+      throw BadInputException.unreadable(file.feed.header().source(), e);
     }
   }
 
-  private void parse(OpenFile file, Block block) {
-    Points drops;
+  private void parse(OpenFile file, Feed.Piece piece) {
+    Table table;
     try {
-      drops = Rows.parse(file.blocks.header(), block);
-      Truncation.check(file.blocks.header(), block, warnings);
+      table = piece.parse().get();
     } catch (BadInputException e) {
-      failures.add(new Failure(file.partition, block.firstLine(), e));
+      failures.add(new Failure(file.partition, piece.number(), e));
       return;
     }
+    rejects.accept(table.rejects());
+    Points drops = table.drops();
     if (!drops.isEmpty()) {
-      sink.accept(new Chunk(file.partition, block.firstLine(), drops, block.length()));
+      sink.accept(new Chunk(file.file, piece.number(), drops, table.byPartition(drops, file.partition), piece.bytes()));
     }
   }
 }

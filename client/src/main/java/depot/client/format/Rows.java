@@ -1,5 +1,7 @@
 package depot.client.format;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import static depot.client.format.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,31 +22,44 @@ final class Rows extends CsvCallbackHandler<Rows> {
   private final Block block;
   private final int extraColumn;
   private final Consumer<String> extras;
-  private final Points.Builder points;
-  private final double[] point;
+  private final boolean setsAside;
+  private final Table table;
+  private final double[] slots;
   private boolean inHeader;
   private long line;
   private int fields;
+  private @Nullable String fault;
 
-  private Rows(Header header, Block block, int extraColumn, Consumer<String> extras) {
+  /// Split once a row is bad.
+  private @Nullable List<String> lines;
+
+  /// Those inside the fields of this row, which only quoted ones can have.
+  private int lineBreaks;
+
+  private Rows(Header header, Block block, boolean setsAside, int extraColumn, Consumer<String> extras) {
     this.header = header;
     this.block = block;
     this.extraColumn = extraColumn;
     this.extras = extras;
-    points = new Points.Builder(header.space(), block.length() / (10 * header.names().size()));
-    point = new double[header.space().axes()];
+    this.setsAside = setsAside;
+    table = new Table(header, block.length() / (10 * header.names().size()), setsAside);
+    slots = new double[header.slots()];
     inHeader = block.firstLine() == 1;
   }
 
-  /// @throws BadInputException at the first row that is not a point of the header's space
-  static Points parse(Header header, Block block) {
-    return parse(header, block, -1, _ -> {});
+  /// @throws BadInputException at the first row that is not a point of the header's space, unless
+  ///   such rows are set aside; and always at broken quotes, which hide where rows end
+  static Table parse(Header header, Block block, boolean setsAside) {
+    return parse(new Rows(header, block, setsAside, -1, _ -> {}), block);
   }
 
   /// @param extras gets the text of `extraColumn` in each row, and may throw
   ///   [NumberFormatException] to say what is wrong with it
   static Points parse(Header header, Block block, int extraColumn, Consumer<String> extras) {
-    var rows = new Rows(header, block, extraColumn, extras);
+    return parse(new Rows(header, block, false, extraColumn, extras), block).drops();
+  }
+
+  private static Table parse(Rows rows, Block block) {
     try {
       CsvReader.builder()
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -60,24 +75,32 @@ final class Rows extends CsvCallbackHandler<Rows> {
         case null, default -> rows.bad("the quotes are broken in " + quote(block.line(rows.line)));
       };
     }
-    return rows.points.build();
+    return rows.table;
   }
 
   @Override
   protected void beginRecord(long lineInBlock) {
     line = block.firstLine() + lineInBlock - 1;
     fields = 0;
+    lineBreaks = 0;
+    fault = null;
   }
 
   @Override
   protected void addField(char[] text, int offset, int length, boolean quoted) {
     int column = fields++;
-    if (inHeader || column >= header.axisByColumn().length) {
+    if (quoted && setsAside) {
+      lineBreaks += lineBreaks(text, offset, length);
+    }
+    if (inHeader || column >= header.slotByColumn().length) {
       return;
     }
-    int axis = header.axisByColumn()[column];
-    if (axis >= 0) {
-      point[axis] = coordinate(axis, text, offset, length);
+    int slot = header.slotByColumn()[column];
+    if (slot >= 0) {
+      slots[slot] = decimal(text, offset, length);
+      if (!header.allows(slot, slots[slot]) && fault == null) {
+        fault = header.objection(slot, slots[slot], new String(text, offset, length));
+      }
     } else if (column == extraColumn) {
       extras.accept(new String(text, offset, length));
     }
@@ -88,13 +111,18 @@ final class Rows extends CsvCallbackHandler<Rows> {
     if (fields == 0) {
       return this;
     }
-    if (fields != header.axisByColumn().length) {
-      throw bad(
+    if (fault != null) {
+      table.reject(line, fault, text());
+    } else if (fields != header.slotByColumn().length) {
+      String reason =
           "expected %s columns, as in the header, but found %s in %s"
-              .formatted(header.names().size(), fields, quote(block.line(line))));
-    }
-    if (!inHeader) {
-      points.add(point, 0);
+              .formatted(header.names().size(), fields, quote(text()));
+      if (inHeader) {
+        throw bad(reason);
+      }
+      table.reject(line, reason, text());
+    } else if (!inHeader) {
+      table.add(slots);
     }
     inHeader = false;
     return this;
@@ -118,20 +146,26 @@ final class Rows extends CsvCallbackHandler<Rows> {
     throw new IllegalStateException("comments are not enabled");
   }
 
-  private double coordinate(int axis, char[] text, int offset, int length) {
-    double value = decimal(text, offset, length);
-    if (!header.space().allows(axis, value)) {
-      String name = header.space().axisNames().get(axis);
-      String objection = header.space().objection(axis, value).orElseThrow();
-      throw bad(
-          objection.replace(
-              name + " " + value, name + " " + quote(new String(text, offset, length))));
+  private String text() {
+    if (lines == null) {
+      lines = block.lines();
     }
-    return value;
+    int first = (int) Math.min(line - block.firstLine(), lines.size());
+    return String.join("\n", lines.subList(first, Math.min(first + lineBreaks + 1, lines.size())));
+  }
+
+  private static int lineBreaks(char[] text, int offset, int length) {
+    int breaks = 0;
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] == '\r' || (text[i] == '\n' && (i == offset || text[i - 1] != '\r'))) {
+        breaks++;
+      }
+    }
+    return breaks;
   }
 
   /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3".
-  private static double decimal(char[] text, int offset, int length) {
+  static double decimal(char[] text, int offset, int length) {
     for (int i = offset; i < offset + length; i++) {
       if (text[i] > '9' && text[i] != 'e' && text[i] != 'E') {
         return Double.NaN;

@@ -26,9 +26,9 @@ final class Truncation {
     if (last.endsWithLineBreak()) {
       return;
     }
-    List<String> lines = new String(last.bytes(), 0, last.length(), UTF_8).lines().toList();
+    List<String> lines = last.lines();
     long line = last.firstLine() + lines.size() - 1;
-    if (header.axisByColumn()[header.axisByColumn().length - 1] >= 0 && endsShort(lines)) {
+    if (header.slotByColumn()[header.slotByColumn().length - 1] >= 0 && endsShort(lines)) {
       throw new BadInputException(
           header.source(),
           line,

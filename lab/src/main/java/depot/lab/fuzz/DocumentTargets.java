@@ -1,5 +1,9 @@
 package depot.lab.fuzz;
 
+import depot.geometry.Area;
+import depot.client.format.GeoJsonPolygons;
+import java.util.stream.IntStream;
+import depot.index.Segment;
 import depot.cli.local.Roster;
 import depot.client.format.BadInputException;
 import depot.client.format.CertificateCsv;
@@ -28,6 +32,13 @@ final class DocumentTargets {
 
   private static final byte[] CANDIDATES = DropCsv.write(Points.of(Space.GEO, 1, 2, 3, 4));
 
+  private static final String POLYGONS =
+      """
+      {"type":"FeatureCollection","features":[{"type":"Feature","geometry":{"type":"GeometryCollection",
+      "geometries":[{"type":"MultiPolygon","coordinates":[[[[0,0],[0.8,0,5],[0.8,0.8],[0,0.8],[0,0]],
+      [[0.1,0.1],[0.2,0.1],[0.1,0.2],[0.1,0.1]]]]},{"type":"Polygon","coordinates":[[[1,1],[2,1],[1,2],[1,1]]]}]}}]}
+      """;
+
   private DocumentTargets() {}
 
   static List<Target> all() {
@@ -42,6 +53,7 @@ final class DocumentTargets {
             BadInputException.class,
             DocumentTargets::plan,
             () -> Samples.plans().stream().map(DocumentTargets::documents).toList()),
+        new Target("polygons", BadInputException.class, DocumentTargets::clip, () -> Samples.texts(POLYGONS)),
         new Target(
             "roster",
             IllegalArgumentException.class,
@@ -69,6 +81,13 @@ final class DocumentTargets {
 
   private static byte[] documents(Plan plan) {
     return Samples.parted(List.of(PlanJson.write(plan), CertificateCsv.write(plan.certificate())));
+  }
+
+  private static void clip(byte[] json) {
+    var area = new Area(Space.EUCLIDEAN_2, GeoJsonPolygons.read("polygons", json), List.of());
+    Points drops = Samples.drops(Space.EUCLIDEAN_2, 20);
+    long inside = IntStream.range(0, drops.size()).filter(drop -> area.contains(drops.coordinates(), drops.offset(drop))).count();
+    Target.require(Segment.of(drops).clippedTo(area).drops() == inside, "clipping keeps the drops of the area");
   }
 
   private static void roster(byte[] json) throws IOException, ReflectiveOperationException {

@@ -1,5 +1,7 @@
 package depot.lab.fuzz;
 
+import depot.geometry.Area;
+import depot.geometry.Polygon;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,6 +27,8 @@ import java.util.stream.Stream;
 
 /// Small real values, for seeds.
 public final class Samples {
+  private static final int MOST_PARTS = 12;
+
   private Samples() {}
 
   /// Of four decimals, which segments and binary batches pack narrowly, and with some repeats.
@@ -55,17 +59,26 @@ public final class Samples {
         .toList();
   }
 
+  /// It takes in some of the [#drops].
+  public static Area area(Space space) {
+    var within = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 2, 0, 0, 2, 0, 0)));
+    var exclude = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 0.5, 0, 0, 0.5, 0, 0)));
+    return new Area(space, List.of(within), List.of(exclude));
+  }
+
   public static Holding holding(Space space) {
     return Holding.of(3, 2, List.of(Segment.of(drops(space, 200)), Segment.of(extremes(space))));
   }
 
   public static List<String> questions() {
-    return List.of(
-        "{\"k\":2,\"seconds\":0,\"name\":\"nightly\",\"sites\":\"drops\",\"threads\":1}",
-        "{\"k\":1,\"seconds\":0,\"factor\":1.5,\"epsilon\":0.5,\"allowPartial\":true,\"fresh\":true,\"oneRound\":true}",
-        "{\"radius\":\"900km\",\"seconds\":0,\"space\":\"geo\",\"fixed\":[[1,2]],\"only\":[0]}",
-        "{\"score\":[[1,2]],\"space\":\"geo\",\"exclude\":{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[9,0],[9,9],[0,0]]]}}",
-        "{\"k\":1,\"seconds\":0,\"space\":\"geo\",\"sites\":[[1,2],[3,4]]}");
+    return """
+        {"k":2,"seconds":0,"name":"nightly","sites":"drops","threads":1}
+        {"k":1,"seconds":0,"factor":1.5,"epsilon":0.5,"allowPartial":true,"fresh":true,"oneRound":true}
+        {"k":1,"seconds":0,"space":"geo","fixed":[[0,0]],"sites":[[0.5,0.5],[0.1,0.8]],"only":[0]}
+        {"k":1,"seconds":0,"space":"geo","sites":{"base64":"AAAAAAAA8D8AAAAAAAAAAA=="}}
+        {"radius":"50km","seconds":0,"space":"geo","exclude":{"type":"Polygon","coordinates":[[[0,0],[1,0],[0,0.5],[0,0]]]}}
+        {"score":[[0.2,0.1]],"space":"geo","within":{"type":"Polygon","coordinates":[[[0,0],[2,0],[0,2],[0,0]]]}}
+        """.lines().toList();
   }
 
   /// The planner's answers to [#questions], on the sphere.
@@ -116,7 +129,7 @@ public final class Samples {
 
   /// Several texts in one input are parted by zero bytes.
   public static List<byte[]> parts(byte[] input) {
-    return Arrays.stream(new String(input, ISO_8859_1).split("\0", -1))
+    return Arrays.stream(new String(input, ISO_8859_1).split("\0", MOST_PARTS))
         .map(part -> part.getBytes(ISO_8859_1))
         .toList();
   }

@@ -1,5 +1,7 @@
 package depot.lab.fuzz;
 
+import depot.plan.DensitySurvey;
+import depot.plan.HiddenSurveys;
 import depot.audit.Audit;
 import depot.geometry.Area;
 import depot.geometry.Grid;
@@ -67,6 +69,10 @@ public final class SurveyTargets {
       var area = new Area(space, List.of(), List.of(triangle));
       surveys.add(new AreaSurvey<>(area, new CensusSurvey(space)));
       surveys.add(new AreaSurvey<>(area, new AuditSurvey(Audit.tally(points))));
+    }
+    for (Space space : Space.values()) {
+      surveys.add(new DensitySurvey(space, 0.25, 16));
+      surveys.addAll(HiddenSurveys.of(space, Samples.area(space)));
     }
     return surveys;
   }

@@ -1,5 +1,6 @@
 package depot.lab.fuzz;
 
+import depot.client.format.FileTargets;
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.catalog.CatalogTargets;
 import depot.cluster.membership.MembershipTargets;
@@ -19,6 +20,7 @@ final class Targets {
   static List<Target> all() {
     return Stream.of(
             DocumentTargets.all(),
+            FileTargets.all(),
             BatchTargets.all(),
             SegmentTargets.all(),
             SurveyTargets.all(),

@@ -1,0 +1,52 @@
+package depot.client.format;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.util.Optional;
+import java.io.PushbackInputStream;
+import java.util.function.Supplier;
+/// An open file of drops, which hands its rows to any number of threads, a piece at a time. The
+/// same file is always cut into the same pieces.
+sealed interface Feed extends AutoCloseable permits CsvFeed, ParquetFeed {
+  /// Consecutive rows.
+  ///
+  /// @param number of the piece in its file, from 0
+  /// @param bytes how much of the file they took
+  /// @param parse does whatever work need not hold the other threads up
+  record Piece(long number, long bytes, Supplier<Table> parse) {}
+
+  /// How to read.
+  ///
+  /// @param setsAside whether a bad row is kept apart, or is an error
+  /// @param warnings hears of what is suspect but allowed
+  record Manner(Columns columns, boolean setsAside, Consumer<String> warnings) {}
+
+  /// Tells the format by the first bytes, which a pipe has too.
+  static Feed open(DropFile file, Manner manner) throws IOException {
+    byte[] parquet = {'P', 'A', 'R', '1', 0x15};
+    var in = new PushbackInputStream(file.open(), parquet.length);
+    try {
+      byte[] start = in.readNBytes(parquet.length);
+      in.unread(start);
+      if (Arrays.equals(start, parquet) || file.toString().matches(".*\\.(?i:(geo)?parquet)")) {
+        in.close();
+        return ParquetFeed.open(file, manner);
+      }
+      return new CsvFeed(file.toString(), in, Gunzip.recognises(start), manner);
+    } catch (IOException | RuntimeException failure) {
+      in.close();
+      throw failure;
+    }
+  }
+
+  Header header();
+
+  /// Empty once there are no more rows, or after [#close].
+  ///
+  /// @param buffer of [BlockReader#BLOCK_BYTES], which the piece may use until it is parsed
+  Optional<Piece> next(byte[] buffer) throws IOException;
+
+  @Override
+  void close();
+}

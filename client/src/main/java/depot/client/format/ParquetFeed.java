@@ -1,0 +1,155 @@
+package depot.client.format;
+
+import java.util.stream.Collectors;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import static depot.client.format.BadInputException.quote;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnProjection;
+
+/// Parquet and GeoParquet. Only the columns that matter are read, and Hardwood decodes them ahead
+/// on threads of its own.
+final class ParquetFeed implements Feed {
+  /// Batch ids depend on this.
+  private static final int PIECE_ROWS = 131_072;
+
+  private static final int DECODERS = 2;
+
+  /// Hardwood tells stderr which decoders it chose. A logger keeps its level only while it is held.
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.OFF);
+  }
+
+  private final DropFile file;
+  private final Manner manner;
+  private final HardwoodContext decoders;
+  private final ParquetFileReader reader;
+  private final ParquetSchema schema;
+  private final long totalRows;
+  private @Nullable RowReader rows;
+  private long rowsTaken;
+  private boolean finished;
+
+  private ParquetFeed(DropFile file, Manner manner, HardwoodContext decoders, ParquetFileReader reader) {
+    this.file = file;
+    this.manner = manner;
+    this.decoders = decoders;
+    this.reader = reader;
+    this.schema = ParquetSchema.of(file.toString(), reader, manner.columns());
+    this.totalRows = reader.getFileMetaData().numRows();
+  }
+
+  static ParquetFeed open(DropFile file, Manner manner) {
+    if (file.isPipe()) {
+      throw new BadInputException(file.toString(), "Parquet is read from its end, so it cannot come through a pipe");
+    }
+    HardwoodContext decoders = HardwoodContext.create(DECODERS);
+    try {
+      InputFile input = InputFile.of(file.content());
+      input.open();
+      ParquetPages.checkFooter(input);
+      var feed = new ParquetFeed(file, manner, decoders, ParquetFileReader.open(input, decoders));
+      for (var group : feed.reader.getFileMetaData().rowGroups()) {
+        for (Cell cell : feed.schema.cells()) {
+          ParquetPages.check(input, group.columns().get(cell.column().columnIndex()), group.numRows());
+        }
+      }
+      return feed;
+    } catch (IOException | RuntimeException | StackOverflowError failure) {
+      decoders.close();
+      throw unreadable(file, failure);
+    }
+  }
+
+  @Override
+  public Header header() {
+    return schema.header();
+  }
+
+  @Override
+  public synchronized Optional<Piece> next(byte[] unused) {
+    if (finished) {
+      return Optional.empty();
+    }
+    long before = rowsTaken;
+    try {
+      Table table = take();
+      long bytes = (long) ((double) file.bytes() * (rowsTaken - before) / Math.max(1, totalRows));
+      return Optional.of(new Piece(before / PIECE_ROWS, bytes, () -> table));
+    } catch (RuntimeException | InternalError failure) {
+      close();
+      throw unreadable(file, failure);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    try (decoders; reader) {
+      if (rows != null) {
+        rows.close();
+      }
+    } catch (IOException e) {
+      throw BadInputException.unreadable(file.toString(), e);
+    }
+  }
+
+  private Table take() {
+    if (rows == null) {
+      rows = reader.buildRowReader().projection(ColumnProjection.columns(schema.projection())).build();
+    }
+    var table = new Table(header(), Math.clamp(totalRows - rowsTaken, 1, PIECE_ROWS), manner.setsAside());
+    var slots = new double[schema.cells().size()];
+    for (int row = 0; row < PIECE_ROWS && rows.hasNext(); row++) {
+      rows.next();
+      rowsTaken++;
+      add(rows, slots, table);
+    }
+    if (rowsTaken > totalRows || !rows.hasNext()) {
+      close();
+      if (rowsTaken != totalRows) {
+        throw new BadInputException(file.toString(), "it should have %s rows, but %s were read".formatted(totalRows, rowsTaken));
+      }
+    }
+    return table;
+  }
+
+  private void add(RowReader row, double[] slots, Table table) {
+    for (int slot = 0; slot < slots.length; slot++) {
+      Object value = schema.cells().get(slot).in(row);
+      slots[slot] = Cell.number(value);
+      if (!header().allows(slot, slots[slot])) {
+        String reason =
+            value instanceof Wkb.Other(String kind)
+                ? "the geometry is %s, not a point".formatted(kind)
+                : header().objection(slot, slots[slot], String.valueOf(value));
+        table.reject(rowsTaken, reason,
+            schema.cells().stream().map(cell -> cell.name() + "=" + cell.in(row)).collect(Collectors.joining(" ")));
+        return;
+      }
+    }
+    table.add(slots);
+  }
+
+  /// Hardwood meets a damaged file with whatever exception comes first.
+  private static BadInputException unreadable(DropFile file, Throwable failure) {
+    if (failure instanceof BadInputException explained) {
+      return explained;
+    }
+    String detail = Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
+    return new BadInputException(file.toString(),
+        "it is damaged, cut off or not Parquet: " + quote(detail.replace("[" + file.content().getFileName() + "] ", "")));
+  }
+}

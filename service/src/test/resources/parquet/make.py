@@ -1,0 +1,47 @@
+"""Writes the fixtures beside it, with writers that share nothing with our reader.
+
+pip install duckdb geopandas pyarrow; python make.py
+
+Every file of good drops holds the same 40 places as drops.csv.
+"""
+
+import os
+
+import duckdb
+import geopandas
+import pyarrow as pa
+import pyarrow.parquet as pq
+import shapely
+
+os.chdir(os.path.dirname(os.path.abspath(__file__)))
+lat = [round(30 + i * 37 % 40 * 0.4321, 4) for i in range(40)]
+lon = [round(-120 + i * 1.1234, 4) for i in range(40)]
+drops = pa.table({"note": [f"n{i}" for i in range(40)], "Longitude": lon, "Latitude": lat,
+                  "region": [i % 3 for i in range(40)]})
+
+duckdb.sql("COPY drops TO 'drops.csv'")
+for codec in ["snappy", "zstd", "gzip", "uncompressed", "brotli"]:
+    duckdb.sql(f"COPY drops TO 'duckdb-{codec}.parquet' (COMPRESSION {codec})")
+duckdb.sql("""COPY (SELECT Latitude::DECIMAL(9, 6) lat, Longitude::VARCHAR lon FROM drops)
+              TO 'decimal-and-text.parquet'""")
+duckdb.sql("""COPY (SELECT {'north': Latitude, 'east': Longitude} pickup, [1, 2] stops FROM drops)
+              TO 'nested.parquet'""")
+duckdb.sql("""COPY (SELECT format('POINT ({} {})', Longitude, Latitude)::GEOMETRY geom FROM drops)
+              TO 'duckdb-geometry.parquet'""")
+duckdb.sql("""COPY (SELECT (i % 1000)::INTEGER x, (i // 1000)::FLOAT y FROM range(300000) t(i))
+              TO 'grid.parquet' (COMPRESSION zstd)""")
+duckdb.sql("COPY (SELECT true lat, 1.5 lon) TO 'boolean.parquet'")
+pq.write_table(drops, "arrow-groups.parquet", row_group_size=16, data_page_version="2.0",
+               compression="none", write_page_checksum=True, store_schema=False)
+pq.write_table(drops, "arrow-indexed.parquet", data_page_version="2.0", write_page_index=True,
+               data_page_size=1, write_batch_size=16, store_schema=False)
+pq.write_table(pa.table({"lat": [1.5, None, 91, float("nan"), 2.5], "lon": [2.0, 3, 4, 5, 6]}),
+               "dirty.parquet", compression="none", store_schema=False)
+
+places = geopandas.GeoDataFrame(geometry=geopandas.points_from_xy(lon, lat), crs="EPSG:4326")
+places.to_parquet("geo-wkb.parquet", compression=None)
+places.to_parquet("geo-native.parquet", geometry_encoding="geoarrow")
+places.to_crs("EPSG:5070").to_parquet("geo-projected.parquet")
+places.set_crs(None, allow_override=True).to_parquet("geo-unknown.parquet")
+shapes = [shapely.Point(1, 2, 3), shapely.LineString([(0, 0), (1, 1)]), shapely.Point(), None]
+geopandas.GeoDataFrame(geometry=shapes, crs="OGC:CRS84").to_parquet("geo-dirty.parquet")
