@@ -1,7 +1,5 @@
 package depot.index;
 
-import depot.plan.DensitySurvey;
-import depot.plan.Holding;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -12,6 +10,8 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Target;
+import depot.plan.DensitySurvey;
+import depot.plan.Holding;
 import depot.summary.NetWalk;
 import depot.summary.Slice;
 import java.lang.foreign.MemorySegment;
@@ -31,7 +31,7 @@ public final class SegmentTargets {
         over("segment", SegmentTargets::merge),
         over("segment-net", SegmentTargets::nets),
         over("segment-audit", SegmentTargets::audits),
-over("segment-area", SegmentTargets::areas));
+        over("segment-area", SegmentTargets::areas));
   }
 
   /// Makes the checksums of the segment in `[from, to)` right, whatever it holds.

@@ -1,11 +1,12 @@
 package depot.plan;
 
-import depot.geometry.Area;
 import depot.audit.Audit;
+import depot.geometry.Area;
 import depot.geometry.Grid;
-import java.util.List;
-import depot.lab.fuzz.Samples;
 import depot.geometry.Space;
+import depot.lab.fuzz.Samples;
+import java.util.List;
+
 /// Seeds for fuzzing, of the surveys that only the planner makes.
 public final class HiddenSurveys {
   private HiddenSurveys() {}
@@ -17,4 +18,3 @@ public final class HiddenSurveys {
         new AreaSurvey<>(area, new AuditSurvey(Audit.tally(Samples.drops(space, 2)))));
   }
 }
-

@@ -1,16 +1,18 @@
 package depot.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import depot.client.format.BadInputException;
-import java.util.concurrent.ConcurrentHashMap;
-import depot.store.Digest;
 import depot.client.format.DropBlock;
 import depot.client.format.DropFile;
 import depot.client.format.DropFiles;
-import java.util.stream.IntStream;
+import depot.geometry.Points;
+import depot.store.Digest;
 import java.util.List;
 import java.util.Map;
-import depot.geometry.Points;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
 /// Names the batches of some files so that sending one again, or an edited copy of it, never counts
 /// a drop twice: by the file's name, its first few drops, and the batch's place in it.
 ///
@@ -26,7 +28,10 @@ final class BatchNames {
   /// Every chunk must be noted before any is named.
   void note(DropFiles.Chunk chunk) {
     byte[] name = (chunk.file().lastingName() + "\n").getBytes(UTF_8);
-    Points first = chunk.drops().select(IntStream.range(0, Math.min(NAMING_DROPS, chunk.drops().size())).toArray());
+    Points first =
+        chunk
+            .drops()
+            .select(IntStream.range(0, Math.min(NAMING_DROPS, chunk.drops().size())).toArray());
     openings.merge(
         chunk.file(),
         new Opening(chunk.number(), Digest.of(List.of(name, DropBlock.encode(first)))),

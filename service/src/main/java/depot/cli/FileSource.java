@@ -1,17 +1,9 @@
 package depot.cli;
 
-import depot.geometry.Points;
-import depot.cluster.partition.Answer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import java.util.Map;
-import depot.geometry.Points;import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiConsumer;
-
-import static java.util.Objects.requireNonNull;
-
 import depot.client.format.BadInputException;
 import depot.client.format.DropFiles;
+import depot.cluster.partition.Answer;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.DensitySurvey;
 import depot.plan.Holding;
@@ -25,16 +17,21 @@ import depot.plan.Scope;
 import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /// Drops in files: each is a partition, or else a column deals their rows into partitions.
-record FileSource(DropFiles files, FileOptions reading, int threads, Terminal terminal) implements Source {
+record FileSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
+    implements Source {
   @Override
   public Answer answer(Question question, Consumer<Space> vet) throws IOException {
     Scope scope = question.scope();
@@ -46,13 +43,16 @@ record FileSource(DropFiles files, FileOptions reading, int threads, Terminal te
     }
     Set<Integer> expected = isDealt() ? asked : files.byPartition().keySet();
     Space space =
-        read("Reading", scope, (partition, drops) -> {
-          vet.accept(drops.space());
-          question.requireSuits(drops.space(), expected);
-          if (asked.isEmpty() || asked.contains(partition)) {
-            piles.computeIfAbsent(partition, _ -> new Pile()).add(drops);
-          }
-        });
+        read(
+            "Reading",
+            scope,
+            (partition, drops) -> {
+              vet.accept(drops.space());
+              question.requireSuits(drops.space(), expected);
+              if (asked.isEmpty() || asked.contains(partition)) {
+                piles.computeIfAbsent(partition, _ -> new Pile()).add(drops);
+              }
+            });
     scope.requireAmong(piles.keySet());
     return plan(question, space, piles);
   }
@@ -96,12 +96,15 @@ record FileSource(DropFiles files, FileOptions reading, int threads, Terminal te
     Scope scope = plan.question().scope();
     var asked = Set.copyOf(scope.only());
     Set<Integer> seen = ConcurrentHashMap.newKeySet();
-    read("Verifying", scope, (partition, drops) -> {
-      seen.add(partition);
-      if (asked.isEmpty() || asked.contains(partition)) {
-        verifier.accept(partition, drops);
-      }
-    });
+    read(
+        "Verifying",
+        scope,
+        (partition, drops) -> {
+          seen.add(partition);
+          if (asked.isEmpty() || asked.contains(partition)) {
+            verifier.accept(partition, drops);
+          }
+        });
     return isDealt() ? seen : files.byPartition().keySet();
   }
 
@@ -118,7 +121,9 @@ record FileSource(DropFiles files, FileOptions reading, int threads, Terminal te
     }
   }
 
-  private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink) throws IOException {
-    return reading.read(within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
+  private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink)
+      throws IOException {
+    return reading.read(
+        within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
   }
 }

@@ -1,6 +1,5 @@
 package depot.cli;
 
-import depot.client.format.DropFile;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import depot.client.Backfill;
@@ -8,7 +7,7 @@ import depot.client.Connection;
 import depot.client.PartitionClient;
 import depot.client.format.BadInputException;
 import depot.client.format.DropCsv;
-import depot.client.format.DropFiles;
+import depot.client.format.DropFile;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,31 +1,25 @@
 package depot.cli;
 
-import depot.client.format.DropFile;
-import java.util.function.IntFunction;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import depot.client.Backfill;
 import depot.client.ClusterException;
 import depot.client.Connection;
 import depot.client.PartitionClient;
 import depot.client.format.BadInputException;
-import depot.client.format.DropBlock;
+import depot.client.format.DropFile;
 import depot.client.format.DropFiles;
 import depot.geometry.Points;
-import depot.geometry.Space;
-import depot.store.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,13 +85,19 @@ final class IngestCommand implements Callable<Integer> {
       }
       DropFiles files = spool.withoutPipes(given);
       var names = new BatchNames();
-      LongConsumer meter = terminal.meter("Ingesting", check(files, shape, names, terminal), "drops");
+      LongConsumer meter =
+          terminal.meter("Ingesting", check(files, shape, names, terminal), "drops");
       var saved = new LongAdder();
       try (var backfill =
           new Backfill(
               client, parallel, batch -> meter.andThen(saved::add).accept(batch.drops()))) {
-        reading.readAgain(files, THREADS, chunk ->
-            dealt(files, chunk).forEach((partition, drops) -> send(partition, drops, batch -> names.of(chunk, batch), backfill)));
+        reading.readAgain(
+            files,
+            THREADS,
+            chunk ->
+                dealt(files, chunk)
+                    .forEach((partition, drops) ->
+                        send(partition, drops, batch -> names.of(chunk, batch), backfill)));
         backfill.finish();
       }
       terminal.result(
@@ -123,18 +123,26 @@ final class IngestCommand implements Callable<Integer> {
 
   /// Counts the drops. Correcting a bad row shifts the batches after it, so none may be saved
   /// before it is found.
-  private long check(DropFiles files, PartitionClient.Shape shape, BatchNames names, Terminal terminal) throws IOException {
+  private long check(
+      DropFiles files, PartitionClient.Shape shape, BatchNames names, Terminal terminal)
+      throws IOException {
     var drops = new LongAdder();
-    reading.read(files, THREADS, "Checking", terminal, chunk -> {
-      if (chunk.drops().space() != shape.space()) {
-        throw new BadInputException(
-            chunk.file().toString(),
-            "it is of space %s, but the cluster is of %s".formatted(chunk.drops().space(), shape.space()));
-      }
-      requireKnown(chunk.file(), dealt(files, chunk).lastKey(), shape);
-      names.note(chunk);
-      drops.add(chunk.drops().size());
-    });
+    reading.read(
+        files,
+        THREADS,
+        "Checking",
+        terminal,
+        chunk -> {
+          if (chunk.drops().space() != shape.space()) {
+            throw new BadInputException(
+                chunk.file().toString(),
+                "it is of space %s, but the cluster is of %s"
+                    .formatted(chunk.drops().space(), shape.space()));
+          }
+          requireKnown(chunk.file(), dealt(files, chunk).lastKey(), shape);
+          names.note(chunk);
+          drops.add(chunk.drops().size());
+        });
     return drops.sum();
   }
 
@@ -144,7 +152,8 @@ final class IngestCommand implements Callable<Integer> {
         : new TreeMap<>(Map.of(partitionOf(chunk.file()), chunk.drops()));
   }
 
-  private static void send(int partition, Points all, IntFunction<String> names, Backfill backfill) {
+  private static void send(
+      int partition, Points all, IntFunction<String> names, Backfill backfill) {
     for (int first = 0; first < all.size(); first += BATCH_DROPS) {
       Points drops = slice(all, first, BATCH_DROPS);
       try {
@@ -174,7 +183,8 @@ final class IngestCommand implements Callable<Integer> {
     if (partition < 0 || partition >= shape.partitions()) {
       throw new BadInputException(
           file.toString(),
-          "there is no partition %s; they go from 0 to %s".formatted(partition, shape.partitions() - 1));
+          "there is no partition %s; they go from 0 to %s"
+              .formatted(partition, shape.partitions() - 1));
     }
   }
 }

@@ -1,6 +1,5 @@
 package depot.cli;
 
-import depot.client.format.DropFiles;
 import depot.geometry.Space;
 import depot.plan.Outcome;
 import depot.plan.Plan;
@@ -18,7 +17,11 @@ import tools.jackson.databind.JsonNode;
 sealed interface Source extends AutoCloseable permits FileSource, ClusterSource {
   /// @param threads for the work that this process does
   static Source of(
-      List<Path> files, FileOptions reading, @Nullable ClusterOptions cluster, int threads, Terminal terminal)
+      List<Path> files,
+      FileOptions reading,
+      @Nullable ClusterOptions cluster,
+      int threads,
+      Terminal terminal)
       throws IOException {
     if (files.isEmpty() == (cluster == null)) {
       throw new IllegalArgumentException("give either files of drops or --url");

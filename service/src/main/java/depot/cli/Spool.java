@@ -1,14 +1,15 @@
 package depot.cli;
 
-import java.util.ArrayList;
 import depot.client.format.DropFile;
 import depot.client.format.DropFiles;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.TreeMap;
+
 /// Copies of pipes, so that they can be read twice. They are deleted on closing, and on Ctrl-C.
 final class Spool implements AutoCloseable {
   private final List<Path> made = new ArrayList<>();

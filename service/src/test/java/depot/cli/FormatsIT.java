@@ -1,20 +1,22 @@
 package depot.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.awaitility.Awaitility;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import depot.client.format.PlanFiles;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;import depot.cluster.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.format.PlanFiles;
+import depot.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /// Real processes, with real pipes.
 class FormatsIT {
-  private static final Path FIXTURES = Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
+  private static final Path FIXTURES =
+      Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
 
   @TempDir Path root;
 
@@ -22,11 +24,24 @@ class FormatsIT {
   void plansFromAGzippedPipeAndSaysNothingElse() throws Exception {
     Path csv = FIXTURES.resolve("drops.csv");
     Path parquet = FIXTURES.resolve("duckdb-snappy.parquet");
-    piped(gzip(Files.readAllBytes(csv)), "plan", "-", "-k", 3, "--seconds", 0, "--out", root.resolve("out")).exits(0);
+    piped(
+            gzip(Files.readAllBytes(csv)),
+            "plan",
+            "-",
+            "-k",
+            3,
+            "--seconds",
+            0,
+            "--out",
+            root.resolve("out"))
+        .exits(0);
     piped(Files.readAllBytes(csv), "verify", root.resolve("out"), "-").exits(0);
-    assertThat(piped(new byte[0], "verify", root.resolve("out"), parquet).exits(0).err().lines()).allMatch(line -> line.startsWith("Verifying"));
-    piped(Files.readAllBytes(parquet), "verify", root.resolve("out"), "-").complains("stdin: ", "pipe");
-    piped("lat,lon\n1,x\n".getBytes(UTF_8), "verify", root.resolve("out"), "-").complains("stdin:2: ");
+    assertThat(piped(new byte[0], "verify", root.resolve("out"), parquet).exits(0).err().lines())
+        .allMatch(line -> line.startsWith("Verifying"));
+    piped(Files.readAllBytes(parquet), "verify", root.resolve("out"), "-")
+        .complains("stdin: ", "pipe");
+    piped("lat,lon\n1,x\n".getBytes(UTF_8), "verify", root.resolve("out"), "-")
+        .complains("stdin:2: ");
   }
 
   @Test
@@ -40,7 +55,8 @@ class FormatsIT {
       Path parquet = FIXTURES.resolve("arrow-groups.parquet");
 
       piped(rows, "ingest", "-", dealt, url).complains("stdin:102: ", "'oops'");
-      piped("lat,lon,region\n1,2,0\n1,2,3\n".getBytes(UTF_8), "ingest", "-", dealt, url, rejects).exits(Exit.BAD_INPUT);
+      piped("lat,lon,region\n1,2,0\n1,2,3\n".getBytes(UTF_8), "ingest", "-", dealt, url, rejects)
+          .exits(Exit.BAD_INPUT);
       Run.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
       assertThat(held(cluster)).isZero();
 
@@ -57,9 +73,16 @@ class FormatsIT {
 
       // The longer row moves every later one into another batch.
       Files.write(csv, rows("40.000000000000000000000000000000000000000000000000001"));
-      assertThat(Run.depot("ingest", csv, dealt, url).exits(Exit.FAILED).err()).contains("a file has changed");
+      assertThat(Run.depot("ingest", csv, dealt, url).exits(Exit.FAILED).err())
+          .contains("a file has changed");
       for (int run = 0; run < 2; run++) {
-        piped(Files.readAllBytes(FIXTURES.resolve("geo-wkb.parquet")), "ingest", "-", "--partition=2", url).exits(0);
+        piped(
+                Files.readAllBytes(FIXTURES.resolve("geo-wkb.parquet")),
+                "ingest",
+                "-",
+                "--partition=2",
+                url)
+            .exits(0);
       }
       assertThat(held(cluster)).isEqualTo(600_079);
     }
@@ -69,7 +92,12 @@ class FormatsIT {
   private static byte[] rows(String latitude) {
     var csv = new StringBuilder("lat,lon,region\n");
     for (int row = 0; row < 600_000; row++) {
-      csv.append(row == 100 ? latitude : "40." + row).append(",-74.").append(row % 977).append(',').append(row % 3).append('\n');
+      csv.append(row == 100 ? latitude : "40." + row)
+          .append(",-74.")
+          .append(row % 977)
+          .append(',')
+          .append(row % 3)
+          .append('\n');
     }
     return csv.toString().getBytes(UTF_8);
   }
@@ -85,7 +113,8 @@ class FormatsIT {
   }
 
   private ProcessBuilder process(Object... arguments) {
-    return new ProcessBuilder(TestCluster.command(Stream.of(arguments).map(String::valueOf).toArray(String[]::new)))
+    return new ProcessBuilder(
+            TestCluster.command(Stream.of(arguments).map(String::valueOf).toArray(String[]::new)))
         .redirectOutput(root.resolve("stdout").toFile())
         .redirectError(root.resolve("stderr").toFile());
   }
@@ -95,7 +124,10 @@ class FormatsIT {
     try (var pipe = process.getOutputStream()) {
       pipe.write(input);
     }
-    return new Run(process.waitFor(), Files.readString(root.resolve("stdout")), Files.readString(root.resolve("stderr")));
+    return new Run(
+        process.waitFor(),
+        Files.readString(root.resolve("stdout")),
+        Files.readString(root.resolve("stderr")));
   }
 
   private static byte[] gzip(byte[] plain) throws IOException {

@@ -1,10 +1,10 @@
 package depot.client.format;
 
 import java.io.EOFException;
-import java.util.zip.ZipException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.zip.ZipException;
 
 /// Input that its author must correct. The message is one line that says where, and what is there.
 public final class BadInputException extends IllegalArgumentException {

@@ -1,7 +1,8 @@
 package depot.client.format;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
 
 /// Whole rows of a CSV file, at the start of a buffer. The block at line 1 begins with the header.
 record Block(byte[] bytes, int length, long firstLine) {

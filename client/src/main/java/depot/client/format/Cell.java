@@ -1,15 +1,15 @@
 package depot.client.format;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnSchema;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Where a number stands in a row of Parquet: in a column, or inside a column's geometry.
 ///
@@ -24,10 +24,12 @@ record Cell(String name, ColumnSchema column, int ordinate) {
     if (column.maxRepetitionLevel() > 0) {
       return Stream.empty();
     }
-    boolean binary = column.type() == PhysicalType.BYTE_ARRAY
-        && (column.logicalType() == null || GeoParquet.isGeometry(column));
+    boolean binary =
+        column.type() == PhysicalType.BYTE_ARRAY
+            && (column.logicalType() == null || GeoParquet.isGeometry(column));
     return binary
-        ? IntStream.range(0, 3).mapToObj(axis -> new Cell(path + "." + "xyz".charAt(axis), column, axis))
+        ? IntStream.range(0, 3)
+            .mapToObj(axis -> new Cell(path + "." + "xyz".charAt(axis), column, axis))
         : Stream.of(new Cell(path, column, WHOLE));
   }
 
@@ -48,8 +50,14 @@ record Cell(String name, ColumnSchema column, int ordinate) {
   boolean isNumeric() {
     return switch (column.logicalType()) {
       case LogicalType.IntType _, LogicalType.DecimalType _, LogicalType.StringType _ -> true;
-      case null -> ordinate != WHOLE
-          || Set.of(PhysicalType.INT32, PhysicalType.INT64, PhysicalType.FLOAT, PhysicalType.DOUBLE).contains(column.type());
+      case null ->
+          ordinate != WHOLE
+              || Set.of(
+                      PhysicalType.INT32,
+                      PhysicalType.INT64,
+                      PhysicalType.FLOAT,
+                      PhysicalType.DOUBLE)
+                  .contains(column.type());
       default -> ordinate != WHOLE;
     };
   }
@@ -68,7 +76,9 @@ record Cell(String name, ColumnSchema column, int ordinate) {
       return geometry == null ? null : Wkb.ordinate(geometry, ordinate);
     }
     Object value = holder.getValue(path.getLast());
-    return column.logicalType() instanceof LogicalType.IntType type && !type.isSigned() && value instanceof Number bits
+    return column.logicalType() instanceof LogicalType.IntType type
+            && !type.isSigned()
+            && value instanceof Number bits
         ? new BigInteger(Long.toUnsignedString(bits.longValue() & -1L >>> -type.bitWidth()))
         : value;
   }

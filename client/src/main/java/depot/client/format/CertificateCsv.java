@@ -23,7 +23,8 @@ public final class CertificateCsv {
   static Certificate read(byte[] csv, Space space, double lowerBound) {
     Block block = Block.whole(csv);
     Header header =
-        Header.parse(PlanFiles.CERTIFICATE, block.bytes(), Columns.USUAL).requireSpace(space, "the plan");
+        Header.parse(PlanFiles.CERTIFICATE, block.bytes(), Columns.USUAL)
+            .requireSpace(space, "the plan");
     int column = header.names().indexOf(WEIGHT);
     if (column < 0) {
       throw new BadInputException(header.source(), 1, "there is no column 'weight'");

@@ -1,13 +1,15 @@
 package depot.client.format;
 
+import static depot.client.format.BadInputException.quote;
+
+import depot.geometry.Space;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import depot.geometry.Space;
 import java.util.TreeMap;
-import static depot.client.format.BadInputException.quote;
+
 /// Which columns of a file matter, where their usual names don't tell.
 ///
 /// @param byAxis the column of each of a space's axes; empty to go by the usual names
@@ -19,7 +21,8 @@ public record Columns(SortedMap<String, String> byAxis, Optional<String> partiti
     byAxis = Collections.unmodifiableSortedMap(new TreeMap<>(byAxis));
     if (!byAxis.isEmpty() && spaceOf(byAxis.keySet()).isEmpty()) {
       throw new IllegalArgumentException(
-          "name a column each for lat,lon or for x,y[,z[,w]], not for " + quote(String.join(",", byAxis.keySet())));
+          "name a column each for lat,lon or for x,y[,z[,w]], not for "
+              + quote(String.join(",", byAxis.keySet())));
     }
   }
 
@@ -42,6 +45,8 @@ public record Columns(SortedMap<String, String> byAxis, Optional<String> partiti
   }
 
   private static Optional<Space> spaceOf(Set<String> axes) {
-    return Arrays.stream(Space.values()).filter(space -> axes.equals(Set.copyOf(space.axisNames()))).findAny();
+    return Arrays.stream(Space.values())
+        .filter(space -> axes.equals(Set.copyOf(space.axisNames())))
+        .findAny();
   }
 }

@@ -2,8 +2,9 @@ package depot.client.format;
 
 import java.io.IOException;
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /// CSV, plain or gzipped. A file's pieces are the same either way.
 final class CsvFeed implements Feed {
   private final @Nullable Gunzip gunzip;
@@ -25,11 +26,13 @@ final class CsvFeed implements Feed {
 
   @Override
   public synchronized Optional<Piece> next(byte[] buffer) throws IOException {
-    return blocks.next(buffer).map(block -> {
-      long bytes = gunzip == null ? block.length() : gunzip.bytesTaken() - bytesTaken;
-      bytesTaken += bytes;
-      return new Piece(pieces++, bytes, () -> parse(block));
-    });
+    return blocks
+        .next(buffer)
+        .map(block -> {
+          long bytes = gunzip == null ? block.length() : gunzip.bytesTaken() - bytesTaken;
+          bytesTaken += bytes;
+          return new Piece(pieces++, bytes, () -> parse(block));
+        });
   }
 
   @Override

@@ -1,13 +1,14 @@
 package depot.client.format;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.regex.Matcher;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.nio.file.Path;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /// One file of drops, in any format.
 ///
 /// @param path as the user gave it; `-` is the standard input
@@ -40,7 +41,8 @@ public record DropFile(Path path, Path content) {
 
   /// Whether it can be read only once.
   public boolean isPipe() {
-    return content.equals(STANDARD_INPUT) || (Files.exists(content) && !Files.isRegularFile(content));
+    return content.equals(STANDARD_INPUT)
+        || (Files.exists(content) && !Files.isRegularFile(content));
   }
 
   /// The same file, with its bytes kept in a new one.
@@ -53,7 +55,9 @@ public record DropFile(Path path, Path content) {
 
   /// The name less its extension, if that is of a format that we read.
   Optional<String> stem() {
-    return Optional.of(KNOWN.matcher(String.valueOf(path.getFileName()))).filter(Matcher::matches).map(name -> name.group(1));
+    return Optional.of(KNOWN.matcher(String.valueOf(path.getFileName())))
+        .filter(Matcher::matches)
+        .map(name -> name.group(1));
   }
 
   InputStream open() throws IOException {

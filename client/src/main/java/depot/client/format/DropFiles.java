@@ -1,20 +1,21 @@
 package depot.client.format;
 
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.function.Consumer;
-import java.nio.file.Files;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.nio.file.Path;
-import depot.geometry.Points;
 import java.util.SortedMap;
-import depot.geometry.Space;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /// Files of drops: CSV as in [DropCsv], gzipped or not, Parquet or GeoParquet. Each is a partition,
 /// unless a column says otherwise.
 public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns columns) {
@@ -24,7 +25,12 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
   /// @param number rises along the file
   /// @param byPartition the same drops, dealt out in their order
   /// @param bytes how much of the file they took
-  public record Chunk(DropFile file, long number, Points drops, SortedMap<Integer, Points> byPartition, long bytes) {}
+  public record Chunk(
+      DropFile file,
+      long number,
+      Points drops,
+      SortedMap<Integer, Points> byPartition,
+      long bytes) {}
 
   public DropFiles {
     if (byPartition.isEmpty()) {
@@ -64,13 +70,19 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
   /// @param warnings hears of what is suspect but allowed
   /// @throws BadInputException naming the file, the line and the value of a bad row
   public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
-    return new ParallelRead(byPartition, new Feed.Manner(columns, false, warnings), sink, _ -> {}).run(threads);
+    return new ParallelRead(byPartition, new Feed.Manner(columns, false, warnings), sink, _ -> {})
+        .run(threads);
   }
 
   /// Reads as the other method does, but hands bad rows to `rejects`, from many threads. A bad
   /// file, such as one that is cut off or whose quotes are broken, is still an error.
-  public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings, Consumer<List<Reject>> rejects) {
-    return new ParallelRead(byPartition, new Feed.Manner(columns, true, warnings), sink, rejects).run(threads);
+  public Space read(
+      int threads,
+      Consumer<Chunk> sink,
+      Consumer<String> warnings,
+      Consumer<List<Reject>> rejects) {
+    return new ParallelRead(byPartition, new Feed.Manner(columns, true, warnings), sink, rejects)
+        .run(threads);
   }
 
   private static List<DropFile> expand(List<Path> paths) {
@@ -98,7 +110,8 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
       for (DropFile file : entries.sorted().map(DropFile::of).toList()) {
         DropFile twin = file.stem().map(stem -> byStem.put(stem, file)).orElse(null);
         if (twin != null) {
-          throw new BadInputException(file.toString(),
+          throw new BadInputException(
+              file.toString(),
               "it may hold the same drops as %s; name the files that you mean".formatted(twin));
         }
       }
@@ -109,4 +122,3 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
     return byStem.values();
   }
 }
-

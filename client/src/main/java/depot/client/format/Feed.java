@@ -1,11 +1,12 @@
 package depot.client.format;
 
-import java.util.Arrays;
-import java.util.function.Consumer;
 import java.io.IOException;
-import java.util.Optional;
 import java.io.PushbackInputStream;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+
 /// An open file of drops, which hands its rows to any number of threads, a piece at a time. The
 /// same file is always cut into the same pieces.
 sealed interface Feed extends AutoCloseable permits CsvFeed, ParquetFeed {

@@ -1,18 +1,19 @@
 package depot.client.format;
 
-import tools.jackson.databind.JsonNode;
+import static depot.client.format.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.geometry.Space;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnSchema;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import depot.geometry.Space;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static depot.client.format.BadInputException.quote;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnSchema;
+import tools.jackson.databind.JsonNode;
 
 /// Finds a file's main geometry, and whether it is in degrees, from its `geo` metadata or else from
 /// Parquet's own geometry types. Either way x is the longitude, whatever order the CRS prescribes.
@@ -43,9 +44,11 @@ final class GeoParquet {
         .orElseGet(TreeMap::new);
   }
 
-  private static SortedMap<String, String> columns(String source, String name, Optional<Space> space) {
+  private static SortedMap<String, String> columns(
+      String source, String name, Optional<Space> space) {
     if (space.isEmpty()) {
-      throw new BadInputException(source,
+      throw new BadInputException(
+          source,
           "the geometry %s is not known to be in degrees or projected; give --columns lon=NAME.x,lat=NAME.y or x=NAME.x,y=NAME.y"
               .formatted(quote(name)));
     }
@@ -57,7 +60,8 @@ final class GeoParquet {
     String crs = column.logicalType() instanceof LogicalType.GeometryType type ? type.crs() : null;
     return crs != null && crs.startsWith("{")
         ? spaceOf(Fields.parse(crs.getBytes(UTF_8)).node())
-        : Optional.of(Space.GEO).filter(_ -> crs == null || IN_DEGREES.contains(crs.toUpperCase(Locale.ROOT)));
+        : Optional.of(Space.GEO)
+            .filter(_ -> crs == null || IN_DEGREES.contains(crs.toUpperCase(Locale.ROOT)));
   }
 
   /// @param crs in PROJJSON; an absent one means longitude and latitude, and a null one is unknown

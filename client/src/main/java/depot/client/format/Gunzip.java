@@ -1,9 +1,10 @@
 package depot.client.format;
 
-import java.util.zip.GZIPInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+
 /// Reads gzip to its very end. The JDK takes a damaged or cut-off header of a later member for the
 /// end of the file, which would leave the remaining drops out without a word.
 final class Gunzip extends GZIPInputStream {

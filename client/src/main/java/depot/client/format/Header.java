@@ -1,16 +1,17 @@
 package depot.client.format;
 
+import static depot.client.format.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvReader;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import depot.geometry.Space;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static depot.client.format.BadInputException.quote;
-import de.siegmar.fastcsv.reader.CsvParseException;
 
 /// The names of a file's columns, which say what space its points are in and where their
 /// coordinates are.
@@ -39,7 +40,8 @@ record Header(String source, Space space, List<String> names, int[] slotByColumn
 
   static Header of(String source, List<String> written, Columns columns) {
     Space space =
-        columns.space()
+        columns
+            .space()
             .or(() -> usualSpace(written))
             .orElseThrow(() -> objection(source, written, "names neither lat,lon nor x,y[,z[,w]]"));
     List<String> names = written.stream().map(Header::usualSpelling).toList();
@@ -50,7 +52,9 @@ record Header(String source, Space space, List<String> names, int[] slotByColumn
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
       // A name that was given beats other spellings of it; among usual names none is preferred.
-      boolean exact = (slot == space.axes() || columns.space().isPresent()) && written.contains(wanted.get(slot));
+      boolean exact =
+          (slot == space.axes() || columns.space().isPresent())
+              && written.contains(wanted.get(slot));
       List<String> among = exact ? written : names;
       String name = exact ? wanted.get(slot) : usualSpelling(wanted.get(slot));
       int column = among.indexOf(name);
@@ -59,7 +63,8 @@ record Header(String source, Space space, List<String> names, int[] slotByColumn
       } else if (column != among.lastIndexOf(name)) {
         throw objection(source, written, "names %s twice".formatted(wanted.get(slot)));
       } else if (slotByColumn[column] >= 0) {
-        throw new BadInputException(source, "the column %s is given two uses".formatted(quote(name)));
+        throw new BadInputException(
+            source, "the column %s is given two uses".formatted(quote(name)));
       }
       slotByColumn[column] = slot;
     }
@@ -67,7 +72,8 @@ record Header(String source, Space space, List<String> names, int[] slotByColumn
   }
 
   private static BadInputException objection(String source, List<String> written, String fault) {
-    return new BadInputException(source, "the header %s %s".formatted(quote(String.join(",", written)), fault));
+    return new BadInputException(
+        source, "the header %s %s".formatted(quote(String.join(",", written)), fault));
   }
 
   /// The space that columns of these names are taken to be of.
@@ -89,10 +95,14 @@ record Header(String source, Space space, List<String> names, int[] slotByColumn
   /// Why a slot does not take a value, which the file gave as `text`.
   String objection(int slot, double value, String text) {
     if (slot == space.axes()) {
-      return "partition %s is not a whole number from 0 to %s".formatted(quote(text), MOST_PARTITIONS - 1);
+      return "partition %s is not a whole number from 0 to %s"
+          .formatted(quote(text), MOST_PARTITIONS - 1);
     }
     String name = space.axisNames().get(slot);
-    return space.objection(slot, value).orElseThrow().replace(name + " " + value, name + " " + quote(text));
+    return space
+        .objection(slot, value)
+        .orElseThrow()
+        .replace(name + " " + value, name + " " + quote(text));
   }
 
   /// @param holder what is in the expected space, such as another file
@@ -139,4 +149,3 @@ record Header(String source, Space space, List<String> names, int[] slotByColumn
     };
   }
 }
-

@@ -1,13 +1,12 @@
 package depot.client.format;
 
-import java.util.List;
 import depot.client.format.DropFiles.Chunk;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -34,7 +33,11 @@ final class ParallelRead {
   private final OpenFile first;
   private boolean firstTaken;
 
-  ParallelRead(SortedMap<Integer, DropFile> files, Feed.Manner manner, Consumer<Chunk> sink, Consumer<List<Reject>> rejects) {
+  ParallelRead(
+      SortedMap<Integer, DropFile> files,
+      Feed.Manner manner,
+      Consumer<Chunk> sink,
+      Consumer<List<Reject>> rejects) {
     this.sink = sink;
     this.manner = manner;
     this.rejects = rejects;
@@ -92,7 +95,8 @@ final class ParallelRead {
 
   private OpenFile open(Map.Entry<Integer, DropFile> entry) {
     try {
-      var file = new OpenFile(entry.getKey(), entry.getValue(), Feed.open(entry.getValue(), manner));
+      var file =
+          new OpenFile(entry.getKey(), entry.getValue(), Feed.open(entry.getValue(), manner));
       open.add(file);
       return file;
     } catch (IOException e) {
@@ -126,7 +130,13 @@ final class ParallelRead {
     rejects.accept(table.rejects());
     Points drops = table.drops();
     if (!drops.isEmpty()) {
-      sink.accept(new Chunk(file.file, piece.number(), drops, table.byPartition(drops, file.partition), piece.bytes()));
+      sink.accept(
+          new Chunk(
+              file.file,
+              piece.number(),
+              drops,
+              table.byPartition(drops, file.partition),
+              piece.bytes()));
     }
   }
 }

@@ -1,18 +1,19 @@
 package depot.client.format;
 
-import java.util.stream.Collectors;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import static depot.client.format.BadInputException.quote;
-import java.util.logging.Level;
-import java.util.logging.Logger;
+
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /// Parquet and GeoParquet. Only the columns that matter are read, and Hardwood decodes them ahead
 /// on threads of its own.
@@ -39,7 +40,8 @@ final class ParquetFeed implements Feed {
   private long rowsTaken;
   private boolean finished;
 
-  private ParquetFeed(DropFile file, Manner manner, HardwoodContext decoders, ParquetFileReader reader) {
+  private ParquetFeed(
+      DropFile file, Manner manner, HardwoodContext decoders, ParquetFileReader reader) {
     this.file = file;
     this.manner = manner;
     this.decoders = decoders;
@@ -50,7 +52,8 @@ final class ParquetFeed implements Feed {
 
   static ParquetFeed open(DropFile file, Manner manner) {
     if (file.isPipe()) {
-      throw new BadInputException(file.toString(), "Parquet is read from its end, so it cannot come through a pipe");
+      throw new BadInputException(
+          file.toString(), "Parquet is read from its end, so it cannot come through a pipe");
     }
     HardwoodContext decoders = HardwoodContext.create(DECODERS);
     try {
@@ -60,7 +63,8 @@ final class ParquetFeed implements Feed {
       var feed = new ParquetFeed(file, manner, decoders, ParquetFileReader.open(input, decoders));
       for (var group : feed.reader.getFileMetaData().rowGroups()) {
         for (Cell cell : feed.schema.cells()) {
-          ParquetPages.check(input, group.columns().get(cell.column().columnIndex()), group.numRows());
+          ParquetPages.check(
+              input, group.columns().get(cell.column().columnIndex()), group.numRows());
         }
       }
       return feed;
@@ -97,7 +101,8 @@ final class ParquetFeed implements Feed {
       return;
     }
     finished = true;
-    try (decoders; reader) {
+    try (decoders;
+        reader) {
       if (rows != null) {
         rows.close();
       }
@@ -108,9 +113,11 @@ final class ParquetFeed implements Feed {
 
   private Table take() {
     if (rows == null) {
-      rows = reader.buildRowReader().projection(ColumnProjection.columns(schema.projection())).build();
+      rows =
+          reader.buildRowReader().projection(ColumnProjection.columns(schema.projection())).build();
     }
-    var table = new Table(header(), Math.clamp(totalRows - rowsTaken, 1, PIECE_ROWS), manner.setsAside());
+    var table =
+        new Table(header(), Math.clamp(totalRows - rowsTaken, 1, PIECE_ROWS), manner.setsAside());
     var slots = new double[schema.cells().size()];
     for (int row = 0; row < PIECE_ROWS && rows.hasNext(); row++) {
       rows.next();
@@ -120,7 +127,9 @@ final class ParquetFeed implements Feed {
     if (rowsTaken > totalRows || !rows.hasNext()) {
       close();
       if (rowsTaken != totalRows) {
-        throw new BadInputException(file.toString(), "it should have %s rows, but %s were read".formatted(totalRows, rowsTaken));
+        throw new BadInputException(
+            file.toString(),
+            "it should have %s rows, but %s were read".formatted(totalRows, rowsTaken));
       }
     }
     return table;
@@ -135,8 +144,12 @@ final class ParquetFeed implements Feed {
             value instanceof Wkb.Other(String kind)
                 ? "the geometry is %s, not a point".formatted(kind)
                 : header().objection(slot, slots[slot], String.valueOf(value));
-        table.reject(rowsTaken, reason,
-            schema.cells().stream().map(cell -> cell.name() + "=" + cell.in(row)).collect(Collectors.joining(" ")));
+        table.reject(
+            rowsTaken,
+            reason,
+            schema.cells().stream()
+                .map(cell -> cell.name() + "=" + cell.in(row))
+                .collect(Collectors.joining(" ")));
         return;
       }
     }
@@ -148,8 +161,11 @@ final class ParquetFeed implements Feed {
     if (failure instanceof BadInputException explained) {
       return explained;
     }
-    String detail = Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
-    return new BadInputException(file.toString(),
-        "it is damaged, cut off or not Parquet: " + quote(detail.replace("[" + file.content().getFileName() + "] ", "")));
+    String detail =
+        Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
+    return new BadInputException(
+        file.toString(),
+        "it is damaged, cut off or not Parquet: "
+            + quote(detail.replace("[" + file.content().getFileName() + "] ", "")));
   }
 }

@@ -2,18 +2,19 @@ package depot.client.format;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import dev.hardwood.internal.thrift.OffsetIndexReader;
-import dev.hardwood.metadata.PageLocation;
+
 import dev.hardwood.InputFile;
 import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.thrift.OffsetIndexReader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.PageLocation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 
 /// Holds the headers of a column's pages against the footer before Hardwood sees them, as it trusts
 /// their sizes: a page that overruns its chunk makes it spin for ever, and Snappy's native code
@@ -27,7 +28,9 @@ final class ParquetPages {
     require(end >= 0, "it is too short");
     ByteBuffer tail = file.readRange(end, 2 * Integer.BYTES).slice().order(LITTLE_ENDIAN);
     int length = tail.getInt();
-    require(UTF_8.decode(tail).toString().equals("PAR1") && length >= 0 && length <= end, "it does not end with a plain footer");
+    require(
+        UTF_8.decode(tail).toString().equals("PAR1") && length >= 0 && length <= end,
+        "it does not end with a plain footer");
     ThriftSizes.checked(file.readRange(end - length, length));
   }
 
@@ -38,7 +41,9 @@ final class ParquetPages {
     if (rows == 0) {
       return;
     }
-    ByteBuffer pages = file.readRange(chunk.chunkStartOffset(), Math.toIntExact(column.totalCompressedSize())).slice();
+    ByteBuffer pages =
+        file.readRange(chunk.chunkStartOffset(), Math.toIntExact(column.totalCompressedSize()))
+            .slice();
     long values = 0;
     var found = new ArrayList<PageLocation>();
     while (values < rows) {
@@ -47,20 +52,31 @@ final class ParquetPages {
       PageHeader page = PageHeaderReader.read(thrift);
       pages.position(pages.position() + thrift.getBytesRead());
       require(page.compressedPageSize() <= pages.remaining(), "a page overruns its column");
-      require(page.uncompressedPageSize() <= column.totalUncompressedSize(), "a page is larger than its column");
+      require(
+          page.uncompressedPageSize() <= column.totalUncompressedSize(),
+          "a page is larger than its column");
       if (column.codec() == CompressionCodec.SNAPPY) {
         checkSnappy(page, pages.slice(pages.position(), page.compressedPageSize()));
       }
       if (page.dataPageHeader() != null || page.dataPageHeaderV2() != null) {
-        found.add(new PageLocation(chunk.chunkStartOffset() + start, thrift.getBytesRead() + page.compressedPageSize(), values));
+        found.add(
+            new PageLocation(
+                chunk.chunkStartOffset() + start,
+                thrift.getBytesRead() + page.compressedPageSize(),
+                values));
       }
       values += valuesIn(page);
       pages.position(pages.position() + page.compressedPageSize());
     }
     require(values == rows, "the pages of a column hold more values than it has");
     if (chunk.offsetIndexOffset() != null) {
-      var index = new ThriftCompactReader(ThriftSizes.checked(file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
-      require(OffsetIndexReader.read(index).pageLocations().equals(found), "an index disagrees with its column's pages");
+      var index =
+          new ThriftCompactReader(
+              ThriftSizes.checked(
+                  file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
+      require(
+          OffsetIndexReader.read(index).pageLocations().equals(found),
+          "an index disagrees with its column's pages");
     }
   }
 
@@ -70,7 +86,9 @@ final class ParquetPages {
       case DATA_PAGE_V2 -> page.dataPageHeaderV2().numValues();
       case INDEX_PAGE -> 0;
       case DICTIONARY_PAGE -> {
-        require(page.dictionaryPageHeader().numValues() <= page.uncompressedPageSize(), "a dictionary overruns its page");
+        require(
+            page.dictionaryPageHeader().numValues() <= page.uncompressedPageSize(),
+            "a dictionary overruns its page");
         yield 0;
       }
     };
@@ -79,7 +97,11 @@ final class ParquetPages {
   /// A page of the second version keeps its levels in front, uncompressed.
   private static void checkSnappy(PageHeader page, ByteBuffer body) throws IOException {
     var second = page.type() == PageHeader.PageType.DATA_PAGE_V2 ? page.dataPageHeaderV2() : null;
-    int levels = second == null ? 0 : Math.addExact(second.definitionLevelsByteLength(), second.repetitionLevelsByteLength());
+    int levels =
+        second == null
+            ? 0
+            : Math.addExact(
+                second.definitionLevelsByteLength(), second.repetitionLevelsByteLength());
     if ((second == null || second.isCompressed()) && body.position(levels).hasRemaining()) {
       long length = new ThriftCompactReader(body.slice()).readVarint();
       require(length == page.uncompressedPageSize() - levels, "a page's two lengths differ");
@@ -92,4 +114,3 @@ final class ParquetPages {
     }
   }
 }
-

@@ -1,27 +1,34 @@
 package depot.client.format;
 
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Optional;
-import depot.geometry.Space;
 import static depot.client.format.BadInputException.quote;
+
+import depot.geometry.Space;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.reader.ParquetFileReader;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /// What to read of a Parquet file.
 ///
 /// @param cells one for each of the header's slots
 record ParquetSchema(Header header, List<Cell> cells) {
   private static final List<CompressionCodec> CODECS =
-      List.of(CompressionCodec.UNCOMPRESSED, CompressionCodec.SNAPPY, CompressionCodec.ZSTD, CompressionCodec.GZIP);
+      List.of(
+          CompressionCodec.UNCOMPRESSED,
+          CompressionCodec.SNAPPY,
+          CompressionCodec.ZSTD,
+          CompressionCodec.GZIP);
 
   /// Columns that were asked for come first, then `lat,lon`, then a geometry, then `x,y[,z[,w]]`.
   static ParquetSchema of(String source, ParquetFileReader file, Columns asked) {
     List<Cell> all = file.getFileSchema().getColumns().stream().flatMap(Cell::of).toList();
     List<String> names = all.stream().map(Cell::name).toList();
-    boolean settled = asked.space().isPresent() || Header.usualSpace(names).equals(Optional.of(Space.GEO));
-    Columns columns = settled ? asked : new Columns(GeoParquet.columns(source, file), asked.partition());
+    boolean settled =
+        asked.space().isPresent() || Header.usualSpace(names).equals(Optional.of(Space.GEO));
+    Columns columns =
+        settled ? asked : new Columns(GeoParquet.columns(source, file), asked.partition());
     Header header = Header.of(source, names, columns);
     List<Cell> cells =
         IntStream.range(0, all.size())
@@ -40,12 +47,14 @@ record ParquetSchema(Header header, List<Cell> cells) {
 
   private static void requireReadable(String source, ParquetFileReader file, Cell cell) {
     if (!cell.isNumeric()) {
-      throw new BadInputException(source, "the column %s is not of a type for numbers".formatted(quote(cell.name())));
+      throw new BadInputException(
+          source, "the column %s is not of a type for numbers".formatted(quote(cell.name())));
     }
     for (var group : file.getFileMetaData().rowGroups()) {
       CompressionCodec codec = group.columns().get(cell.column().columnIndex()).metaData().codec();
       if (!CODECS.contains(codec)) {
-        throw new BadInputException(source, "it is compressed with %s; write it with one of %s".formatted(codec, CODECS));
+        throw new BadInputException(
+            source, "it is compressed with %s; write it with one of %s".formatted(codec, CODECS));
       }
     }
   }

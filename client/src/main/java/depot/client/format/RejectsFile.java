@@ -1,11 +1,10 @@
 package depot.client.format;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 
 /// Rows that were set aside, as CSV with the columns `file,line,reason,row`. Safe for any number of
 /// threads, whose rows it keeps in the order in which they come.

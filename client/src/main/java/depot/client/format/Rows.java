@@ -1,7 +1,5 @@
 package depot.client.format;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import static depot.client.format.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,7 +10,9 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import depot.geometry.Points;
 import java.io.ByteArrayInputStream;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
 /// Turns the rows of a block into points. It reads each field where it lies in the CSV parser's
@@ -36,7 +36,8 @@ final class Rows extends CsvCallbackHandler<Rows> {
   /// Those inside the fields of this row, which only quoted ones can have.
   private int lineBreaks;
 
-  private Rows(Header header, Block block, boolean setsAside, int extraColumn, Consumer<String> extras) {
+  private Rows(
+      Header header, Block block, boolean setsAside, int extraColumn, Consumer<String> extras) {
     this.header = header;
     this.block = block;
     this.extraColumn = extraColumn;

@@ -1,13 +1,14 @@
 package depot.client.format;
 
+import depot.geometry.Points;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import depot.geometry.Points;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+
 /// What became of consecutive rows of a file.
 final class Table {
   private final Header header;
@@ -58,7 +59,9 @@ final class Table {
     int[] partitionByDrop = partitions.build().toArray();
     var builders = new HashMap<Integer, Points.Builder>();
     for (int drop = 0; drop < partitionByDrop.length; drop++) {
-      builders.computeIfAbsent(partitionByDrop[drop], _ -> new Points.Builder(all.space(), 1)).add(all, drop);
+      builders
+          .computeIfAbsent(partitionByDrop[drop], _ -> new Points.Builder(all.space(), 1))
+          .add(all, drop);
     }
     var dealt = new TreeMap<Integer, Points>();
     builders.forEach((partition, builder) -> dealt.put(partition, builder.build()));

@@ -1,8 +1,9 @@
 package depot.client.format;
 
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.io.IOException;
+
 /// Walks a struct in Thrift's compact encoding, to see that every list and string is as long as it
 /// says. Hardwood makes room for what they claim before it looks.
 final class ThriftSizes {
@@ -63,7 +64,8 @@ final class ThriftSizes {
 
   private int size(long claimed) throws IOException {
     if (claimed < 0 || claimed > bytes.remaining()) {
-      throw new IOException("its metadata claims %s items in %s bytes".formatted(claimed, bytes.remaining()));
+      throw new IOException(
+          "its metadata claims %s items in %s bytes".formatted(claimed, bytes.remaining()));
     }
     return (int) claimed;
   }
@@ -77,4 +79,3 @@ final class ThriftSizes {
     return value;
   }
 }
-

@@ -1,7 +1,6 @@
 package depot.client.format;
 
 import static depot.client.format.BadInputException.quote;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.function.Consumer;

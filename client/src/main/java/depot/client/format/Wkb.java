@@ -1,9 +1,11 @@
 package depot.client.format;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
-import java.nio.ByteBuffer;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.nio.ByteBuffer;
 import java.util.List;
+
 /// Points in Well-Known Binary, as ISO and as PostGIS write it.
 ///
 /// ```
@@ -16,7 +18,8 @@ final class Wkb {
   private static final int PREFIX_BYTES = 5;
   private static final Other MALFORMED = new Other("malformed");
   private static final List<String> KINDS =
-      List.of("a line", "a polygon", "a multipoint", "a multiline", "a multipolygon", "a collection");
+      List.of(
+          "a line", "a polygon", "a multipoint", "a multiline", "a multipolygon", "a collection");
 
   /// A geometry that is no point.
   record Other(String kind) {
@@ -38,7 +41,9 @@ final class Wkb {
     int code = type & ~(POSTGIS_Z | POSTGIS_M | POSTGIS_SRID);
     int kind = code % 1000;
     if (code >= 4000 || kind != 1) {
-      return code < 4000 && kind >= 2 && kind < 2 + KINDS.size() ? new Other(KINDS.get(kind - 2)) : MALFORMED;
+      return code < 4000 && kind >= 2 && kind < 2 + KINDS.size()
+          ? new Other(KINDS.get(kind - 2))
+          : MALFORMED;
     }
     boolean hasZ = (type & POSTGIS_Z) != 0 || code / 1000 % 2 == 1;
     boolean hasM = (type & POSTGIS_M) != 0 || code >= 2000;
@@ -46,7 +51,8 @@ final class Wkb {
     if (geometry.length != start + (2 + (hasZ ? 1 : 0) + (hasM ? 1 : 0)) * Double.BYTES) {
       return MALFORMED;
     }
-    if (Double.isNaN(bytes.getDouble(start)) && Double.isNaN(bytes.getDouble(start + Double.BYTES))) {
+    if (Double.isNaN(bytes.getDouble(start))
+        && Double.isNaN(bytes.getDouble(start + Double.BYTES))) {
       return new Other("empty");
     }
     return ordinate < 2 || hasZ ? bytes.getDouble(start + ordinate * Double.BYTES) : Double.NaN;

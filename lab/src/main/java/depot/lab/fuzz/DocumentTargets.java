@@ -1,18 +1,17 @@
 package depot.lab.fuzz;
 
-import depot.geometry.Area;
-import depot.client.format.GeoJsonPolygons;
-import java.util.stream.IntStream;
-import depot.index.Segment;
 import depot.cli.local.Roster;
 import depot.client.format.BadInputException;
 import depot.client.format.CertificateCsv;
 import depot.client.format.DropCsv;
+import depot.client.format.GeoJsonPolygons;
 import depot.client.format.PlanJson;
 import depot.client.format.QuestionJson;
 import depot.client.format.SiteFormats;
+import depot.geometry.Area;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.Segment;
 import depot.plan.Plan;
 import depot.verify.Verifier;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /// Documents that people write, or can edit.
 final class DocumentTargets {
@@ -53,7 +53,11 @@ final class DocumentTargets {
             BadInputException.class,
             DocumentTargets::plan,
             () -> Samples.plans().stream().map(DocumentTargets::documents).toList()),
-        new Target("polygons", BadInputException.class, DocumentTargets::clip, () -> Samples.texts(POLYGONS)),
+        new Target(
+            "polygons",
+            BadInputException.class,
+            DocumentTargets::clip,
+            () -> Samples.texts(POLYGONS)),
         new Target(
             "roster",
             IllegalArgumentException.class,
@@ -86,8 +90,13 @@ final class DocumentTargets {
   private static void clip(byte[] json) {
     var area = new Area(Space.EUCLIDEAN_2, GeoJsonPolygons.read("polygons", json), List.of());
     Points drops = Samples.drops(Space.EUCLIDEAN_2, 20);
-    long inside = IntStream.range(0, drops.size()).filter(drop -> area.contains(drops.coordinates(), drops.offset(drop))).count();
-    Target.require(Segment.of(drops).clippedTo(area).drops() == inside, "clipping keeps the drops of the area");
+    long inside =
+        IntStream.range(0, drops.size())
+            .filter(drop -> area.contains(drops.coordinates(), drops.offset(drop)))
+            .count();
+    Target.require(
+        Segment.of(drops).clippedTo(area).drops() == inside,
+        "clipping keeps the drops of the area");
   }
 
   private static void roster(byte[] json) throws IOException, ReflectiveOperationException {

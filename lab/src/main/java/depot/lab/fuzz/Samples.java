@@ -1,12 +1,12 @@
 package depot.lab.fuzz;
 
-import depot.geometry.Area;
-import depot.geometry.Polygon;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.format.QuestionJson;
+import depot.geometry.Area;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Holding;
@@ -72,13 +72,15 @@ public final class Samples {
 
   public static List<String> questions() {
     return """
-        {"k":2,"seconds":0,"name":"nightly","sites":"drops","threads":1}
-        {"k":1,"seconds":0,"factor":1.5,"epsilon":0.5,"allowPartial":true,"fresh":true,"oneRound":true}
-        {"k":1,"seconds":0,"space":"geo","fixed":[[0,0]],"sites":[[0.5,0.5],[0.1,0.8]],"only":[0]}
-        {"k":1,"seconds":0,"space":"geo","sites":{"base64":"AAAAAAAA8D8AAAAAAAAAAA=="}}
-        {"radius":"50km","seconds":0,"space":"geo","exclude":{"type":"Polygon","coordinates":[[[0,0],[1,0],[0,0.5],[0,0]]]}}
-        {"score":[[0.2,0.1]],"space":"geo","within":{"type":"Polygon","coordinates":[[[0,0],[2,0],[0,2],[0,0]]]}}
-        """.lines().toList();
+    {"k":2,"seconds":0,"name":"nightly","sites":"drops","threads":1}
+    {"k":1,"seconds":0,"factor":1.5,"epsilon":0.5,"allowPartial":true,"fresh":true,"oneRound":true}
+    {"k":1,"seconds":0,"space":"geo","fixed":[[0,0]],"sites":[[0.5,0.5],[0.1,0.8]],"only":[0]}
+    {"k":1,"seconds":0,"space":"geo","sites":{"base64":"AAAAAAAA8D8AAAAAAAAAAA=="}}
+    {"radius":"50km","seconds":0,"space":"geo","exclude":{"type":"Polygon","coordinates":[[[0,0],[1,0],[0,0.5],[0,0]]]}}
+    {"score":[[0.2,0.1]],"space":"geo","within":{"type":"Polygon","coordinates":[[[0,0],[2,0],[0,2],[0,0]]]}}
+    """
+        .lines()
+        .toList();
   }
 
   /// The planner's answers to [#questions], on the sphere.

@@ -1,7 +1,5 @@
 package depot.lab.fuzz;
 
-import depot.plan.DensitySurvey;
-import depot.plan.HiddenSurveys;
 import depot.audit.Audit;
 import depot.geometry.Area;
 import depot.geometry.Grid;
@@ -13,6 +11,8 @@ import depot.plan.AreaSurvey;
 import depot.plan.AuditSurvey;
 import depot.plan.CensusSurvey;
 import depot.plan.Coverage;
+import depot.plan.DensitySurvey;
+import depot.plan.HiddenSurveys;
 import depot.plan.Holding;
 import depot.plan.NetSurvey;
 import depot.plan.RollCallSurvey;
