@@ -33,6 +33,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ final class Planning implements AutoCloseable {
   private final Tree tree;
   private final Archive archive;
   private final Requests requests;
+  private @Nullable Desk desk;
 
   Planning(
       Topology topology,
@@ -67,7 +69,8 @@ final class Planning implements AutoCloseable {
         new Requests(topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
     if (topology.self().has(Role.PLANNER)) {
       var capacity = new Capacity(runtime.availableProcessors(), runtime.maxMemory());
-      new Desk(topology.self().id(), capacity, this::answer, System::nanoTime).serve(wire);
+      desk = new Desk(topology.self().id(), capacity, this::answer, System::nanoTime);
+      desk.serve(wire);
     }
     var _ =
         tending.scheduleWithFixedDelay(
@@ -102,6 +105,9 @@ final class Planning implements AutoCloseable {
 
   @Override
   public void close() {
+    if (desk != null) {
+      desk.close();
+    }
     tending.shutdown();
     surveyors.shutdown();
   }

@@ -66,6 +66,8 @@ public final class Desk {
   private final LongSupplier nanoClock;
   private final SequencedMap<String, Bulletin> requests = new LinkedHashMap<>();
 
+  private volatile boolean closed;
+
   public Desk(String node, Capacity capacity, Work work, LongSupplier nanoClock) {
     this.node = node;
     this.capacity = capacity;
@@ -75,7 +77,18 @@ public final class Desk {
 
   public void serve(Wire wire) {
     JsonMapper json = JsonMapper.shared();
-    wire.handle(METHOD, in -> json.writeValueAsBytes(answer(json.readValue(in, Enquiry.class))));
+    wire.handle(
+        METHOD,
+        in -> {
+          RequestState state = answer(json.readValue(in, Enquiry.class));
+          return json.writeValueAsBytes(closed ? null : state);
+        });
+  }
+
+  /// A node that is shutting down fails its plans. From now on it denies knowing any request, so
+  /// they are taken over as they would be if it had died.
+  public void close() {
+    closed = true;
   }
 
   /// Takes a request and its answer through their formats.

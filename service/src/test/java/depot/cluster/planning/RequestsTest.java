@@ -41,6 +41,7 @@ class RequestsTest {
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 1);
+  private final List<Desk> desks = new ArrayList<>();
   private final List<Requests> nodes = new ArrayList<>();
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
   private volatile boolean ended;
@@ -58,8 +59,9 @@ class RequestsTest {
           new Requests(
               topology, wire, suspects, archive, System::nanoTime, InstantSource.system()));
       if (member.has(Role.PLANNER)) {
-        new Desk(member.id(), new Capacity(16, 0), workOn(member.id()), System::nanoTime)
-            .serve(wire);
+        desks.add(
+            new Desk(member.id(), new Capacity(16, 0), workOn(member.id()), System::nanoTime));
+        desks.getLast().serve(wire);
       }
     }
   }
@@ -81,6 +83,16 @@ class RequestsTest {
     job("a on n2").outcome().complete(PUBLISHED);
 
     assertThat(answer.get()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aPlannerThatShutsDownIsReplacedThoughItsPlanFails() throws Exception {
+    nodes.get(3).start("a", NIGHTLY);
+    Job doomed = job("a on n0");
+    desks.getFirst().close();
+    doomed.outcome().complete(new RequestState.Failed("its pools are gone"));
+
+    awaitState(3, new RequestState.Working("n1", PROGRESS));
   }
 
   @Test
