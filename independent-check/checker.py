@@ -24,6 +24,9 @@ def errors_are_problems(history):
 def the_cluster_recovers(history):
     for stuck in history.kinds["stuck"]:
         yield "F2", f"the cluster never became whole after {stuck['after']}"
+    for reply in history.replies("post", 500) + history.replies("follow", 500):
+        if reply["body"].get("state") == "refused":
+            yield "P8", f"a request ended with its planner, and was not taken over: {reply['body']['detail']}"
     for exited in history.kinds["exited"]:
         yield "F2", f"{exited['node']} exited by itself after {exited['after']}"
 

@@ -40,7 +40,9 @@ class Node:
         if self.user:
             subprocess.run(["chown", "-R", str(self.user), self.dir], check=True)
         with open(self.log, "a") as log:
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, cwd=self.dir.parent, user=self.user)
+            # In a session of its own, a paused node is not hung up on when the shell that started us exits.
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, cwd=self.dir.parent, user=self.user,
+                                          start_new_session=True)
         self.pid = self.child.pid
 
 

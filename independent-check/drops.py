@@ -66,7 +66,7 @@ def encode(form, names, batch):
     if form == "objects":
         return "application/json", json.dumps({"drops": [dict(zip(names, drop)) for drop in batch]}).encode()
     numbers, code = [x for drop in batch for x in drop], "d"
-    if form == "integers" and all(round(x * 1e7) / 1e7 == x for x in numbers):
+    if form == "integers" and all(abs(x) < 200 and round(x * 1e7) / 1e7 == x for x in numbers):
         numbers, code = [round(x * 1e7) for x in numbers], "i"
     head = b"DRP\1" + struct.pack("<BBI", len(names), struct.calcsize(code), len(batch))
     return "application/vnd.depot.drops", head + struct.pack(f"<{len(numbers)}{code}", *numbers)

@@ -12,7 +12,8 @@ GIVE_UP_AFTER = 150
 PROCESS_FAULTS = ["kill_leader", "pause_leader", "pause_planner", "kill_all", "kill_all_and_empty", "empty_disk",
                   "ancient_disk", "forgetful_witness", "forgetful_catalog", "flip_stopped", "flip_running",
                   "two_replicas_down", "lose_planner_and_catalog_leader", "long_absence", "flapping",
-                  "drain_and_crash", "add_node", "forget_during_move", "remove_and_return", "declare_lost"]
+                  "drain_and_crash", "add_node", "forget_during_move", "remove_and_return", "declare_lost",
+                  "stop_planner"]
 NETWORK_FAULTS = ["isolate_leader", "isolate_catalog_leader", "one_way_cut", "split_brain"]
 
 
@@ -124,6 +125,14 @@ class Faults:
 
     def pause_planner(self):
         self.pause(self.planner(), 4, 9)
+
+    def stop_planner(self):
+        """Politely, as for an upgrade."""
+        node, deadline = self.planner(), time.time() + 15
+        node.send(signal.SIGTERM)
+        while node.alive() and time.time() < deadline:
+            time.sleep(0.1)
+        self.outage([node], 0, 1)
 
     def lose_planner_and_catalog_leader(self):
         self.outage({self.planner(), self.catalog_leader()}, 3, 7)

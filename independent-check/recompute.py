@@ -19,6 +19,8 @@ class Recomputation:
         for places in self.held.values():
             self.covered.update(places)
         self.sites = [self.geometry.vector(site["at"]) for site in plan["sites"]]
+        self.fixed = self.question.get("fixed", [])
+        self.candidates = self.question["sites"] if isinstance(self.question.get("sites"), list) else None
         self.proof = "absent"
 
     def complaints(self):
@@ -54,8 +56,12 @@ class Recomputation:
         radius = max(radius for _, radius in maybe)
         if not self.rounded_up(plan["radius"], radius, radius if plan["exact"] else math.inf):
             yield "P4", f"its radius is {plan['radius']}, but the farthest drop is at {radius}"
-        if self.question.get("sites") == "drops" and any(tuple(s["at"]) not in self.covered for s in plan["sites"]):
-            yield "P9", "a site is not at a covered drop"
+        sites, kept = [tuple(site["at"]) for site in plan["sites"]], len(self.fixed)
+        allowed = self.covered if self.question.get("sites") == "drops" else self.candidates
+        if sites[:kept] != self.fixed or len(sites) > kept + plan["k"]:
+            yield "P9", "the sites are not the fixed depots and at most k more"
+        if allowed and any(site not in allowed for site in sites[kept:]):
+            yield "P9", "a site stands where none may"
         if not plan["exact"]:
             if "farthestDrop" in plan or any(set(site) != {"at"} for site in plan["sites"]):
                 yield "P9", "a one-round plan has figures that only an audit gives"
@@ -72,12 +78,15 @@ class Recomputation:
 
     def factor(self):
         radius, bound, factor = (self.plan[field] for field in ("radius", "lowerBound", "factor"))
-        if len(self.covered) <= self.plan["k"]:
+        if radius == 0 or not self.candidates and len(self.covered.keys() - set(self.fixed)) <= self.plan["k"]:
             if (radius, bound, factor) != (0, 0, 1):
                 yield "P6", f"with no more than k places it says {radius}, {bound} and {factor}"
         elif not (0 < bound <= radius and radius / bound <= factor <= radius / bound * (1 + 1e-4)
-                  and factor <= 2 + self.question["epsilon"]):
+                  and factor <= (3 if self.candidates else 2) + self.question["epsilon"]):
             yield "P6", f"radius {radius}, bound {bound}, factor {factor}, epsilon {self.question['epsilon']}"
+
+    def within_bound(self, row, centre):
+        return self.geometry.distance(row, centre) < self.plan["lowerBound"]
 
     def bound(self):
         if self.certificate is None or self.plan["lowerBound"] == 0:
@@ -88,7 +97,14 @@ class Recomputation:
                 yield "P7", f"the certificate's row {place}, {weight} is not a covered drop with a whole weight"
                 return
             weights[tuple(place)] += int(weight)
-        self.proof = (certificate.judge(self.space, weights, self.plan["k"], self.plan["lowerBound"]) if weights
-                      else certificate.BROKEN)
+        k, bound = self.plan["k"], self.plan["lowerBound"]
+        if not weights or any(self.within_bound(row, depot) for row in weights for depot in self.fixed):
+            self.proof = certificate.BROKEN
+        elif self.candidates:
+            heaviest = max(sum(weight for row, weight in weights.items() if self.within_bound(row, candidate))
+                           for candidate in self.candidates)
+            self.proof = certificate.HOLDS if heaviest * k < weights.total() else certificate.BROKEN
+        else:
+            self.proof = certificate.judge(self.space, weights, k, bound)
         if self.proof == certificate.BROKEN:
             yield "P7", "a ball of the bound's radius holds W/k or more"
