@@ -18,6 +18,7 @@ final class Descent {
 
   private static final double GREATEST_RESERVE = 0.5;
 
+  /// With time for fewer audits than this, settling no longer insists on the radius.
   private static final int FEW_AUDITS = 25;
 
   /// Sites are settled once the true radius is within this share of the known one.
@@ -39,6 +40,8 @@ final class Descent {
   private double[][] latest;
 
   private double radius;
+
+  /// Whether the sites have had their audits.
   private boolean settled;
 
   /// @param allowed the layouts that the descent may arrive at
@@ -76,6 +79,7 @@ final class Descent {
             untilSettling.passed() ? deadline.fromNow(deadline.secondsLeft() / 2) : untilSettling);
       } else {
         double from = deadline.secondsElapsed();
+        // While steps are long, the next will undo any finer work.
         settle(Math.max(TOLERANCE, stride.length() / 3));
         untilSettling = deadline.fromNow(workSeconds(deadline.secondsElapsed() - from));
       }
@@ -117,6 +121,7 @@ final class Descent {
     double overhead = span.secondsElapsed() - from;
     Deadline attempt = span.fromNow(Math.min(span.secondsLeft(), stride.patienceSeconds(overhead)));
     boolean covered = search.run(manner, attempt);
+    // A long step that leaves holes everywhere has only stirred the sites up.
     boolean hopeless = search.openBuckets() > sites.length && stride.length() > Stride.SHORT;
     boolean usable = !hopeless && allowed.test(search.sites());
     latest = usable ? search.sites() : sites;
@@ -146,7 +151,6 @@ final class Descent {
       radius = Math.max(radius, truth);
       return false;
     }
-    // With few audits left, the radius meets the true one part of the way.
     double auditsLeft = deadline.secondsLeft() / auditSeconds();
     double conceded = auditsLeft < FEW_AUDITS ? 1 / Math.max(2, auditsLeft) : 0;
     return coverAtLeast(radius + conceded * (truth - radius), truth);

@@ -2,6 +2,7 @@ package depot.solver;
 
 import depot.geometry.KdTree;
 import depot.geometry.Space;
+import depot.search.Deadline;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -26,7 +27,10 @@ final class HeavyBall {
   private static final double MARGIN = 0.2;
 
   private static final double LEASH = 0.5;
+
+  /// The band lies below the radius that this share of the cells keep.
   private static final double MOST_CELLS = 0.7;
+
   private static final int BUCKETS_IN_A_RUN = 64;
 
   private final int movable;
@@ -41,6 +45,8 @@ final class HeavyBall {
   private final double[] velocities;
   private double[][] sites;
   private double radius;
+
+  /// One in so many known drops is sampled.
   private int stride = 16;
 
   /// @param sites those that may move, then the fixed depots
@@ -70,13 +76,13 @@ final class HeavyBall {
   }
 
   /// @param band its width, as a share of the radius
-  void sweep(WorkingSet known, double band) {
+  void sweep(WorkingSet known, double band, Deadline deadline) {
     collect(known, radius * (1 - band * (1 + MARGIN)));
     for (int site = 0; site < sites.length; site++) {
       System.arraycopy(sites[site], 0, positions, 4 * site, sites[site].length);
     }
     double free = radius * (1 - band);
-    for (int step = 0; step < STEPS_IN_A_SWEEP; step++) {
+    for (int step = 0; step < STEPS_IN_A_SWEEP && !deadline.passed(); step++) {
       crew.forEach(
           pulls.length, share -> pulls[share].measure(fringes[share], positions, free, radius));
       crew.forEach(movable, site -> advance(site, LEASH * band * radius));

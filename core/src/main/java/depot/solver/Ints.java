@@ -1,6 +1,7 @@
 package depot.solver;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /// A growing list of `int`s.
 final class Ints {
@@ -27,8 +28,8 @@ final class Ints {
     values[index] = values[--size];
   }
 
-  /// Sorts by the first twenty bits of a key that is not negative.
-  void sortBy(java.util.function.IntToDoubleFunction key) {
+  /// Sorts by a key, to six digits. Neither keys nor values may be negative.
+  void sortBy(IntToDoubleFunction key) {
     var keys = new long[size];
     for (int i = 0; i < size; i++) {
       keys[i] = (Double.doubleToRawLongBits(key.applyAsDouble(values[i])) >>> 32 << 32) | values[i];

@@ -1,5 +1,6 @@
 package depot.solver;
 
+import depot.geometry.Vectors;
 import java.util.Arrays;
 
 /// The forces with which the drops of one [Fringe] pull at the sites.
@@ -89,6 +90,6 @@ final class Pulls {
   }
 
   private static double square(double[] drops, int drop, double[] sites, int site) {
-    return depot.geometry.Vectors.squaredChord(drops, 4 * drop, sites, 4 * site, 4);
+    return Vectors.squaredChord(drops, 4 * drop, sites, 4 * site, 4);
   }
 }

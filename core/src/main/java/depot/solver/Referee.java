@@ -41,6 +41,7 @@ final class Referee implements AutoCloseable {
     return auditSeconds > 0 ? auditSeconds : deadline.secondsElapsed() - madeAt;
   }
 
+  /// @param beyond see [Auditor#audit]
   Background<Auditor.Findings> startAudit(Points sites, double beyond) {
     return new Background<>(() -> {
       double from = deadline.secondsElapsed();

@@ -29,7 +29,7 @@ final class Relaxation {
     while (!span.passed()) {
       var _ = venture.refine();
       double band = WIDEST * Math.pow(NARROWEST / WIDEST, Math.pow(span.fraction(), 2));
-      ball.sweep(venture.known(), band);
+      ball.sweep(venture.known(), band, span);
       if (audit != null && audit.isDone()) {
         audit.await(span).ifPresent(findings -> venture.learn(findings.worst()));
         audit = null;

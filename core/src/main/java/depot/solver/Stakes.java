@@ -1,5 +1,6 @@
 package depot.solver;
 
+import depot.geometry.Vectors;
 import java.util.Arrays;
 
 /// Weighted drops that a ball might cover, as offsets from the hole that it must cover.
@@ -61,7 +62,7 @@ final class Stakes {
   }
 
   double squaredChord(int stake, double[] offset) {
-    return depot.geometry.Vectors.squaredChord(values, stake * STRIDE, offset, 0, offset.length);
+    return Vectors.squaredChord(values, stake * STRIDE, offset, 0, offset.length);
   }
 
   /// The weight in a ball, or any figure up to `toBeat` if it is no more than that.

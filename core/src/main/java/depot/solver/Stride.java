@@ -41,6 +41,7 @@ final class Stride {
     }
   }
 
+  /// The seconds that a step should take.
   private double pace(double overhead) {
     return Math.max(secondsForAStep, 10 * overhead);
   }

@@ -1,6 +1,7 @@
 package depot.solver;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /// The weighted drops in a ball of a [Cover], sorted into the uncovered and, site by site, those
@@ -18,7 +19,7 @@ final class Surroundings {
   Surroundings(Cover cover) {
     this.cover = cover;
     slots = new int[cover.siteCount()];
-    java.util.Arrays.fill(slots, -1);
+    Arrays.fill(slots, -1);
   }
 
   void gather(double[] centre, double chord) {

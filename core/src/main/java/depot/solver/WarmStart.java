@@ -53,6 +53,7 @@ final class WarmStart {
     descent.run(Stride.SHORT);
   }
 
+  /// The radius of all but the outgrown cells, as far as these drops show it.
   private double earlierRadius(double[][] drops, double least) {
     var radii = new double[depots.length];
     Arrays.fill(radii, least);

@@ -50,7 +50,7 @@ class HeavyBallTest {
       WorkingSet known = Fixtures.known(drops, 8, 0.5, crew);
       var ball = new HeavyBall(rough, 8, known.radiusOf(rough, crew), crew, random);
       for (double band = 0.35; band > 0.01; band *= 0.98) {
-        ball.sweep(known, band);
+        ball.sweep(known, band, Fixtures.afterReadings(1_000));
       }
       assertThat(known.radiusOf(ball.sites(), crew)).isLessThan(Math.sqrt(3) / 4);
     }

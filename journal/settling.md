@@ -1,0 +1,48 @@
+# From the net's radius to the true one
+
+**Problem.** Sites that cover a net of courier at 35.8 km are 36.3 km from some real drop, even with 3.2 million cells.
+Covering what an audit finds moves sites, which uncovers other drops that nobody knew of. Our first run audited after
+every step until the audit was clean: five to seven rounds a step, most of the time, and 36.26 km after ten seconds.
+
+Figures are single runs on courier, 100 million drops, k = 2,000, ten seconds, on 8 cores of a busy machine.
+
+| Policy | km |
+|---|---|
+| Audit after every step | 36.26 |
+| Settle now and then; each round concedes a tenth of the gap | 36.01 to 36.04 |
+| ... a fiftieth, and persists longer | 35.96 |
+| ... nothing, until time runs short (shipped; the spread is in `search-method.md`) | 35.80 to 35.99 |
+| Audits in the background all the time, besides conceding 3% | 35.86 to 35.98 |
+| Conceding 3% without them | 35.85, 35.95 |
+
+**Choice.** Descend on the net for six times as long as the last settling took, then settle with gentle moves, and keep
+forty audits' time for the end. All of it is reckoned in audits, whose cost is measured. With 100 ms added to every
+audit, and 400 ms to the fine net, ten seconds reach 36.08 km; with 1 s and 4 s added, 36.41 (36.74 in another run).
+
+**Wrong guess.** We thought that the 0.5 km between net and truth was partly real, a price to be conceded. Nearly all of it
+can be won back at the same radius, by moves that the search finds if it is given the time. Conceding compounds.
+
+**What failed.** Auditing much farther below the rim, to fetch beforehand what the next move would uncover: no gain.
+A toll on the length of *every* move: 35.95 and 35.99, against 35.84 with the toll only while settling.
+A coarse net cannot be settled cheaply: at 128,000 cells the gap is 20%, and 25 rounds end near 38 km.
+So the search spends little time there, and waits for the fine net.
+
+## Warm starts
+
+The first warm start descended from today's radius in short steps, and spent its second on the way down to yesterday's
+(37.29 and 36.32 km, from a plan of 36.01). But a worked layout shows its own earlier radius: hundreds of cells have it.
+Now one audit reads that off, and the search goes straight for it.
+
+After a day's drops (1/300 more), from a fresh ten-second plan of 35.92 km, which the new drops had spoilt to 37.65:
+
+| Seconds | Radius, km | Sites of 2,000 that moved by over a tenth of it |
+|---|---|---|
+| 0.2 | 36.68 | 41 |
+| 1, three runs | 35.92, 35.92, 35.94 | 9, 48, 20 |
+| 1, when the fine net is not remembered | 37.16 | 147 |
+| 10 | 35.84 | 1,589 |
+
+On other days one second ended from 0.1% to 0.8% above the fresh plan, so "as good as a fresh ten" holds only roughly.
+A new drop far outside the old ones leaves a single stubborn hole, and only one thread can work on it.
+Eight in a hundred sites may move for each second allowed. The last row shows the price of that rule: most sites move
+for 0.2%. A rule that makes moves pay for themselves in radius would serve planners better.
