@@ -24,7 +24,7 @@ cubes 10 million. Radii are true ones unless marked *net*. Runs that differ only
 | Relaxation alone, 5 s (4-cube 10 s) | | 0.0145 to 0.0146 | 0.0591 | 0.1243 |
 | Relaxation, then cover, 10 s | 35.96, 35.98 | **0.01421** | **0.0585** | **0.1239** |
 
-The penalty search got one round of tuning and the others many, so the table is unfair to it; the prototype had 36.07.
+The penalty runs gave their last 15% to an untuned cover search. The penalty search got one round of tuning and the others many, so the table is unfair to it; the prototype had 36.07.
 But the cover search passed 36.3 km on its first run, with no tuning at all, and also does sites at drops, candidates,
 fixed depots and warm starts. The trials were the largest piece of code, and they went.
 
@@ -37,7 +37,7 @@ fixed depots and warm starts. The trials were the largest piece of code, and the
 
 Threads share one state and lock no region. A drop's weight, cover count and owner are one word, changed by atomic
 addition, which is enough to keep every site's loss exact. With under 50 sites to a thread, threads race apart instead
-(courier, k = 200, 5 s: 133.0, 133.5 and 133.5 km for one team, two threads to a team, and none; no clear winner).
+(courier, k = 200, 5 s: 133.0 km for one team of eight, 133.5 for four teams and for eight; so we set it low).
 
 We tuned on a fixed net of 2.5 million drops, with no audits (*net* radii in km, after 8 s):
 
@@ -70,3 +70,41 @@ still open, gained nothing that we could tell from noise. A dozen other settings
 We took the cover search for a finisher, and too slow for even data; it is the main method, and beats relaxation on the
 square. We expected it to need vector instructions; a step takes some 50 µs, and a million steps are enough.
 
+## What it reaches
+
+`lab/run radius`, new seeds, 8 threads. The time includes fetching the fine net (about a second) and every audit, on the
+same 8 cores. Radii are at shares of the time allowed.
+
+| | Seconds | Start | 10% | 30% | 50% | 70% | End | Other runs ended at |
+|---|---|---|---|---|---|---|---|---|
+| courier, km | 1 | 47.51 | 44.15 | 43.11 | 37.80 | 37.80 | 37.12 | 36.77, 37.19, 37.61; 39.11 in a cold JVM |
+| | 10 | 47.51 | 38.26 | 36.16 | 36.14 | 35.95 | 35.91 | 35.81, 35.87, 35.91, 35.96 |
+| | 60 | 47.51 | 36.18 | 35.85 | 35.85 | 35.85 | 35.76 | |
+| ... 2 threads, 2 cores | 40 | 48.26 | 40.39 | 36.49 | 35.95 | 35.95 | 35.81 | |
+| ... at drops | 10 | 51.03 | 43.17 | 37.12 | 36.58 | 36.49 | 36.47 | 36.42 |
+| square | 60 | 0.01850 | 0.01580 | 0.01429 | 0.01418 | 0.01418 | 0.01412 | 0.01436 at 10 s |
+| cube | 30 | 0.0874 | 0.0703 | 0.0661 | 0.0643 | 0.0598 | 0.0583 | 0.0587 at 10 s |
+| 4-cube | 30 | 0.1814 | 0.1604 | 0.1442 | 0.1420 | 0.1287 | 0.1233 | 0.1255 at 10 s |
+
+Planted, whose optimum is 1, ends at 1.0001, 1.004 and 1.068 after 5 s in two, three and four dimensions, and at 1.0001
+after 10 s in three and four. `lab/run tsplib` matched all 25 published radii, the slowest after 7.1 s.
+
+Ten made-up terrains of 4 million drops, with no tuning; the radius after 3 s over farthest-first's with recentring:
+
+| | k = 10 | 2,000 | 20,000 |
+|---|---|---|---|
+| line (the optimum is 0.82, 0.63 and 0.80) | 0.82 | 0.63 | 0.82 |
+| rings | 0.94 | 0.70 | 0.64 |
+| heavy-tail | 0.82 | 0.69 | 0.69 |
+| outliers | 0.86 | 0.73 | 0.82 |
+| globe | 0.84 | 0.80 | 0.82 |
+| pole | 0.86 | 0.75 | 1.00 |
+| far-square | 0.89 | 0.81 | 0.90 |
+| clumps-3d | 0.81 | 0.73 | 0.87 |
+| clumps-4d | 0.89 | 0.70 | 0.97 |
+| sheet-4d | 0.88 | 0.82 | 0.88 |
+
+**Missed.** Sites at drops come within 1.6% of sites anywhere on courier, and about 2% on the square (0.01459 in 6 s), but not in volumes:
+0.0613 on the cube (10 s, +5%), 0.146 on the 4-cube (6 s, +18%), and 1.05, 1.13 and 1.25 on planted. Sites are chosen among the
+drops of a net of at most 4 million, and the best drop is usually not in it. A survey for the drops nearest to given
+points would mend much of that. One second buys next to nothing on the 4-cube, where an audit takes a seventh of it.

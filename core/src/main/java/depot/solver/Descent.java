@@ -13,10 +13,8 @@ final class Descent {
   /// The descent goes on for so many times as long as it last took to settle.
   private static final double WORK_FOR_A_SETTLING = 6;
 
-  /// The time kept for the last settling: so many audits, but at most this share of the rest.
+  /// The time kept for the last settling: so many audits, but seldom over half of the rest.
   private static final double AUDITS_IN_RESERVE = 40;
-
-  private static final double GREATEST_RESERVE = 0.5;
 
   /// With time for fewer audits than this, settling no longer insists on the radius.
   private static final int FEW_AUDITS = 25;
@@ -44,6 +42,8 @@ final class Descent {
   /// Whether the sites have had their audits.
   private boolean settled;
 
+  private double settlingSeconds;
+
   /// @param allowed the layouts that the descent may arrive at
   Descent(
       Venture venture,
@@ -61,37 +61,37 @@ final class Descent {
     radius = venture.radiusOf(sites);
   }
 
-  /// Goes straight for a radius that is thought to be within reach.
+  /// Goes straight for a radius that is thought to be within reach, and settles there.
   void goFor(double target) {
     var _ = coverAtLeast(target, radius);
+    settle(Stride.SHORT);
   }
 
   /// Descends until the deadline, and returns the last sites that covered the known drops.
   double[][] run(double firstStep) {
     var stride = new Stride(firstStep, deadline.secondsLeft());
-    Deadline untilSettling = deadline.fromNow(workSeconds(0));
+    Deadline sinceSettling = deadline.fromNow(deadline.secondsLeft());
     while (!deadline.passed() && venture.referee().bestRadius() > 0) {
+      double work = workSeconds(sinceSettling) - sinceSettling.secondsElapsed();
       if (venture.refine()) {
         stride = new Stride(startOnFineNet(), deadline.secondsLeft());
-      } else if (settled || !untilSettling.passed()) {
-        lower(
-            stride,
-            untilSettling.passed() ? deadline.fromNow(deadline.secondsLeft() / 2) : untilSettling);
+      } else if (work > 0 || settled || !venture.referee().couldAuditBy(deadline)) {
+        lower(stride, deadline.fromNow(work > 0 ? work : deadline.secondsLeft() / 4));
       } else {
-        double from = deadline.secondsElapsed();
         // While steps are long, the next will undo any finer work.
         settle(Math.max(TOLERANCE, stride.length() / 3));
-        untilSettling = deadline.fromNow(workSeconds(deadline.secondsElapsed() - from));
+        sinceSettling = deadline.fromNow(deadline.secondsLeft());
       }
     }
     return sites;
   }
 
-  /// How long to descend before settling again.
-  private double workSeconds(double settlingSeconds) {
-    double left = deadline.secondsLeft();
+  /// How much of the time that the last settling left should go to descending before the next.
+  private double workSeconds(Deadline sinceSettling) {
+    double all = sinceSettling.secondsElapsed() + sinceSettling.secondsLeft();
     double wanted = Math.max(1.5 * settlingSeconds, AUDITS_IN_RESERVE * auditSeconds());
-    double spare = left - Math.min(wanted, Math.max(GREATEST_RESERVE * left, 2 * auditSeconds()));
+    double most = Math.clamp(3 * auditSeconds(), all / 2, all * 0.85);
+    double spare = all - Math.min(wanted, most);
     double work = WORK_FOR_A_SETTLING * Math.max(settlingSeconds, 2 * auditSeconds());
     // Two settlings close together at the end would be one too many.
     return spare < 1.5 * work ? spare : work;
@@ -108,6 +108,8 @@ final class Descent {
   /// Returns the share by which the coarse net flattered the sites.
   private double startOnFineNet() {
     double flattering = radius;
+    settlingSeconds = 0;
+    settled = false;
     search = venture.newCoverSearch();
     latest = sites;
     radius = venture.radiusOf(sites);
@@ -136,11 +138,13 @@ final class Descent {
   }
 
   private void settle(double tolerance) {
+    double from = deadline.secondsElapsed();
     settled = true;
     boolean again = radius < venture.referee().bestRadius();
     while (again && !deadline.passed()) {
       again = auditAndCover(tolerance);
     }
+    settlingSeconds = deadline.secondsElapsed() - from;
   }
 
   /// Says whether the sites have moved, and so need another audit.

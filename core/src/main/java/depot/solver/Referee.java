@@ -17,6 +17,7 @@ final class Referee implements AutoCloseable {
   private final double madeAt;
   private Layout best;
   private double auditSeconds;
+  private boolean timed;
   private boolean closed;
 
   Referee(Layout start, Auditor auditor, Deadline deadline, Consumer<Layout> better) {
@@ -38,21 +39,36 @@ final class Referee implements AutoCloseable {
 
   /// How long audits have lately taken; until the first is over, how long that has been under way.
   synchronized double auditSeconds() {
-    return auditSeconds > 0 ? auditSeconds : deadline.secondsElapsed() - madeAt;
+    return timed ? auditSeconds : deadline.secondsElapsed() - madeAt;
+  }
+
+  /// Whether audits are known to be quick enough that one begun now may well end in time.
+  synchronized boolean couldAuditBy(Deadline end) {
+    return timed && end.secondsLeft() > auditSeconds / 2;
   }
 
   /// @param beyond see [Auditor#audit]
   Background<Auditor.Findings> startAudit(Points sites, double beyond) {
-    return new Background<>(() -> {
-      double from = deadline.secondsElapsed();
-      Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
-      record(new Layout(sites, findings.radius()), deadline.secondsElapsed() - from);
-      return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
-    });
+    return new Background<>(() -> audit(sites, beyond));
   }
 
-  private synchronized void record(Layout layout, double seconds) {
-    auditSeconds = auditSeconds == 0 ? seconds : (auditSeconds + seconds) / 2;
+  private Auditor.Findings audit(Points sites, double beyond) {
+    double from = deadline.secondsElapsed();
+    try {
+      Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
+      record(new Layout(sites, findings.radius()));
+      return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());
+    } finally {
+      time(deadline.secondsElapsed() - from);
+    }
+  }
+
+  private synchronized void time(double seconds) {
+    auditSeconds = timed ? (auditSeconds + seconds) / 2 : seconds;
+    timed = true;
+  }
+
+  private synchronized void record(Layout layout) {
     if (!closed && layout.radius() < best.radius()) {
       best = layout;
       better.accept(layout);

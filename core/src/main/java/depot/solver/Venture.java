@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /// knows of. Those are a coarse net at first, then the fine one that is on its way, and with either
 /// all that its audits have found.
 final class Venture {
+  private static final int AUDITS_AFTER_REFINING = 5;
+
   private final Problem problem;
   private final Referee referee;
   private final Crew crew;
@@ -79,7 +81,12 @@ final class Venture {
   }
 
   boolean canRefine() {
-    return fine != null && fine.isDone();
+    return fine != null && fine.isDone() && secondsToRefine() > 0;
+  }
+
+  /// For how much longer a new net would leave time for the audits that must follow it.
+  private double secondsToRefine() {
+    return referee.deadline().secondsLeft() - AUDITS_AFTER_REFINING * referee.auditSeconds();
   }
 
   /// Takes up the fine net if it has come, and says whether the working set is a new one.
@@ -89,7 +96,10 @@ final class Venture {
 
   /// The same, after waiting for the net.
   boolean refine(Deadline patience) {
-    WorkingSet arrived = fine == null ? null : fine.await(patience).orElse(null);
+    if (fine == null || secondsToRefine() <= 0) {
+      return false;
+    }
+    WorkingSet arrived = fine.await(patience.orWhen(() -> secondsToRefine() <= 0)).orElse(null);
     if (arrived == null) {
       return false;
     }

@@ -19,6 +19,9 @@ final class WarmStart {
   /// The share of the sites that may move, for each second allowed and at least one.
   private static final double MOVES_A_SECOND = 0.08;
 
+  /// Sites whose radius careful moves bring down to this share were never good, and are let go.
+  private static final double BEATEN = 0.995;
+
   private final Venture venture;
   private final double[][] earlier;
   private final double[][] depots;
@@ -47,10 +50,15 @@ final class WarmStart {
             venture,
             earlier,
             Manner.GENTLE,
-            sites -> moves(sites, MOVED * target) <= mostMoves,
-            deadline.fromNow(deadline.secondsLeft()));
+            layout -> moves(layout, MOVED * target) <= mostMoves,
+            deadline
+                .fromNow(deadline.secondsLeft())
+                .orWhen(() -> venture.referee().bestRadius() < BEATEN * target));
     descent.goFor(target);
-    descent.run(Stride.SHORT);
+    double[][] sites = descent.run(Stride.SHORT);
+    if (!deadline.passed()) {
+      FreshStart.run(venture, sites, deadline);
+    }
   }
 
   /// The radius of all but the outgrown cells, as far as these drops show it.

@@ -177,15 +177,27 @@ class RadiusSearchTest {
     Layout earlier =
         Trial.of(drops, k, Siting.ANYWHERE).fresh(1, Fixtures.afterReadings(2_000)).getLast();
     Trial today = Trial.of(drops.concat(Points.of(drops.space(), 50, 50)), k, Siting.ANYWHERE);
-    var nanos = new AtomicLong();
-    var aSecond = Deadline.after(1, () -> nanos.addAndGet(100_000));
-    Layout mended = today.from(earlier.sites(), true, 1, aSecond).getLast();
+    Layout mended = today.from(earlier.sites(), true, 1, aSecond()).getLast();
     assertThat(mended.radius()).isLessThan(1.5 * earlier.radius());
     assertThat(
             IntStream.range(0, k)
                 .filter(site ->
                     Shapes.gap(mended.sites(), site, earlier.sites()) > mended.radius() / 10))
         .hasSizeBetween(1, k / 10);
+  }
+
+  @Test
+  void aWarmStartLetsPoorSitesGo() {
+    Points drops = Fixtures.even(Space.EUCLIDEAN_2, 10_000, 1, new SplittableRandom(1));
+    Trial trial = Trial.of(drops, 150, Siting.ANYWHERE);
+    Points poor = FarthestFirst.traverse(drops, 150);
+    assertThat(trial.from(poor, true, 1, aSecond()).getLast().radius())
+        .isLessThan(1.03 * trial.fresh(1, aSecond()).getLast().radius());
+  }
+
+  private static Deadline aSecond() {
+    var nanos = new AtomicLong();
+    return Deadline.after(1, () -> nanos.addAndGet(100_000));
   }
 
   @Test
