@@ -12,6 +12,7 @@ import java.util.Locale;
 /// ends with that machine switched on and its hardware sound.
 enum Fault {
   KILL(Fault::kill),
+  STOP(Fault::stop),
   PAUSE(Fault::pause),
   POWER_LOSS(Fault::powerLoss),
   PARTITION(Fault::partition),
@@ -55,6 +56,11 @@ enum Fault {
   private static void kill(Scene scene, Machine victim) throws IOException, InterruptedException {
     victim.kill();
     scene.waitSeconds(0, 3);
+    victim.start();
+  }
+
+  private static void stop(Scene scene, Machine victim) throws IOException, InterruptedException {
+    victim.stop();
     victim.start();
   }
 

@@ -7,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
@@ -73,6 +74,15 @@ public final class Machine {
     process = null;
     switchedOn = false;
     network.refresh();
+  }
+
+  /// SIGTERM, as for an upgrade; and SIGKILL if that takes too long.
+  public synchronized void stop() throws InterruptedException {
+    if (process != null) {
+      process.destroy();
+      process.waitFor(Duration.ofSeconds(5));
+    }
+    kill();
   }
 
   public void pause() throws IOException, InterruptedException {

@@ -17,12 +17,13 @@ import java.util.random.RandomGenerator;
 /// ```
 /// names-0   pairs of paths, each ended by a zero byte: moving the first to the second undoes one
 ///           creation, removal or renaming
-/// inode-N   for each write: the size before, an offset, a length, and the bytes that stood there
+/// inode-N   for each write: the size before, an offset, a length, the time, and the bytes that
+///           stood there. A size of -1 instead marks a sync of all before that time
 /// ```
 final class Unsynced {
   private static final int SECTOR_BYTES = 512;
 
-  private record Write(long sizeBefore, long offset, byte[] bytesBefore) {}
+  private record Write(long sizeBefore, long offset, byte[] bytesBefore, long atNanos) {}
 
   private final Path notes;
   private final Path disk;
@@ -80,13 +81,19 @@ final class Unsynced {
     var bytes = ByteBuffer.wrap(take("inode-" + Files.getAttribute(file, "unix:ino")));
     bytes.order(ByteOrder.nativeOrder());
     var writes = new ArrayList<Write>();
-    while (bytes.remaining() >= 3 * Long.BYTES) {
-      var write = new Write(bytes.getLong(), bytes.getLong(), new byte[(int) bytes.getLong()]);
+    while (bytes.remaining() >= 4 * Long.BYTES) {
+      var write =
+          new Write(
+              bytes.getLong(), bytes.getLong(), new byte[(int) bytes.getLong()], bytes.getLong());
       if (bytes.remaining() < write.bytesBefore.length) {
         break;
       }
       bytes.get(write.bytesBefore);
-      writes.add(write);
+      if (write.sizeBefore < 0) {
+        writes.removeIf(earlier -> earlier.atNanos < write.atNanos);
+      } else {
+        writes.add(write);
+      }
     }
     return writes;
   }

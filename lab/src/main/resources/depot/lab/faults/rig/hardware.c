@@ -42,6 +42,7 @@ static volatile struct {
 static struct { char on_disk, synchronous, resized, trapped; } files[MOST_FILES];
 static const char *disk, *hardware;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static int64_t last_noted_nanos[MOST_FILES];  // By inode; a clash only keeps a note for longer.
 static long spares_made, spares_dropped;
 static char names_unsynced = 1;
 
@@ -100,14 +101,21 @@ static void append_note(const char *kind, long number, struct iovec *parts, int 
   REAL(close)(fd);
 }
 
+static int64_t now_nanos(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000000000L + now.tv_nsec;
+}
+
 // Notes the file's size and the bytes that a change to this range would destroy.
 static void note_bytes(int fd, struct stat *file, int64_t offset, int64_t length) {
   int64_t kept = offset >= file->st_size ? 0 : file->st_size - offset;
-  int64_t header[] = {file->st_size, offset, kept < length ? kept : length};
+  int64_t header[] = {file->st_size, offset, kept < length ? kept : length, now_nanos()};
   char *old = malloc(header[2] + 1);
   if (pread(fd, old, header[2], offset) != header[2]) fail();
-  append_note("inode-", file->st_ino, (struct iovec[]){{header, 24}, {old, header[2]}}, 2);
+  append_note("inode-", file->st_ino, (struct iovec[]){{header, 32}, {old, header[2]}}, 2);
   free(old);
+  last_noted_nanos[file->st_ino % MOST_FILES] = header[3];
 }
 
 // Notes that moving `from` to `to` undoes the next change of names.
@@ -129,12 +137,23 @@ static void note_removal(const char *path) {
   note_move(spare, path);
 }
 
-// As on ext4, names reach the disk in order, with the first sync that has metadata to save.
-static void forget_notes(int fd, int with_names) {
+// A sync covers only what was written before it began.
+static void forget_bytes(int fd, int64_t before_nanos) {
   char path[PATH_MAX];
   struct stat file;
-  if (!fstat(fd, &file)) REAL(unlink)(note_path(path, "inode-", file.st_ino));
-  if (!with_names || !names_unsynced) return;
+  if (fstat(fd, &file)) return;
+  if (last_noted_nanos[file.st_ino % MOST_FILES] < before_nanos) {
+    REAL(unlink)(note_path(path, "inode-", file.st_ino));
+  } else {
+    int64_t header[] = {-1, 0, 0, before_nanos};
+    append_note("inode-", file.st_ino, &(struct iovec){header, 32}, 1);
+  }
+}
+
+// As on ext4, names reach the disk in order, with the first sync that has metadata to save.
+static void forget_names(void) {
+  char path[PATH_MAX];
+  if (!names_unsynced) return;
   REAL(unlink)(note_path(path, "names-", 0));
   while (spares_dropped < spares_made) REAL(remove)(spare_path(path, spares_dropped++));
   names_unsynced = 0;
@@ -230,7 +249,7 @@ static int open_on_disk(const char *path, int flags, int mode) {
   if (fd < 0) return fd;
   if (fd >= MOST_FILES) fail();
   files[fd] = (typeof(*files)){1, !!(flags & O_DSYNC), 1, trapped};
-  if (is_new) forget_notes(fd, 0);  // They would be of an earlier file with this inode.
+  if (is_new) forget_bytes(fd, INT64_MAX);  // They would be of an earlier file with this inode.
   if (writes && (flags & O_TRUNC)) resize(fd, 0);
   return fd;
 }
@@ -253,8 +272,11 @@ int closedir(DIR *directory) { return release(dirfd(directory)), REAL(closedir)(
 
 // The real disk is not synced: only the suite cuts its power.
 static int sync_file(int fd, int with_names) {
+  int64_t began_nanos = now_nanos();
+  files[fd].resized = 0;
   usleep(dials->sync_delay_micros);
-  return LOCKED((step_on_trap(files[fd].trapped), forget_notes(fd, with_names), files[fd].resized = 0));
+  step_on_trap(files[fd].trapped);
+  return LOCKED((forget_bytes(fd, began_nanos), with_names ? forget_names() : (void)0, 0));
 }
 
 int fsync(int fd) { return is_disk_file(fd) ? sync_file(fd, 1) : REAL(fsync)(fd); }
