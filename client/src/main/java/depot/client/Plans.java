@@ -90,7 +90,8 @@ public final class Plans {
 
   /// The newest complete plan; empty if there is none.
   ///
-  /// @throws ClusterException 409 if it is older than a partial plan that this object has returned
+  /// @throws ClusterException 409 if it is older than a plan that this object has returned and that
+  ///   cannot be the latest: a partial one, a score, or one of some partitions
   public Optional<Plan> latest() throws IOException {
     return latestWhere("");
   }

@@ -26,6 +26,9 @@ final class Narrowing {
   private static final List<Round> ROUNDS =
       List.of(new Round(0.3, 0.6), new Round(0.5, 1), new Round(0.6, 1.3), new Round(1, 1));
 
+  /// About how much longer the radius of a first plan is than that of a searched one.
+  private static final double USUAL_GAIN = 1.3;
+
   private final Question question;
   private final Bracket bracket;
   private final Cut cut;
@@ -51,7 +54,7 @@ final class Narrowing {
   }
 
   private void shedSites(Effort effort) {
-    double guess = firstGuess;
+    double guess = Math.min(firstGuess, guessFromTheFewest(effort));
     Draft last = null;
     for (Round round : ROUNDS) {
       OptionalInt k = open(Math.ceil(guess), effort);
@@ -67,6 +70,17 @@ final class Narrowing {
       double exponent = space.axes() * (met ? 1 : round.growth());
       guess = k.getAsInt() * Math.pow(searches.radius() / question.radius(), exponent);
     }
+  }
+
+  /// Where drops lie in clumps that one site each can serve, the greedy cover is far too large, and
+  /// the lower bound nearly enough. A first plan of that many sites shows it.
+  private double guessFromTheFewest(Effort effort) {
+    OptionalInt k = open(0, effort);
+    if (k.isEmpty()) {
+      return 0;
+    }
+    double radius = cut.tally(fresh(k.getAsInt()).network()).radius() / USUAL_GAIN;
+    return k.getAsInt() * Math.pow(radius / question.radius(), space.axes());
   }
 
   private void proveMore(Effort effort) {

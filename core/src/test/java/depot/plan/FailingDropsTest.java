@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.search.Deadline;
 import depot.search.Siting;
+import depot.verify.Verifier;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -196,9 +198,84 @@ class FailingDropsTest {
     assertExact(issued(ask(true, null)), batches.get(1).concat(batches.get(2)));
   }
 
+  @Test
+  void everyQuestionSurvivesALostPartitionAndALateDropBeforeItsFinalCut() {
+    Points fixed = Points.of(SPACE, 120, 120);
+    var among = new Siting.Among(all().concat(Points.of(SPACE, 400, 401)));
+    Points corner = Points.of(Space.EUCLIDEAN_2, 200, 200, 220, 200, 200, 220, 200, 200);
+    var scope = new Scope(List.of(), List.of(), List.of(new Polygon(List.of(corner))));
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            unpinned.add(0);
+            batches.addAll(List.of(cloud(0), Points.of(SPACE, 400, 400)));
+          }
+        };
+    for (Siting siting : List.of(Siting.AT_DROPS, among)) {
+      for (int k : List.of(0, 9)) {
+        pins = 0;
+        unpinned.clear();
+        batches.subList(3, batches.size()).clear();
+        Plan plan =
+            issued(
+                ask(
+                    new Question(
+                        k,
+                        seconds,
+                        1,
+                        0.1,
+                        siting,
+                        true,
+                        false,
+                        false,
+                        2,
+                        null,
+                        fixed,
+                        k == 0 ? 12 : 0,
+                        scope),
+                    null));
+
+        var verifier = new Verifier(plan);
+        List.of(1, 2, 4).forEach(batch -> verifier.accept(batch % 3, batches.get(batch)));
+        assertThat(verifier.finish(Set.of(0, 1, 2), 1).faults()).isEmpty();
+        assertThat(plan.missing()).containsExactly(0);
+      }
+    }
+  }
+
+  @Test
+  void aPartitionOutsideTheScopeIsNotMissed() {
+    unpinned.add(1);
+    var scope = new Scope(List.of(0, 2), List.of(), List.of());
+    Plan plan =
+        issued(
+            ask(
+                new Question(
+                    9,
+                    seconds,
+                    1,
+                    0.1,
+                    Siting.AT_DROPS,
+                    false,
+                    false,
+                    false,
+                    2,
+                    null,
+                    null,
+                    0,
+                    scope),
+                null));
+    assertThat(plan.complete()).isTrue();
+    assertExact(plan, batches.get(0).concat(batches.get(2)));
+  }
+
   private Outcome ask(boolean allowPartial, @Nullable Plan earlier) {
-    var question =
-        new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null);
+    return ask(
+        new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null),
+        earlier);
+  }
+
+  private Outcome ask(Question question, @Nullable Plan earlier) {
     return new Planner(
             new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH.plusNanos(nanos), 1)
         .answer(question, Deadline.after(0, () -> nanos), earlier, _ -> {});

@@ -16,4 +16,7 @@ public interface Call {
   /// @throws ProblemException 413 if it is longer than the limit, 408 if it comes too slowly, 429
   ///   if the node has no room for it now
   byte[] body(int limitBytes);
+
+  /// Gives the body's share of the budget back early, before a long wait.
+  void forgetBody();
 }

@@ -159,6 +159,11 @@ final class JettyCall implements Call, AutoCloseable {
 
   @Override
   public void close() {
+    forgetBody();
+  }
+
+  @Override
+  public void forgetBody() {
     body = new byte[0];
     budget.release(share);
     share = 0;

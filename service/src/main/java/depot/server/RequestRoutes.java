@@ -35,6 +35,8 @@ record RequestRoutes(Requests requests, PlanRoutes plans, Drops drops, Supplier<
           .withHeader("Location", "/v1/requests/" + request)
           .withHeader("Preference-Applied", "respond-async");
     }
+    // A large question would otherwise keep batches out for as long as its plan takes.
+    call.forgetBody();
     RequestState end = requests.answer(request, question);
     if (end instanceof RequestState.Published(Listing plan)) {
       return plans.created(plan);

@@ -1,0 +1,35 @@
+# The fewest sites for a radius
+
+`--radius 35km` turns the problem round: the radius is given and k is sought, with a proof of how small it could be. Both
+searches that we have take a k. Rather than write two more, we search over k with them.
+
+All figures: 5 million `courier` drops from files, 10 s on 8 threads, on 16 cores under a load of 55 to 70 from other work.
+One run each, except where three are shown.
+
+| For 35 km | Sites | Proved | |
+|---|--:|--:|---|
+| Greedy alone (`--seconds 0`, 0.5 s) | 3,151 | 991 | A farthest-first cover, and a packing at twice the radius |
+| Six rounds, each a *warm* start from the last | 2,386 | 1,563 | |
+| Three rounds, each from nothing | 2,840 | 1,490 | Round one overshot, and the last missed by 5% |
+| Five rounds, each a *bold* start from the last | 1,824 | 1,456 | |
+| **Four such rounds, from 10% too few** | **1,797, 1,842, 1,851** | **1,567, 1,504, 1,450** | Kept; three runs |
+
+For scale, `-k 2000` reached 32.46 km and proved 30.46 km there, which by the square law is about 1,720 and 1,510 for 35 km.
+
+Each round estimates the next k as k·(reached/wanted)^d. The first estimate is the geometric mean of the two greedy numbers.
+
+**Wrong guesses.**
+
+- *That a layout which just misses could be patched.* A searched layout is tight in every cell, so when it missed by 1% a greedy
+  patch took 1,758 sites to 2,892. It is cheap only under 0.1% (1,796 to 1,798). We still patch every round, as that makes any
+  round an answer.
+- *That a warm start suits a changed k.* It is built to move few sites, which is the opposite of what is needed.
+- *That sites can be taken away as easily as added.* Removing 14% more than doubled the radius (0.93 to 2.22 of the goal), while
+  adding some keeps all the work. So the estimates start low and creep up.
+- *That the law always holds.* On `planted-2d`, whose 2,000 clumps each need one site, the radius hardly depends on k, and we ended
+  near 4,000 sites. A first plan with as many sites as the lower bound shows this at once, and now caps the first estimate: 2,000
+  and 2,000 at 2% over the optimal radius, and 2,120 at 0.01% over.
+
+**Still poor in three dimensions**, at least on a busy machine. For the radius that `-k 2000` reaches on a million uniform
+drops, it found 3,433 and 3,533 sites (in two dimensions, 1,967). Each round there starts its relaxation again, and
+only three rounds fitted. A search that keeps its radius and changes its k would avoid that.
