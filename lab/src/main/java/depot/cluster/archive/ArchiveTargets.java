@@ -86,7 +86,7 @@ public final class ArchiveTargets {
         .toList();
   }
 
-  private static Header header(String request, @Nullable String name) {
+  public static Header header(String request, @Nullable String name) {
     return new Header(
         request,
         name,

@@ -1,5 +1,6 @@
 package depot.lab.fuzz;
 
+import depot.cluster.planning.PlanningTargets;
 import depot.client.format.FileTargets;
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.catalog.CatalogTargets;
@@ -30,6 +31,7 @@ final class Targets {
             TreeTargets.all(),
             CatalogTargets.all(),
             MembershipTargets.all(),
+            PlanningTargets.all(),
             ArchiveTargets.all())
         .flatMap(List::stream)
         .toList();

@@ -1,5 +1,6 @@
 package depot.cluster.planning;
 
+import java.util.Objects;
 import depot.client.format.QuestionJson;
 import depot.plan.Question;
 
@@ -10,6 +11,11 @@ import depot.plan.Question;
 ///
 /// @param json empty if it is withheld
 record Asked(byte[] json, double seconds) {
+Asked {
+Objects.requireNonNull(json, "json");
+}
+
+
   private static final int LARGEST_REPEATED_BYTES = 8 << 10;
 
   static Asked of(Question question) {

@@ -1,5 +1,6 @@
 package depot.cluster.planning;
 
+import java.util.Objects;
 import depot.client.format.QuestionJson;
 import depot.cluster.archive.Listing;
 import depot.cluster.wire.Wire;
@@ -57,7 +58,14 @@ public final class Desk {
     WITHDRAW
   }
 
-  record Enquiry(String request, Asked question, double secondsElapsed, Wish wish) {}
+  record Enquiry(String request, Asked question, double secondsElapsed, Wish wish) {
+Enquiry {
+Objects.requireNonNull(request, "request");
+Objects.requireNonNull(question, "question");
+Objects.requireNonNull(wish, "wish");
+}
+
+}
 
   private final Semaphore bulkRoom = new Semaphore(Requests.MOST_BULK_BYTES);
   private final String node;
