@@ -32,7 +32,8 @@ final class ThriftSizes {
       throw new IOException("its metadata is nested too deeply");
     }
     switch (type) {
-      // A list of flags falls to the default: Parquet has none here, and Hardwood loses its place in one.
+      // A list of flags falls to the default: Parquet has none here, and Hardwood loses its place
+      // in one.
       case 3 -> bytes.get();
       case 4, 5, 6 -> varint();
       case 7 -> bytes.getDouble();

@@ -2,18 +2,18 @@ package depot.cluster.planning;
 
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.archive.Header;
-import java.time.Instant;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.List;
 import depot.cluster.archive.Listing;
-import java.util.Optional;
-import depot.plan.Progress;
-import depot.plan.Question;
 import depot.lab.fuzz.Samples;
-import java.util.stream.Stream;
 import depot.lab.fuzz.Target;
 import depot.lab.fuzz.Wholeness;
+import depot.plan.Progress;
+import depot.plan.Question;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
 /// Fuzzing of what a node and a planner tell each other about a request.
 public final class PlanningTargets {
   private static final List<Class<?>> TYPES = List.of(Desk.Enquiry.class, RequestState.class);
@@ -21,12 +21,19 @@ public final class PlanningTargets {
   private PlanningTargets() {}
 
   public static List<Target> all() {
-    return List.of(new Target("planning-calls", JacksonException.class, PlanningTargets::read, PlanningTargets::calls));
+    return List.of(
+        new Target(
+            "planning-calls",
+            JacksonException.class,
+            PlanningTargets::read,
+            PlanningTargets::calls));
   }
 
   /// A planner that does not know of a request answers null.
   private static void read(byte[] input) throws ReflectiveOperationException {
-    Wholeness.require(Optional.ofNullable(JsonMapper.shared().readValue(Samples.rest(input), Samples.choice(input, TYPES))));
+    Wholeness.require(
+        Optional.ofNullable(
+            JsonMapper.shared().readValue(Samples.rest(input), Samples.choice(input, TYPES))));
   }
 
   private static List<byte[]> calls() {
@@ -40,8 +47,9 @@ public final class PlanningTargets {
             new RequestState.Busy("later"),
             new RequestState.Withdrawn(),
             new RequestState.Failed("broke"))
-        .map(call -> Samples.choosing(call instanceof RequestState ? 1 : 0, JsonMapper.shared().writeValueAsBytes(call)))
+        .map(call ->
+            Samples.choosing(
+                call instanceof RequestState ? 1 : 0, JsonMapper.shared().writeValueAsBytes(call)))
         .toList();
   }
 }
-

@@ -1,11 +1,11 @@
 package depot.lab.fuzz;
 
-import depot.cluster.planning.PlanningTargets;
 import depot.client.format.FileTargets;
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.catalog.CatalogTargets;
 import depot.cluster.membership.MembershipTargets;
 import depot.cluster.partition.PartitionTargets;
+import depot.cluster.planning.PlanningTargets;
 import depot.cluster.replication.ReplicationTargets;
 import depot.cluster.tree.TreeTargets;
 import depot.index.SegmentTargets;

@@ -1,8 +1,8 @@
 package depot.cluster.planning;
 
-import java.util.Objects;
 import depot.client.format.QuestionJson;
 import depot.plan.Question;
+import java.util.Objects;
 
 /// A question on its way to a planner.
 ///
@@ -11,10 +11,9 @@ import depot.plan.Question;
 ///
 /// @param json empty if it is withheld
 record Asked(byte[] json, double seconds) {
-Asked {
-Objects.requireNonNull(json, "json");
-}
-
+  Asked {
+    Objects.requireNonNull(json, "json");
+  }
 
   private static final int LARGEST_REPEATED_BYTES = 8 << 10;
 

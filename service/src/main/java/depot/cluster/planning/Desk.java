@@ -1,6 +1,5 @@
 package depot.cluster.planning;
 
-import java.util.Objects;
 import depot.client.format.QuestionJson;
 import depot.cluster.archive.Listing;
 import depot.cluster.wire.Wire;
@@ -10,6 +9,7 @@ import depot.search.Deadline;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
@@ -59,13 +59,12 @@ public final class Desk {
   }
 
   record Enquiry(String request, Asked question, double secondsElapsed, Wish wish) {
-Enquiry {
-Objects.requireNonNull(request, "request");
-Objects.requireNonNull(question, "question");
-Objects.requireNonNull(wish, "wish");
-}
-
-}
+    Enquiry {
+      Objects.requireNonNull(request, "request");
+      Objects.requireNonNull(question, "question");
+      Objects.requireNonNull(wish, "wish");
+    }
+  }
 
   private final Semaphore bulkRoom = new Semaphore(Requests.MOST_BULK_BYTES);
   private final String node;

@@ -1,10 +1,10 @@
 package depot.cluster.planning;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import depot.cluster.archive.Listing;
 import depot.plan.Progress;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// How a request for a plan stands. All but [Working] are final.
@@ -12,53 +12,47 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RequestState {
   /// @param progress absent until there is a first plan to improve on
   record Working(String planner, @Nullable Progress progress) implements RequestState {
-public Working {
-Objects.requireNonNull(planner, "planner");
-}
-
-}
+    public Working {
+      Objects.requireNonNull(planner, "planner");
+    }
+  }
 
   record Published(Listing plan) implements RequestState {
-public Published {
-Objects.requireNonNull(plan, "plan");
-}
-
-}
+    public Published {
+      Objects.requireNonNull(plan, "plan");
+    }
+  }
 
   /// The request has ended without a plan.
   sealed interface Refusal extends RequestState {}
 
   /// @param missing the partitions that did not answer, if that was the trouble
   record Unavailable(String reason, List<Integer> missing) implements Refusal {
-public Unavailable {
-Objects.requireNonNull(reason, "reason");
-missing = List.copyOf(missing);
-}
-
-}
+    public Unavailable {
+      Objects.requireNonNull(reason, "reason");
+      missing = List.copyOf(missing);
+    }
+  }
 
   record Unanswerable(String reason) implements Refusal {
-public Unanswerable {
-Objects.requireNonNull(reason, "reason");
-}
-
-}
+    public Unanswerable {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 
   /// There is no room for the request now.
   record Busy(String reason) implements Refusal {
-public Busy {
-Objects.requireNonNull(reason, "reason");
-}
-
-}
+    public Busy {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 
   record Withdrawn() implements Refusal {}
 
   /// The planner broke: a bug, or too little memory.
   record Failed(String reason) implements Refusal {
-public Failed {
-Objects.requireNonNull(reason, "reason");
-}
-
-}
+    public Failed {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 }
