@@ -18,7 +18,9 @@ final class Attendance {
   /// For a partition that has already been waited for in vain.
   private static final double GLANCE_SECONDS = 0.3;
 
-  private final Drops drops;
+  private static final double PEEK_SECONDS = 0.25;
+
+ private final Drops drops;
   private final boolean allowPartial;
   private final Deadline limit;
   private final Set<Integer> silentOnce = new HashSet<>();
@@ -40,14 +42,19 @@ final class Attendance {
         glance()
             .orElseGet(() ->
                 pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
-
-    excused = allowPartial ? cut.missing() : List.of();
+ excused = allowPartial ? cut.missing() : List.of();
     return cut;
   }
 
   /// A cut of the partitions that answer promptly.
   Cut pin() {
     return glance().orElseGet(() -> pin(PROMPT_SECONDS));
+  }
+
+  /// An unconfirmed cut, if every partition offers one at once.
+  Optional<Cut> peek() {
+    var cut = new Cut(drops, drops.peek(limit.fromNow(PEEK_SECONDS)), limit, PEEK_SECONDS);
+    return Optional.of(cut).filter(_ -> cut.missing().isEmpty() && cut.coverage().drops() > 0);
   }
 
   /// Whether a cut lacks only partitions that a partial plan has already waited for in vain.

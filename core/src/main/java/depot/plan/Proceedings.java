@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.util.concurrent.CompletableFuture;
 import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -28,7 +29,9 @@ final class Proceedings {
   /// The moment at which a cut began, and how long a plan on it may still be published.
   private record Issue(Instant at, Deadline fresh) {}
 
-  private final Planner planner;
+  private record Pinned(Cut cut, double seconds) {}
+
+ private final Planner planner;
   private final Question question;
   private final @Nullable Plan earlier;
   private final Deadline limit;
@@ -72,20 +75,39 @@ final class Proceedings {
   Outcome conclude() {
     for (int attempt = 1; ; attempt++) {
       Issue first = beginIssue();
-      Cut cut = attendance.await();
-      double pinSeconds = stopwatch.charge("pin");
+      Pinned pinned = attempt == 1 ? awaitWhilePreparing() : await();
+      stopwatch.charge("pin");
+      Cut cut = pinned.cut();
       if (!attendance.suffices(cut)) {
         return unavailable(cut.missing());
       }
       if (cut.coverage().drops() == 0) {
         return new Outcome.Unanswerable("there are no drops to plan for");
       }
-      Outcome outcome = attempt(cut, first, pinSeconds);
+      Outcome outcome = attempt(cut, first, pinned.seconds());
       if (!(outcome instanceof Outcome.Unavailable refusal)
           || (limit.passed() && (attempt >= LEAST_ATTEMPTS || isFinal(refusal)))) {
         return outcome;
       }
     }
+  }
+
+  private Pinned await() {
+    double start = limit.secondsElapsed();
+    Cut cut = attendance.await();
+    return new Pinned(cut, limit.secondsElapsed() - start);
+  }
+
+  /// A pin goes through every partition's log, and takes about as long as a first draft does. It
+  /// begins after the peek, so that its cut includes all that the draft was made from.
+  private Pinned awaitWhilePreparing() {
+    if (approach instanceof Inquiry inquiry && attendance.peek().orElse(null) instanceof Cut peeked) {
+      stopwatch.charge("pin");
+      var pinning = CompletableFuture.supplyAsync(this::await, Thread::startVirtualThread);
+      inquiry.prepare(peeked);
+      return pinning.join();
+    }
+    return await();
   }
 
   /// A partial plan tries again without the partitions that were silent.

@@ -8,6 +8,7 @@ import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Sampler;
 import depot.solver.RadiusSearch;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /// The two anytime searches side by side: one shrinks the radius, the other raises the bound.
@@ -22,6 +23,7 @@ final class Searches {
   private final Consumer<Progress> progress;
   private volatile Draft best;
   private volatile double radius;
+  private volatile boolean over;
 
   /// @param radius the audited radius of the draft's sites
   /// @param goal the factor at which both searches stop
@@ -30,7 +32,7 @@ final class Searches {
     this.best = start;
     this.radius = radius;
     this.cut = cut;
-    this.nets = nets;
+    this.nets = (error, budget) -> unlessOver(nets.sample(error, budget));
     this.goal = goal;
     this.clock = cut.clock();
     this.progress = progress;
@@ -52,6 +54,7 @@ final class Searches {
         new Effort(effort.threads(), deadline, effort.seed()),
         this::shrinkRadius,
         this::raiseBound);
+    over = true;
   }
 
   void shrinkRadius(Effort effort) {
@@ -73,6 +76,15 @@ final class Searches {
       BoundSearch.improve(
           best.problem(), best.certificate(), () -> radius, nets, effort, this::offer);
     }
+  }
+
+  /// A net that comes too late is remembered for the next plan, but indexing it now would take the
+  /// cores from the final audit.
+  private Sampler.Sample unlessOver(Sampler.Sample sample) {
+    if (over) {
+      throw new CancellationException("the search is over");
+    }
+    return sample;
   }
 
   private synchronized void offer(Layout layout) {

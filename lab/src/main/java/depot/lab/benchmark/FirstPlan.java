@@ -56,8 +56,11 @@ public final class FirstPlan implements Callable<Integer> {
         Timed cold = take(plans, "straight after the backfill", bench.plan(0));
         var again = new ArrayList<Double>();
         for (int plan = 0; plan < AGAIN; plan++) {
+          // The very same sites would let nodes recall their tallies.
+          setting.k++;
           again.add(take(plans, "again", bench.plan(0)).seconds());
         }
+        setting.k -= AGAIN;
         compareBytes(bench, plans, cold);
         traffic.finish();
         print("seconds to restart every node: %.1f", bench.restart());

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -48,10 +49,14 @@ record Courier(
 
     // An interrupt closes any file that its thread is using, so local work is left to finish.
     Runnable abandon = () -> future.cancel(!local);
-    if (local && errand instanceof Errand.Ask) {
-      return new Sent(abandon, surveyors.start(future));
+    try {
+      if (local && errand instanceof Errand.Ask) {
+        return new Sent(abandon, surveyors.start(future));
+      }
+      Thread.startVirtualThread(future);
+    } catch (RejectedExecutionException fullOrStopping) {
+      end.accept(Optional.empty());
     }
-    Thread.startVirtualThread(future);
     return new Sent(abandon, () -> false);
   }
 
