@@ -20,7 +20,7 @@ final class Attendance {
 
   private static final double PEEK_SECONDS = 0.25;
 
- private final Drops drops;
+  private final Drops drops;
   private final boolean allowPartial;
   private final Deadline limit;
   private final Set<Integer> silentOnce = new HashSet<>();
@@ -42,7 +42,7 @@ final class Attendance {
         glance()
             .orElseGet(() ->
                 pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
- excused = allowPartial ? cut.missing() : List.of();
+    excused = allowPartial ? cut.missing() : List.of();
     return cut;
   }
 

@@ -25,8 +25,8 @@ public interface Drops {
     return pin(patience).restrictedTo(wanted);
   }
 
-  /// Versions that the partitions have had, found sooner than by a pin. They may be stale, so a plan
-  /// may be begun on them but never issued. Drops that pin quickly need offer none.
+  /// Versions that the partitions have had, found sooner than by a pin. They may be stale, so a
+  /// plan may be begun on them but never issued. Drops that pin quickly need offer none.
   default Coverage peek(Deadline patience) {
     return Coverage.NONE;
   }

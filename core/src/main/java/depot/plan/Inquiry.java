@@ -31,7 +31,8 @@ final class Inquiry implements Approach {
   private record Trial(Coverage coverage, double radius, double seconds) {
     /// The few drops that a later cut adds are no different from those that come during the search.
     boolean standsFor(Cut cut) {
-      return cut.coverage().includes(coverage) && cut.coverage().drops() <= 1.001 * coverage.drops();
+      return cut.coverage().includes(coverage)
+          && cut.coverage().drops() <= 1.001 * coverage.drops();
     }
   }
 
@@ -45,7 +46,7 @@ final class Inquiry implements Approach {
   private final NetMemory memory;
   private final int mostCells;
   private @Nullable Draft draft;
- private @Nullable Trial trial;
+  private @Nullable Trial trial;
 
   /// What the latest search reached on its own cut.
   private double searchedRadius = Double.POSITIVE_INFINITY;

@@ -1,6 +1,6 @@
 package depot.plan;
 
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -9,6 +9,7 @@ import depot.search.Deadline;
 import depot.search.Problem;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class Proceedings {
 
   private record Pinned(Cut cut, double seconds) {}
 
- private final Planner planner;
+  private final Planner planner;
   private final Question question;
   private final @Nullable Plan earlier;
   private final Deadline limit;
@@ -101,13 +102,17 @@ final class Proceedings {
   /// A pin goes through every partition's log, and takes about as long as a first draft does. It
   /// begins after the peek, so that its cut includes all that the draft was made from.
   private Pinned awaitWhilePreparing() {
-    if (approach instanceof Inquiry inquiry && attendance.peek().orElse(null) instanceof Cut peeked) {
-      stopwatch.charge("pin");
-      var pinning = CompletableFuture.supplyAsync(this::await, Thread::startVirtualThread);
-      inquiry.prepare(peeked);
-      return pinning.join();
+    if (!(approach instanceof Inquiry inquiry)) {
+      return await();
     }
-    return await();
+    Optional<Cut> peeked = attendance.peek();
+    if (peeked.isEmpty()) {
+      return await();
+    }
+    stopwatch.charge("pin");
+    var pinning = CompletableFuture.supplyAsync(this::await, Thread::startVirtualThread);
+    inquiry.prepare(peeked.get());
+    return pinning.join();
   }
 
   /// A partial plan tries again without the partitions that were silent.

@@ -40,7 +40,7 @@ class FailingDropsTest {
   private long summaryBytes;
   private Set<Integer> longAbsent = Set.of();
   private boolean peeks;
- private boolean doubled;
+  private boolean doubled;
 
   /// Any at all make the planner pin a final cut, though its deadline leaves no time to search.
   private double seconds = 1e-9;

@@ -32,20 +32,22 @@ sealed interface Errand<R> {
 
   /// No survey encodes to under two bytes, so nothing stands for a pin and one byte for a peek.
   static Errand<?> decode(byte[] encoded) {
-    return encoded.length < 2 ? new Pin(encoded.length == 0)
+    return encoded.length < 2
+        ? new Pin(encoded.length == 0)
         : new Ask<>(Survey.decode(ByteBuffer.wrap(encoded)), encoded);
   }
 
   /// Asks for the current version. The coverage is the whole answer.
   ///
- /// @param confirmed through the partition's log, rather than from one replica
- record Pin(boolean confirmed) implements Errand<Pin> {
+  /// @param confirmed through the partition's log, rather than from one replica
+  record Pin(boolean confirmed) implements Errand<Pin> {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
     @Override
     public Optional<Covered<Pin>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
       int partition = entry.partition();
- return (confirmed ? partitions.pin(partition, COMMIT_TIMEOUT) : partitions.peek(partition)).map(pinned -> new Covered<>(Coverage.of(pinned), this));
+      return (confirmed ? partitions.pin(partition, COMMIT_TIMEOUT) : partitions.peek(partition))
+          .map(pinned -> new Covered<>(Coverage.of(pinned), this));
     }
 
     @Override
@@ -70,7 +72,7 @@ sealed interface Errand<R> {
 
     @Override
     public byte[] encoded() {
- return new byte[confirmed ? 0 : 1];
+      return new byte[confirmed ? 0 : 1];
     }
 
     @Override

@@ -95,7 +95,7 @@ public final class Tree {
 
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
-      
+
       long startNanos = nanoClock.getAsLong();
       Coverage cut = versions(new Errand.Pin(true), wanted, patience);
       absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());

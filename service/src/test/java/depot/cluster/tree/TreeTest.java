@@ -74,7 +74,9 @@ class TreeTest {
 
   @Test
   void aPeekGoesToNoLog() {
-    assertThat(drops.peek(patience(60)).entries()).hasSize(PARTITIONS).allMatch(entry -> entry.version() == 0);
+    assertThat(drops.peek(patience(60)).entries())
+        .hasSize(PARTITIONS)
+        .allMatch(entry -> entry.version() == 0);
   }
 
   @Test
