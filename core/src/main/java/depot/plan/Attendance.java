@@ -18,8 +18,6 @@ final class Attendance {
   /// For a partition that has already been waited for in vain.
   private static final double GLANCE_SECONDS = 0.3;
 
-  private static final double PEEK_SECONDS = 0.25;
-
   private final Drops drops;
   private final boolean allowPartial;
   private final Deadline limit;
@@ -42,6 +40,7 @@ final class Attendance {
         glance()
             .orElseGet(() ->
                 pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
+
     excused = allowPartial ? cut.missing() : List.of();
     return cut;
   }
@@ -49,12 +48,6 @@ final class Attendance {
   /// A cut of the partitions that answer promptly.
   Cut pin() {
     return glance().orElseGet(() -> pin(PROMPT_SECONDS));
-  }
-
-  /// An unconfirmed cut, if every partition offers one at once.
-  Optional<Cut> peek() {
-    var cut = new Cut(drops, drops.peek(limit.fromNow(PEEK_SECONDS)), limit, PEEK_SECONDS);
-    return Optional.of(cut).filter(_ -> cut.missing().isEmpty() && cut.coverage().drops() > 0);
   }
 
   /// Whether a cut lacks only partitions that a partial plan has already waited for in vain.

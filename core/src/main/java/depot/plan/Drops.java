@@ -25,12 +25,6 @@ public interface Drops {
     return pin(patience).restrictedTo(wanted);
   }
 
-  /// Versions that the partitions have had, found sooner than by a pin. They may be stale, so a
-  /// plan may be begun on them but never issued. Drops that pin quickly need offer none.
-  default Coverage peek(Deadline patience) {
-    return Coverage.NONE;
-  }
-
   /// The partitions that have missed every pin for this long, whichever plans asked. Only a hint as
   /// to how long they are worth waiting for.
   default Set<Integer> absentFor(double seconds) {

@@ -27,15 +27,6 @@ final class Inquiry implements Approach {
   private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MOST_CERTIFICATE_SECONDS = 0.5;
 
-  /// The first draft's tally, which also tells how much time to leave for the last one's.
-  private record Trial(Coverage coverage, double radius, double seconds) {
-    /// The few drops that a later cut adds are no different from those that come during the search.
-    boolean standsFor(Cut cut) {
-      return cut.coverage().includes(coverage)
-          && cut.coverage().drops() <= 1.001 * coverage.drops();
-    }
-  }
-
   private final Question question;
   private final Problem problem;
   private final Deadline deadline;
@@ -46,7 +37,6 @@ final class Inquiry implements Approach {
   private final NetMemory memory;
   private final int mostCells;
   private @Nullable Draft draft;
-  private @Nullable Trial trial;
 
   /// What the latest search reached on its own cut.
   private double searchedRadius = Double.POSITIVE_INFINITY;
@@ -75,22 +65,6 @@ final class Inquiry implements Approach {
                 problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
   }
 
-  /// Takes the first steps on an unconfirmed cut, while the real one is being pinned. The draft
-  /// moves on from it as from any other cut.
-  void prepare(Cut peeked) {
-    if (draft != null && !peeked.coverage().includes(draft.source())) {
-      return;
-    }
-    try {
-      Draft start = draftOn(peeked);
-      if (!deadline.passed()) {
-        trial = tryOut(start, peeked);
-      }
-    } catch (Cut.UnreachableException _) {
-      // The real cut will tell whether that matters.
-    }
-  }
-
   /// Summarises, solves and audits on an early cut, for as long as the question allows.
   @Override
   public void search(Cut cut, double pinSeconds) {
@@ -98,10 +72,11 @@ final class Inquiry implements Approach {
     if (deadline.passed()) {
       return;
     }
-    Trial tried = trial != null && trial.standsFor(cut) ? trial : tryOut(start, cut);
-    trial = null;
-    double reserve = tried.seconds() + secondsToPinAndPublish(pinSeconds, start);
-    var searches = new Searches(start, tried.radius(), cut, nets(cut), question.factor(), progress);
+    Nets nets = nets(cut);
+    // A rehearsal of the final audit tells how much time to leave for it.
+    Verdict tally = cut.tally(start.network());
+    double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
+    var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
     try {
       searches.run(effort(deadline.secondsLeft() - reserve));
     } finally {
@@ -109,11 +84,6 @@ final class Inquiry implements Approach {
       searchedRadius = searches.radius();
       stopwatch.charge("search");
     }
-  }
-
-  private Trial tryOut(Draft start, Cut cut) {
-    double radius = cut.tally(start.network()).radius();
-    return new Trial(cut.coverage(), radius, stopwatch.charge("audit"));
   }
 
   /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one

@@ -1,6 +1,5 @@
 package depot.plan;
 
-import java.util.Optional;
 import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -9,7 +8,6 @@ import depot.search.Deadline;
 import depot.search.Problem;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +27,6 @@ final class Proceedings {
 
   /// The moment at which a cut began, and how long a plan on it may still be published.
   private record Issue(Instant at, Deadline fresh) {}
-
-  private record Pinned(Cut cut, double seconds) {}
 
   private final Planner planner;
   private final Question question;
@@ -76,43 +72,20 @@ final class Proceedings {
   Outcome conclude() {
     for (int attempt = 1; ; attempt++) {
       Issue first = beginIssue();
-      Pinned pinned = attempt == 1 ? awaitWhilePreparing() : await();
-      stopwatch.charge("pin");
-      Cut cut = pinned.cut();
+      Cut cut = attendance.await();
+      double pinSeconds = stopwatch.charge("pin");
       if (!attendance.suffices(cut)) {
         return unavailable(cut.missing());
       }
       if (cut.coverage().drops() == 0) {
         return new Outcome.Unanswerable("there are no drops to plan for");
       }
-      Outcome outcome = attempt(cut, first, pinned.seconds());
+      Outcome outcome = attempt(cut, first, pinSeconds);
       if (!(outcome instanceof Outcome.Unavailable refusal)
           || (limit.passed() && (attempt >= LEAST_ATTEMPTS || isFinal(refusal)))) {
         return outcome;
       }
     }
-  }
-
-  private Pinned await() {
-    double start = limit.secondsElapsed();
-    Cut cut = attendance.await();
-    return new Pinned(cut, limit.secondsElapsed() - start);
-  }
-
-  /// A pin goes through every partition's log, and takes about as long as a first draft does. It
-  /// begins after the peek, so that its cut includes all that the draft was made from.
-  private Pinned awaitWhilePreparing() {
-    if (!(approach instanceof Inquiry inquiry)) {
-      return await();
-    }
-    Optional<Cut> peeked = attendance.peek();
-    if (peeked.isEmpty()) {
-      return await();
-    }
-    stopwatch.charge("pin");
-    var pinning = CompletableFuture.supplyAsync(this::await, Thread::startVirtualThread);
-    inquiry.prepare(peeked.get());
-    return pinning.join();
   }
 
   /// A partial plan tries again without the partitions that were silent.

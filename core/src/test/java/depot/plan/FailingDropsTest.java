@@ -39,7 +39,6 @@ class FailingDropsTest {
   private final NetMemory memory = new NetMemory();
   private long summaryBytes;
   private Set<Integer> longAbsent = Set.of();
-  private boolean peeks;
   private boolean doubled;
 
   /// Any at all make the planner pin a final cut, though its deadline leaves no time to search.
@@ -170,26 +169,6 @@ class FailingDropsTest {
     unpinned.add(2);
     assertThat(issued(ask(true, null)).missing()).containsExactly(1, 2);
     assertThat(nanos / 1e9).isGreaterThan(5);
-  }
-
-  @Test
-  void aPlanBegunOnAStalePeekIsIssuedOnThePinnedCut() {
-    peeks = true;
-    seconds = 0;
-    batches.add(Points.of(SPACE, 1e6, 1e6));
-    assertExact(issued(ask(false, null)), all());
-  }
-
-  @Test
-  void aPlanBegunOnAPeekKeepsNothingOfAPartitionThatItCannotPin() {
-    peeks = true;
-    seconds = 0;
-    unpinned.add(0);
-    Plan plan = issued(ask(true, null));
-    Points left = batches.get(1).concat(batches.get(2));
-    assertExact(plan, left);
-    assertThat(Shapes.radius(plan.sites(), left)).isZero();
-    assertThat(ask(false, null)).isInstanceOf(Outcome.Unavailable.class);
   }
 
   @Test
@@ -351,14 +330,6 @@ class FailingDropsTest {
         merged = survey.merge(merged, doubled ? survey.merge(part, part) : part);
       }
       return merged;
-    }
-
-    /// Only the first batch of each partition.
-    @Override
-    public Coverage peek(Deadline patience) {
-      return peeks
-          ? new Coverage(partitions().stream().map(p -> holding(p, 1).entry()).toList())
-          : Coverage.NONE;
     }
 
     @Override

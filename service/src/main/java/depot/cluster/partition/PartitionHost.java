@@ -132,14 +132,6 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   }
 
   @Override
-  public Optional<Coverage.Entry> peek(int partition) {
-    return find(partition)
-        .filter(here -> here.replica().status().phase().running())
-        .flatMap(here -> here.machine().store())
-        .map(PartitionStore::pin);
-  }
-
-  @Override
   public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
     plans.claim();
     return find(partition).flatMap(here -> here.read(version, reader));

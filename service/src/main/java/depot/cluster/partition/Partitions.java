@@ -16,12 +16,6 @@ public interface Partitions {
   /// leader. Empty if none answered in time.
   Optional<Coverage.Entry> pin(int partition, Duration patience);
 
-  /// The version of this node's own replica, which may be stale and which only this replica is sure
-  /// to keep. Empty if it has none that has caught up since it started.
-  default Optional<Coverage.Entry> peek(int partition) {
-    return Optional.empty();
-  }
-
   /// Runs a reader over this node's own replica at exactly a version. The holding is valid only
   /// until the reader returns.
   ///

@@ -30,23 +30,21 @@ sealed interface Errand<R> {
 
   R decodeResult(ByteBuffer bytes);
 
-  /// No survey encodes to under two bytes, so nothing stands for a pin and one byte for a peek.
+  /// No survey encodes to nothing, so that stands for a pin.
   static Errand<?> decode(byte[] encoded) {
-    return encoded.length < 2
-        ? new Pin(encoded.length == 0)
+    return encoded.length == 0
+        ? new Pin()
         : new Ask<>(Survey.decode(ByteBuffer.wrap(encoded)), encoded);
   }
 
   /// Asks for the current version. The coverage is the whole answer.
-  ///
-  /// @param confirmed through the partition's log, rather than from one replica
-  record Pin(boolean confirmed) implements Errand<Pin> {
+  record Pin() implements Errand<Pin> {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
     @Override
     public Optional<Covered<Pin>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
-      int partition = entry.partition();
-      return (confirmed ? partitions.pin(partition, COMMIT_TIMEOUT) : partitions.peek(partition))
+      return partitions
+          .pin(entry.partition(), COMMIT_TIMEOUT)
           .map(pinned -> new Covered<>(Coverage.of(pinned), this));
     }
 
@@ -72,7 +70,7 @@ sealed interface Errand<R> {
 
     @Override
     public byte[] encoded() {
-      return new byte[confirmed ? 0 : 1];
+      return new byte[0];
     }
 
     @Override

@@ -95,16 +95,11 @@ public final class Tree {
 
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
-
+      var all = wanted.stream().map(partition -> new Coverage.Entry(partition, 0, 0));
       long startNanos = nanoClock.getAsLong();
-      Coverage cut = versions(new Errand.Pin(true), wanted, patience);
+      Coverage cut = run(new Errand.Pin(), all.toList(), patience).coverage();
       absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
       return cut;
-    }
-
-    @Override
-    public Coverage peek(Deadline patience) {
-      return versions(new Errand.Pin(false), partitions(), patience);
     }
 
     @Override
@@ -125,11 +120,6 @@ public final class Tree {
     @Override
     public long summaryBytesMoved() {
       return summaryBytesMoved.get();
-    }
-
-    private Coverage versions(Errand.Pin pin, SortedSet<Integer> wanted, Deadline patience) {
-      var all = wanted.stream().map(partition -> new Coverage.Entry(partition, 0, 0));
-      return run(pin, all.toList(), patience).coverage();
     }
 
     private <R> Covered<R> run(Errand<R> errand, List<Coverage.Entry> entries, Deadline patience) {

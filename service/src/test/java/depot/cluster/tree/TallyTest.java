@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TallyTest {
-  private final Errand.Pin pin = new Errand.Pin(true);
+  private final Errand.Pin pin = new Errand.Pin();
   private final Tally<Errand.Pin> tally = new Tally<>(pin);
 
   @Test

@@ -73,13 +73,6 @@ class TreeTest {
   }
 
   @Test
-  void aPeekGoesToNoLog() {
-    assertThat(drops.peek(patience(60)).entries())
-        .hasSize(PARTITIONS)
-        .allMatch(entry -> entry.version() == 0);
-  }
-
-  @Test
   void noBranchingExceedsTheFanInAndALostNodeDisturbsOnlyItsOwnBranch() {
     List<Task> tasks =
         IntStream.range(0, 3_000)
@@ -259,11 +252,6 @@ class TreeTest {
     @Override
     public Optional<Coverage.Entry> pin(int partition, Duration patience) {
       return Optional.of(HOLDINGS.get(partition).entry());
-    }
-
-    @Override
-    public Optional<Coverage.Entry> peek(int partition) {
-      return Optional.of(new Coverage.Entry(partition, 0, 0));
     }
 
     @Override
