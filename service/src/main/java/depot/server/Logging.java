@@ -28,6 +28,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     // Ratis warns many times a second for as long as a peer is down.
     root.setLevel(Level.toLevel(System.getenv("DEPOT_LIBRARY_LOG"), Level.ERROR));
     loggers.getLogger("depot").setLevel(Level.toLevel(System.getenv("DEPOT_LOG"), Level.INFO));
+    // Ratis complains of every name that JMX refuses, and depot does not use JMX.
+    loggers.getLogger("org.apache.ratis.util.JmxRegister").setLevel(Level.OFF);
     // gRPC logs through the JDK.
     java.util.logging.Logger.getLogger("").setLevel(java.util.logging.Level.WARNING);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;

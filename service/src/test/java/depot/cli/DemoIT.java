@@ -38,7 +38,8 @@ class DemoIT {
     assertThat(Files.readString(log)).contains("2,000 sites for 200,000 drops", "Verified");
     assertThat(demo.exitValue()).isZero();
     assertThat(directory.resolve("demo-plan").toFile().list())
-        .containsExactlyInAnyOrder("plan.json", "certificate.csv", "sites.csv", "sites.geojson");
+        .containsExactlyInAnyOrder(
+            "plan.json", "certificate.csv", "sites.csv", "sites.geojson", "map.html");
     assertThat(temporary).isEmptyDirectory();
     assertThat(ProcessHandle.allProcesses())
         .noneMatch(
