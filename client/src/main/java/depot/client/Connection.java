@@ -58,6 +58,10 @@ public final class Connection implements AutoCloseable {
             "'%s' is not a URL like http://127.0.0.1:7400".formatted(url));
       }
     }
+    // The JDK's own complaint about such a header would quote it.
+    if (!token.stream().allMatch(text -> text.matches("[!-~]+"))) {
+      throw new IllegalArgumentException("a token is one word of printable ASCII characters");
+    }
     this.nodes = new Nodes(urls, System::nanoTime, new SplittableRandom());
     this.token = token;
     this.patience = patience;

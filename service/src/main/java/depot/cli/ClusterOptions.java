@@ -24,7 +24,7 @@ final class ClusterOptions {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      description = "A client token or the cluster secret (default: $$DEPOT_TOKEN).")
+      description = "A token, or the cluster secret (default: $$DEPOT_TOKEN).")
   private @Nullable Path tokenFile;
 
   Connection connect() throws IOException {

@@ -5,7 +5,6 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.wire.Endpoint;
 import depot.geometry.Space;
-import depot.server.Credentials;
 import depot.server.Node;
 import depot.server.NodeSettings;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /// `depot node`.
@@ -30,10 +30,17 @@ import picocli.CommandLine.Option;
       "The same command founds the cluster, joins it and rejoins it, even on an emptied disk."
     },
     mixinStandardHelpOptions = true,
+    defaultValueProvider = ConfigFile.class,
     sortOptions = false)
 final class NodeCommand implements Callable<Integer> {
   static final int USUAL_PORT = 7400;
   private static final Duration TIME_TO_STOP = Duration.ofSeconds(2);
+
+  @Option(
+      names = ConfigFile.OPTION,
+      paramLabel = "FILE",
+      description = "Lines of 'option = value', for any option not given here.")
+  @Nullable Path configFile;
 
   @Option(names = "--dir", required = true, description = "Holds all of this node's state.")
   private Path directory;
@@ -111,6 +118,10 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--single-copy",
+      // Or else picocli would make the flag the opposite of what the file says.
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
       description = "To found a cluster: keep one copy, giving up the two-machine promise.")
   private boolean singleCopy;
 
@@ -121,17 +132,8 @@ final class NodeCommand implements Callable<Integer> {
           "How long a node may be silent before it is replaced (default: ${DEFAULT-VALUE}).")
   private int repairSeconds = 30;
 
-  @Option(
-      names = "--secret-file",
-      paramLabel = "FILE",
-      description = "The cluster secret (default: $$DEPOT_SECRET). Needed beyond loopback.")
-  private @Nullable Path secretFile;
-
-  @Option(
-      names = "--token-file",
-      paramLabel = "FILE",
-      description = "A token for clients, which cannot administer (default: $$DEPOT_CLIENT_TOKEN).")
-  private @Nullable Path tokenFile;
+  @Mixin private CredentialOptions credentials;
+  @Mixin private NightlyOptions nightly;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -164,10 +166,9 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(bind, host),
         seeds.stream().map(NodeCommand::seed).distinct().toList(),
         charter(),
-        new Credentials(
-            ClusterOptions.secret(secretFile, "DEPOT_SECRET"),
-            ClusterOptions.secret(tokenFile, "DEPOT_CLIENT_TOKEN")),
-        Duration.ofSeconds(repairSeconds));
+        credentials.read(),
+        Duration.ofSeconds(repairSeconds),
+        nightly.read(Space.named(space)));
   }
 
   private Member self() {

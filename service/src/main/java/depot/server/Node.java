@@ -58,6 +58,10 @@ public final class Node implements AutoCloseable {
     Membership.Parts parts = findCluster(wire);
     Services services =
         open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
+    settings
+        .schedule()
+        .filter(_ -> self.has(Role.PLANNER))
+        .ifPresent(schedule -> probes.measure(services.keep(schedule)));
     Membership membership =
         open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership, services).addTo(router);

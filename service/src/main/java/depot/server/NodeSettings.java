@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.catalog.Charter;
 import depot.cluster.catalog.Member;
+import depot.cluster.planning.Schedule;
 import depot.cluster.wire.Endpoint;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Optional;
 /// @param bindHost the address to listen on
 /// @param charter what to found if there is no cluster yet, and to expect if there is
 /// @param repairDelay how long a node may be silent before it is replaced
+/// @param schedule kept only by a planner
 public record NodeSettings(
     String cluster,
     Member self,
@@ -22,7 +24,8 @@ public record NodeSettings(
     List<Endpoint> seeds,
     Optional<Charter> charter,
     Credentials credentials,
-    Duration repairDelay) {
+    Duration repairDelay,
+    Optional<Schedule> schedule) {
   public NodeSettings {
     seeds = List.copyOf(seeds);
     if (!cluster.matches("[A-Za-z0-9._-]{1,100}")) {

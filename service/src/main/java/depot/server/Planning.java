@@ -9,8 +9,10 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Partitions;
 import depot.cluster.planning.Capacity;
 import depot.cluster.planning.Desk;
+import depot.cluster.planning.Nightly;
 import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
+import depot.cluster.planning.Schedule;
 import depot.cluster.tree.Suspects;
 import depot.cluster.tree.Tree;
 import depot.cluster.wire.Wire;
@@ -47,6 +49,8 @@ final class Planning implements AutoCloseable {
   private final ThreadPoolExecutor surveyors;
   private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
+  private final ScheduledExecutorService nights =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("nightly").factory());
   private final Tree tree;
   private final Archive archive;
   private final Requests requests;
@@ -88,6 +92,27 @@ final class Planning implements AutoCloseable {
     new RequestRoutes(requests, plans, tree.drops(), UUID::randomUUID).addTo(router);
   }
 
+  /// @throws IllegalArgumentException if its question does not suit the cluster
+  Nightly keep(Schedule schedule) {
+    schedule.question().requireSuits(drops().space(), drops().partitions());
+    var nightly =
+        new Nightly(
+            schedule,
+            request -> archive.trace(request, null).first(),
+            requests::answer,
+            InstantSource.system());
+    var _ = nights.scheduleWithFixedDelay(() -> look(nightly), 0, 1, TimeUnit.SECONDS);
+    return nightly;
+  }
+
+  private static void look(Nightly nightly) {
+    try {
+      nightly.look();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /// @throws ProblemException 503 if the archive cannot yet do without the node
   void requireDispensable(String node) {
     try {
@@ -108,6 +133,7 @@ final class Planning implements AutoCloseable {
     if (desk != null) {
       desk.close();
     }
+    nights.shutdownNow();
     tending.shutdown();
     surveyors.shutdown();
   }
@@ -119,7 +145,7 @@ final class Planning implements AutoCloseable {
       long heapBytes,
       Consumer<Progress> progress) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
-    Publication publication = archive.publisherFor(request);
+    Publication publication = archive.publisherFor(Nightly.publishedAs(request));
     var planner =
         new Planner(
             tree.drops(), publication, nets, heapBytes, InstantSource.system(), request.hashCode());

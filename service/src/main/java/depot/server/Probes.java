@@ -3,6 +3,7 @@ package depot.server;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.NodeReport;
 import depot.cluster.membership.Reports;
+import depot.cluster.planning.Nightly;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -62,6 +63,13 @@ final class Probes {
                 .forEach((phase, count) ->
                     sample.call(count.doubleValue(), phase.toLowerCase(Locale.ROOT))))
         .register(metrics);
+  }
+
+  void measure(Nightly nightly) {
+    gauge(
+        "depot_nightly_overdue_seconds",
+        "Since an unanswered nightly question fell due",
+        nightly::overdueSeconds);
   }
 
   private static long greatestLag(NodeReport report) {

@@ -12,6 +12,9 @@ import java.util.function.Supplier;
 /// Maps a method and a path to the code that answers. In a pattern such as `/v1/plans/{id}`, each
 /// `{name}` matches one segment. The first route added that matches wins.
 public final class Router {
+  /// The pattern of a request that matches no route.
+  static final String NO_PATTERN = "unknown";
+
   /// Runs on a virtual thread of its own, and may block. Refuses by throwing [ProblemException];
   /// any other exception is logged and answered with a 500.
   @FunctionalInterface
@@ -97,7 +100,7 @@ public final class Router {
         starting
             .map(reason -> new ProblemException(503, reason).with("missing", List.of()).reply())
             .orElseGet(() -> refusal(method, String.join("/", path), allowed));
-    return new Match("unknown", _ -> refusal, Map.of());
+    return new Match(NO_PATTERN, _ -> refusal, Map.of());
   }
 
   private static Reply refusal(String method, String path, Set<String> allowed) {

@@ -7,6 +7,8 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.membership.Tenant;
 import depot.cluster.partition.Exports;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.planning.Nightly;
+import depot.cluster.planning.Schedule;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import depot.cluster.wire.Wire;
@@ -46,6 +48,10 @@ final class Services implements Tenant, AutoCloseable {
     partitionRoutes.addTo(router);
     planning.addTo(router);
     ApiDescription.addTo(router);
+  }
+
+  Nightly keep(Schedule schedule) {
+    return planning.keep(schedule);
   }
 
   /// @throws ProblemException if something besides its replicas would be lost with a node

@@ -10,7 +10,7 @@ class Problem extends Error {
 async function call(path, options = {}) {
   const token = sessionStorage.getItem('token');
   const response = await fetch(path, {...options, headers: {...options.headers, ...(token && {Authorization: `Bearer ${token}`})}});
-  if (response.status === 401) $('login').hidden = false;
+  if (response.status === 401 || response.status === 403) $('login').hidden = false;
   if (!response.ok) throw new Problem(response.status, await response.json().catch(() => ({})));
   return response;
 }

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -42,7 +43,7 @@ class HttpServerTest {
   private final HttpServer server;
 
   HttpServerTest() throws IOException {
-    var credentials = new Credentials(Optional.of(SECRET), Optional.of(TOKEN));
+    var credentials = new Credentials(Optional.of(SECRET), Map.of(Duty.PLAN, TOKEN));
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -96,7 +97,7 @@ class HttpServerTest {
     assertThatThrownBy(() ->
             new HttpServer(
                 new InetSocketAddress(0),
-                new Credentials(Optional.empty(), Optional.empty()),
+                new Credentials(Optional.empty(), Map.of()),
                 router,
                 new PrometheusRegistry()))
         .hasMessageContaining("without a cluster secret");

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -37,7 +38,7 @@ class HttpWireTest {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new HttpServer(
-            loopback, new Credentials(SECRET, Optional.empty()), router, new PrometheusRegistry());
+            loopback, new Credentials(SECRET, Map.of()), router, new PrometheusRegistry());
     endpoint = new Endpoint("callee", loopback.getAddress().getHostAddress(), server.port());
     callee.handle("echo", request -> request);
     callee.handle(

@@ -33,7 +33,7 @@ public final class Processes {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(new File(node.log())));
     // A local cluster needs no token, whatever this shell holds for another one.
-    builder.environment().keySet().removeAll(List.of("DEPOT_SECRET", "DEPOT_CLIENT_TOKEN"));
+    builder.environment().keySet().removeIf(name -> name.matches("DEPOT_(SECRET|.*TOKEN)"));
     Process process = builder.start();
     process.getOutputStream().close();
     return process;

@@ -1,0 +1,111 @@
+package depot.cluster.planning;
+
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.Listing;
+import depot.plan.Question;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps a [Schedule]. Every planner does, and none is elected to: all ask under the same id, which
+/// is the date, and the chain takes only one plan for an id. See journal/nightly-schedule.md.
+///
+/// One thread calls [#look] over and over.
+public final class Nightly {
+  private static final Logger log = LoggerFactory.getLogger(Nightly.class);
+
+  /// A day that was missed is made up for this long. Any later, it would compete with the day's
+  /// use.
+  private static final Duration GRACE = Duration.ofHours(6);
+
+  private static final long LONGEST_PAUSE_SECONDS = 300;
+  private static final char ATTEMPT_MARK = '#';
+
+  /// Finds the plan that answered a request.
+  public interface Answers {
+    Optional<Listing> to(String request) throws ArchiveUnavailableException;
+  }
+
+  /// Sees a request through to a final state.
+  public interface Planners {
+    RequestState answer(String request, Question question) throws InterruptedException;
+  }
+
+  private final Schedule schedule;
+  private final Answers answers;
+  private final Planners planners;
+  private final InstantSource calendar;
+
+  private LocalDate day = LocalDate.MIN;
+  private boolean answered;
+  private int attempts;
+  private Instant nextAttempt = Instant.MIN;
+  private volatile @Nullable Instant awaitedSince;
+
+  public Nightly(Schedule schedule, Answers answers, Planners planners, InstantSource calendar) {
+    this.schedule = schedule;
+    this.answers = answers;
+    this.planners = planners;
+    this.calendar = calendar;
+  }
+
+  /// The id under which a request's plan is published. A planner remembers a refusal, so each of a
+  /// day's attempts is a request of its own, but they share one place in the chain.
+  public static String publishedAs(String request) {
+    int mark = request.indexOf(ATTEMPT_MARK);
+    return mark < 0 ? request : request.substring(0, mark);
+  }
+
+  /// Makes an attempt if one is due, and waits for its end.
+  public void look() throws InterruptedException {
+    Instant now = calendar.instant();
+    LocalDate due = schedule.lastDue(now);
+    if (!due.equals(day)) {
+      day = due;
+      answered = false;
+      attempts = 0;
+      nextAttempt = Instant.MIN;
+    }
+    if (answered || now.isBefore(nextAttempt) || now.isAfter(schedule.dueOn(day).plus(GRACE))) {
+      return;
+    }
+    if (awaitedSince == null) {
+      awaitedSince = schedule.dueOn(day);
+    }
+    String request = "nightly-" + day;
+    RequestState end = attempt(request);
+    if (end instanceof RequestState.Published(Listing plan)) {
+      log.info("{} is plan {}", request, plan.id());
+      answered = true;
+      awaitedSince = null;
+    } else {
+      long pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 1L << Math.min(attempts++, 30));
+      log.warn("{} has no plan yet, and is tried again in {} s: {}", request, pauseSeconds, end);
+      nextAttempt = calendar.instant().plusSeconds(pauseSeconds);
+    }
+  }
+
+  /// How long this node has waited for a plan that is due; 0 if it has seen the last.
+  public double overdueSeconds() {
+    Instant since = awaitedSince;
+    return since == null ? 0 : Duration.between(since, calendar.instant()).toMillis() / 1e3;
+  }
+
+  private RequestState attempt(String request) throws InterruptedException {
+    try {
+      Optional<Listing> plan = answers.to(request);
+      if (plan.isPresent()) {
+        return new RequestState.Published(plan.get());
+      }
+      log.info("Asking for {}", request);
+      return planners.answer(request + ATTEMPT_MARK + attempts, schedule.question());
+    } catch (ArchiveUnavailableException | RuntimeException e) {
+      return new RequestState.Failed(e.toString());
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package depot.cluster.planning;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.format.QuestionJson;
+import depot.cluster.archive.Header;
+import depot.cluster.archive.Listing;
+import depot.plan.Question;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class NightlyTest {
+  private static final Question QUESTION =
+      QuestionJson.read("{\"k\": 2, \"name\": \"nightly\"}".getBytes(UTF_8));
+
+  private final Map<String, Listing> chain = new HashMap<>();
+  private final List<String> asked = new ArrayList<>();
+  private Instant now = Instant.parse("2027-01-04T00:00:00Z");
+  private boolean refusing;
+
+  @Test
+  void eachDayIsAskedOnceAtItsTimeByWhicheverNodeComesFirst() throws InterruptedException {
+    run(Duration.ofDays(2), node("02:00 America/Chicago"), node("02:00 America/Chicago"));
+    assertThat(asked)
+        .containsExactly(
+            "nightly-2027-01-04#0 at 2027-01-04T08:00:00Z",
+            "nightly-2027-01-05#0 at 2027-01-05T08:00:00Z");
+  }
+
+  @Test
+  void daylightSavingNeitherSkipsNorRepeatsADay() throws InterruptedException {
+    now = Instant.parse("2027-03-14T00:00:00Z");
+    run(Duration.ofDays(1), node("02:30 America/Chicago"));
+    now = Instant.parse("2027-11-07T00:00:00Z");
+    run(Duration.ofDays(1), node("01:30 America/Chicago"));
+    assertThat(asked)
+        .containsExactly(
+            "nightly-2027-03-14#0 at 2027-03-14T08:30:00Z",
+            "nightly-2027-11-07#0 at 2027-11-07T06:30:00Z");
+  }
+
+  @Test
+  void aRefusalIsTriedAgainAsANewRequestForTheSamePlan() throws InterruptedException {
+    Nightly node = node("00:00 UTC");
+    refusing = true;
+    run(Duration.ofMinutes(2), node);
+    assertThat(node.overdueSeconds()).isEqualTo(120);
+    refusing = false;
+    run(Duration.ofHours(1), node);
+    assertThat(asked).hasSize(3).last().asString().startsWith("nightly-2027-01-04#2");
+    assertThat(chain).containsOnlyKeys("nightly-2027-01-04");
+    assertThat(node.overdueSeconds()).isZero();
+  }
+
+  @Test
+  void aMissedDayIsMadeUpForSixHours() throws InterruptedException {
+    run(Duration.ofMinutes(5), node("17:59 UTC"));
+    assertThat(asked).isEmpty();
+    run(Duration.ofMinutes(5), node("18:06 UTC"));
+    assertThat(chain).containsOnlyKeys("nightly-2027-01-03");
+  }
+
+  private Nightly node(String when) {
+    return new Nightly(
+        Schedule.of(when, QUESTION),
+        request -> Optional.ofNullable(chain.get(request)),
+        (request, _) -> answer(request),
+        () -> now);
+  }
+
+  private RequestState answer(String request) {
+    asked.add(request + " at " + now);
+    if (refusing) {
+      return new RequestState.Unavailable("away", List.of(3));
+    }
+    String id = Nightly.publishedAs(request);
+    var header =
+        new Header(
+            id,
+            "nightly",
+            "",
+            Question.Kind.PLAN,
+            true,
+            false,
+            now,
+            2,
+            9,
+            1,
+            1,
+            0,
+            0,
+            "0".repeat(64),
+            1,
+            1);
+    var listing = new Listing(chain.size() + 1, header, List.of(), false);
+    chain.put(id, listing);
+    return new RequestState.Published(listing);
+  }
+
+  private void run(Duration span, Nightly... nodes) throws InterruptedException {
+    for (Instant end = now.plus(span); now.isBefore(end); now = now.plusSeconds(60)) {
+      for (Nightly node : nodes) {
+        node.look();
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package depot.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.client.ClusterException;
+import depot.client.Connection;
+import depot.client.Request;
+import depot.cluster.TestCluster;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/// Every token at every route of a real node.
+@Execution(ExecutionMode.CONCURRENT)
+class TokensIT {
+  private static final List<String> HOLDERS = List.of("ingest", "plan", "admin");
+
+  /// A method, a path and who may use it.
+  private static final String ROUTES =
+      """
+      PUT /v1/partitions/0/batches/b ingest
+      PUT /v1/partitions/0/%62atches/b ingest
+      GET /v1/partitions/0/drops plan
+      POST /v1/plans plan
+      GET /v1/plans plan
+      GET /v1/plans/latest plan
+      GET /v1/plans/1 plan
+      GET /v1/plans/1/certificate.csv plan
+      GET /v1/plans/1/candidate-sites.csv plan
+      GET /v1/plans/1/sites.csv plan
+      GET /v1/plans/1/sites.geojson plan
+      GET /v1/requests/r plan
+      DELETE /v1/requests/r plan
+      GET /v1/density plan
+      POST /v1/admin/nodes/n/drain admin
+      POST /v1/admin/nodes/n/activate admin
+      POST /v1/admin/nodes/n/remove admin
+      POST /v1/admin/nodes/n/lost admin
+      POST /wire/n/plans.enquire nobody
+      GET /v1/partitions ingest,plan,admin
+      GET /v1/status ingest,plan,admin
+      GET /metrics ingest,plan,admin
+      GET /openapi.json ingest,plan,admin
+      """;
+
+  @TempDir private Path directory;
+
+  @Test
+  void eachTokenOpensItsOwnRoutesAndShowsNowhere() throws IOException {
+    int port;
+    Path log = directory.resolve("log");
+    ProcessBuilder command;
+    try (var http = new ServerSocket(0);
+        var raft = new ServerSocket(0)) {
+      port = http.getLocalPort();
+      command = node(port, raft.getLocalPort());
+    }
+    Process node = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> status(port, "stranger", "GET", "/readyz") == 200);
+      for (String route : ROUTES.lines().toList()) {
+        String[] words = route.split(" ", -1);
+        assertThat(status(port, "stranger", words[0], words[1])).as(route).isEqualTo(401);
+        for (String holder : HOLDERS) {
+          int status = status(port, holder, words[0], words[1]);
+          assertThat(status).as("%s at %s", holder, route).isNotEqualTo(401);
+          assertThat(status != 403)
+              .as("%s at %s", holder, route)
+              .isEqualTo(words[2].contains(holder));
+        }
+      }
+      assertThat(status(port, "stranger", "GET", "/")).isEqualTo(200);
+      assertThat(node.info().commandLine().orElseThrow()).doesNotContain(token(""));
+      assertThat(Files.readString(log)).contains("serves").doesNotContain(token(""));
+    } finally {
+      node.destroyForcibly().onExit().join();
+    }
+  }
+
+  private ProcessBuilder node(int port, int raftPort) throws IOException {
+    Files.writeString(directory.resolve("secret"), token("secret"));
+    Files.writeString(directory.resolve("ingest"), token("ingest"));
+    Files.writeString(directory.resolve("plan"), token("plan"));
+    Files.writeString(
+        directory.resolve("depot.conf"),
+        """
+        dir = state
+        seeds = 127.0.0.1:%1$s
+        port = %1$s
+        raft-port = %2$s
+        partitions = 1
+        single-copy = true
+        secret-file = secret
+        ingest-token-file = ingest
+        plan-token-file = ${env:PLAN_FILE}
+        """
+            .formatted(port, raftPort));
+    var builder = new ProcessBuilder(TestCluster.command("node", "--config", "depot.conf"));
+    builder.environment().put("PLAN_FILE", "plan");
+    builder.environment().put("DEPOT_ADMIN_TOKEN", token("admin"));
+    builder.environment().put("DEPOT_LOG", "debug");
+    builder.environment().put("DEPOT_LIBRARY_LOG", "info");
+    return builder.directory(directory.toFile());
+  }
+
+  private static String token(String holder) {
+    return "not-to-be-shown-" + holder;
+  }
+
+  private static int status(int port, String holder, String method, String path)
+      throws IOException {
+    List<URI> node = List.of(URI.create("http://127.0.0.1:" + port));
+    byte[] body = (method.equals("PUT") ? "lat,lon\n1,2\n" : "").getBytes(UTF_8);
+    try (var connection = new Connection(node, Optional.of(token(holder)), Duration.ZERO)) {
+      return connection
+          .send(Request.of(method, path, "text/csv", body).withTimeout(TestCluster.PATIENCE))
+          .statusCode();
+    } catch (ClusterException problem) {
+      return problem.status();
+    }
+  }
+}
