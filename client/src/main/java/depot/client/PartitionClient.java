@@ -77,12 +77,26 @@ public final class PartitionClient {
   ///
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
-    var next = Optional.of("/v1/partitions/%s/drops?version=%s".formatted(partition, version));
+    var _ = export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages);
+  }
+
+  /// Hands over the drops of a partition, with every batch acknowledged before this call, and
+  /// returns their version.
+  public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
+    return export("/v1/partitions/%s/drops".formatted(partition), pages);
+  }
+
+  /// Each page's link names the version of the first.
+  private long export(String firstPage, Consumer<Segment> pages) throws IOException {
+    long version = 0;
+    var next = Optional.of(firstPage);
     while (next.isPresent()) {
       HttpResponse<byte[]> page =
           connection.send(Request.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
       pages.accept(Segment.open(MemorySegment.ofArray(page.body())));
       next = page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
+      version = page.headers().firstValueAsLong("Depot-Version").orElse(version);
     }
+    return version;
   }
 }

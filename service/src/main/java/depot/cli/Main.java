@@ -24,6 +24,9 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       StatusCommand.class,
       AdminCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      CompletionCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

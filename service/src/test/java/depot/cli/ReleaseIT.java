@@ -1,0 +1,108 @@
+package depot.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.local.LocalCluster;
+import depot.cli.local.Roster;
+import depot.client.Connection;
+import depot.client.Request;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/// The release archive, unpacked away from the repository.
+@Execution(ExecutionMode.CONCURRENT)
+class ReleaseIT {
+  @TempDir private static Path directory;
+
+  @BeforeAll
+  static void unpack() throws IOException, InterruptedException {
+    run(
+        """
+        mkdir opt etc
+        tar -xzf "$("$ROOT/tools/release" --no-build .)" -C opt --strip-components 1
+        for name in secret ingest-token plan-token admin-token; do echo "a-long-enough-$name" >etc/$name; done
+        """);
+  }
+
+  @Test
+  void itRunsAClusterThatHasTheMetricsOfTheExampleAlerts()
+      throws IOException, InterruptedException {
+    Path cluster = directory.resolve("cluster");
+    try {
+      run(
+          """
+          grep ^nightly opt/deploy/depot.conf >nightly.conf
+          opt/depot up --nodes 1 --single-copy --partitions 1 --port 0 --dir cluster -- --config "$PWD/nightly.conf"
+          """);
+      Roster.Entry node = Roster.read(cluster).nodes().getFirst();
+      assertThat(node.command()).anyMatch(word -> word.endsWith("/opt/depot.jar"));
+      List<String> names =
+          Pattern.compile("depot_\\w+")
+              .matcher(Files.readString(directory.resolve("opt/deploy/alerts.yml")))
+              .results()
+              .map(MatchResult::group)
+              .toList();
+      String metrics = metrics(node);
+      assertThat(names)
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
+      assertThat(metrics)
+          .contains("depot_replicas{phase=\"")
+          .containsPattern("requests_total\\{route=\"/v1/.*status=\"");
+    } finally {
+      LocalCluster.down(cluster);
+    }
+  }
+
+  /// A node that has accepted its settings fails on the example's host, which is nobody's.
+  @Test
+  void theUnitsCommandReadsTheExampleAndPicksTheJvmByItsRoles()
+      throws IOException, InterruptedException {
+    String output =
+        run(
+            """
+            here="s#/opt/depot#$PWD/opt#; s#/etc/depot#$PWD/etc#; s#/var/lib/depot#$PWD/state#"
+            sed "$here; s/^roles.*/roles = data/" opt/deploy/depot.conf >etc/depot.conf
+            command=$(sed -n "$here; s/^ExecStart=//p" opt/deploy/depot.service)
+            DEPOT_JAVA_OPTIONS=-XX:+PrintCommandLineFlags $command --bind 192.0.2.1 || echo "exit $?"
+            """);
+    assertThat(output)
+        .contains("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "192.0.2.1", "exit 1");
+  }
+
+  @Test
+  void bashCompletesOptions() throws IOException, InterruptedException {
+    assertThat(
+            run(
+                """
+                set +e
+                source opt/deploy/completion.bash
+                COMP_WORDS=(depot node --nightly-a) COMP_CWORD=2 COMP_LINE='depot node --nightly-a'
+                _complete_depot
+                echo "offers ${COMPREPLY[*]}"
+                """))
+        .contains("offers --nightly-at");
+  }
+
+  private static String metrics(Roster.Entry node) throws IOException {
+    try (Connection connection = Connection.to(URI.create(node.url()))) {
+      return new String(connection.send(Request.get("/metrics")).body(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private static String run(String script) throws IOException, InterruptedException {
+    return new Shell(directory, Map.of()).run(script);
+  }
+}
