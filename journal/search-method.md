@@ -77,7 +77,7 @@ same 8 cores. Radii are at shares of the time allowed.
 
 | | Seconds | Start | 10% | 30% | 50% | 70% | End | Other runs ended at |
 |---|---|---|---|---|---|---|---|---|
-| courier, km | 1 | 47.51 | 44.15 | 43.11 | 37.80 | 37.80 | 37.12 | 36.77, 37.19, 37.61; 39.11 in a cold JVM |
+| courier, km | 1 | 47.51 | 44.15 | 43.11 | 37.80 | 37.80 | 37.12 | 36.77, 37.19, 37.61; 39 to 43 in a cold JVM |
 | | 10 | 47.51 | 38.26 | 36.16 | 36.14 | 35.95 | 35.91 | 35.81, 35.87, 35.91, 35.96 |
 | | 60 | 47.51 | 36.18 | 35.85 | 35.85 | 35.85 | 35.76 | |
 | ... 2 threads, 2 cores | 40 | 48.26 | 40.39 | 36.49 | 35.95 | 35.95 | 35.81 | |
@@ -87,7 +87,9 @@ same 8 cores. Radii are at shares of the time allowed.
 | 4-cube | 30 | 0.1814 | 0.1604 | 0.1442 | 0.1420 | 0.1287 | 0.1233 | 0.1255 at 10 s |
 
 Planted, whose optimum is 1, ends at 1.0001, 1.004 and 1.068 after 5 s in two, three and four dimensions, and at 1.0001
-after 10 s in three and four. `lab/run tsplib` matched all 25 published radii, the slowest after 7.1 s.
+after 10 s in three and four. `lab/run tsplib` matched all 25 published radii with one seed, the slowest after 7.1 s, and 23
+with another; the other two were 0.004% over. Six later ten-second runs on courier, after a change to the schedule of
+audits, ended between 35.89 and 36.00 km; settling half as often or keeping more time for the end made no clear difference.
 
 Ten made-up terrains of 4 million drops, with no tuning; the radius after 3 s over farthest-first's with recentring:
 
