@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
 import depot.cluster.planning.Desk;
@@ -15,6 +16,7 @@ import depot.plan.Rehearsal;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -55,21 +57,32 @@ final class WarmUp implements AutoCloseable {
   private void run() {
     boolean planner = topology.self().has(Role.PLANNER);
     try {
-      if (planner && Runtime.getRuntime().availableProcessors() >= AMPLE_CORES) {
-        rehearse(SEARCH_SECONDS);
+      if (!planner || Runtime.getRuntime().availableProcessors() < AMPLE_CORES) {
+        awaitDrops();
       }
-      while (topology.self().has(Role.DATA) && dropsHeld.getAsLong() < DROPS_WORTH_IT) {
-        Thread.sleep(BETWEEN_LOOKS);
-      }
-      rehearse(0);
-      if (planner) {
+      rehearse(planner ? SEARCH_SECONDS : 0);
+      awaitDrops();
+      if (isFirstPlanner()) {
         runDry();
       }
+      log.info("Warmed up");
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (ArchiveUnavailableException | RuntimeException e) {
       log.warn("The warm-up failed, so the first plan may be slow", e);
     }
+  }
+
+  private void awaitDrops() throws InterruptedException {
+    while (topology.self().has(Role.DATA) && dropsHeld.getAsLong() < DROPS_WORTH_IT) {
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+  }
+
+  /// It gets every question for as long as it is idle.
+  private boolean isFirstPlanner() {
+    List<Member> planners = topology.map().membersWith(Role.PLANNER);
+    return !planners.isEmpty() && planners.getFirst().id().equals(topology.self().id());
   }
 
   /// Plans for made-up drops, in this process.
@@ -85,9 +98,7 @@ final class WarmUp implements AutoCloseable {
 
   /// Plans for the real drops, which takes every node through its part. Nothing is published.
   private void runDry() {
-    for (double seconds : new double[] {0, SEARCH_SECONDS}) {
-      answer(cluster.get(), Question.of(USUAL_SITES, seconds).withThreads(THREADS));
-    }
+    answer(cluster.get(), Question.of(USUAL_SITES, 0));
   }
 
   private static Outcome answer(Drops drops, Question question) {
