@@ -33,3 +33,8 @@ forwarder waits, asks the other replicas every 300 ms whether one of them now le
 **Ids for files.** `depot ingest` names a batch by its file's name, its place in the file and its first 16 drops. Tomorrow's `17.csv` is then new, and
 today's again is not. We first named it by all its drops, and a file that had been appended to then had its last batch counted again in silence; now that
 is a conflict, unless the batch had fewer than 16 rows. Correcting a bad row would shift every later batch, so all files are checked before any is sent.
+
+`--rejects` changed that again. Someone who corrects a rejected row in place shifts every later batch; each then began with other drops, so got a new id
+and was counted twice. A partition column also makes batches of one or two drops, which two nights could share. So a batch is now named by the
+*file's* first 16 drops and its number in the file, and every shifted batch conflicts (`FormatsIT`). An edit that adds a batch at the end can still get that
+one saved before the conflicts stop the command. Pipes are copied to disk, so that they too are checked before anything is sent.

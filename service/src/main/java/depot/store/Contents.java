@@ -108,6 +108,9 @@ final class Contents {
   }
 
   private Saving upload(Part part, Points drops) throws IOException {
+    if (uploads.isCutOtherwise(part)) {
+      uploads.forget(part.batch().id());
+    }
     if (!uploads.has(part)) {
       try (RunWriter writer = writer(part.fileName())) {
         Segment.write(drops, writer);

@@ -19,6 +19,11 @@ final class Uploads {
     return runs.containsKey(part);
   }
 
+  /// Whether the same batch is here in another number of parts, which would not fit with this one.
+  boolean isCutOtherwise(Part part) {
+    return runs.keySet().stream().anyMatch(other -> other.batch().equals(part.batch()) && other.count() != part.count());
+  }
+
   void add(Part part, Run run) throws IOException {
     if (runs.size() == MOST_PARTS) {
       forget(runs.firstEntry().getKey().batch().id());

@@ -50,7 +50,8 @@ class FormatsTest {
           arrow-indexed.parquet       |
           decimal-and-text.parquet    |
           duckdb-geometry.parquet     |
-          geo-wkb.parquet             |
+          geometry-type.parquet       |
+      geo-wkb.parquet             |
           geo-native.parquet          |
           geo-unknown.parquet         | lon=geometry.x,lat=geometry.y
           nested.parquet              | lat=pickup.north,longitude=pickup.east
@@ -88,7 +89,7 @@ class FormatsTest {
           geo-unknown.parquet   | --columns=                       | 'geometry' is not known to be in degrees
           boolean.parquet       | --columns=                       | 'lat' is not of a type for numbers
           duckdb-brotli.parquet | --columns=                       | compressed with BROTLI
-          nested.parquet        | --columns=                       | 'pickup.north,pickup.east' names neither
+          nested.parquet        | --columns=                       | 'pickup.north,pickup.east,seen,due' names neither
           drops.csv             | --columns=lat=north,lon=east     | drops.csv:1: the header 'note,Longitude,Latitude,region' has no column 'north'
           drops.csv             | --columns=lat=note,lon=note      | 'note' is given two uses
           drops.csv             | --columns=lat=a,y=b              | not for 'lat,y'

@@ -31,7 +31,7 @@ final class ParquetPages {
     require(
         UTF_8.decode(tail).toString().equals("PAR1") && length >= 0 && length <= end,
         "it does not end with a plain footer");
-    ThriftSizes.checked(file.readRange(end - length, length));
+    ThriftSizes.checked("footer", file.readRange(end - length, length));
   }
 
   /// @param rows of the chunk's row group; the column has one value in each
@@ -48,7 +48,7 @@ final class ParquetPages {
     var found = new ArrayList<PageLocation>();
     while (values < rows) {
       int start = pages.position();
-      var thrift = new ThriftCompactReader(ThriftSizes.checked(pages));
+      var thrift = new ThriftCompactReader(ThriftSizes.checked("page", pages));
       PageHeader page = PageHeaderReader.read(thrift);
       pages.position(pages.position() + thrift.getBytesRead());
       require(page.compressedPageSize() <= pages.remaining(), "a page overruns its column");
@@ -72,7 +72,7 @@ final class ParquetPages {
     if (chunk.offsetIndexOffset() != null) {
       var index =
           new ThriftCompactReader(
-              ThriftSizes.checked(
+              ThriftSizes.checked("index", 
                   file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
       require(
           OffsetIndexReader.read(index).pageLocations().equals(found),

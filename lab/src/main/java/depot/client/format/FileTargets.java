@@ -80,7 +80,7 @@ public final class FileTargets {
             "duckdb-snappy",
             "duckdb-zstd",
             "duckdb-gzip",
-            "duckdb-geometry",
+            "duckdb-geometry", "geometry-type",
             "arrow-groups",
             "arrow-indexed",
             "decimal-and-text",
