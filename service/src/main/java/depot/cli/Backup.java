@@ -1,5 +1,6 @@
 package depot.cli;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -50,7 +51,8 @@ record Backup(String space, List<Part> partitions) {
   static Backup read(Path directory) throws IOException {
     Path file = directory.resolve(NAME);
     try {
-      return JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class);
+      return Optional.ofNullable(JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class))
+.orElseThrow(() -> new IllegalArgumentException(file + " is damaged: it is null"));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + " is damaged: " + e.getOriginalMessage(), e);
     }

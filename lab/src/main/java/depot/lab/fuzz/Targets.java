@@ -1,5 +1,6 @@
 package depot.lab.fuzz;
 
+import depot.cli.OperatorTargets;
 import depot.client.format.FileTargets;
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.catalog.CatalogTargets;
@@ -21,6 +22,7 @@ final class Targets {
   static List<Target> all() {
     return Stream.of(
             DocumentTargets.all(),
+            OperatorTargets.all(),
             FileTargets.all(),
             BatchTargets.all(),
             SegmentTargets.all(),
