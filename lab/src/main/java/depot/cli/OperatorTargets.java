@@ -1,17 +1,17 @@
 package depot.cli;
 
-import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.List;
-import java.nio.file.Path;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Scratch;
 import depot.lab.fuzz.Target;
 import depot.lab.fuzz.Wholeness;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Fuzzing of the files that operators keep.
 public final class OperatorTargets {
@@ -19,9 +19,19 @@ public final class OperatorTargets {
 
   public static List<Target> all() {
     return List.of(
-        new Target("backup", IllegalArgumentException.class, OperatorTargets::backup,
-            () -> List.of(JsonMapper.shared().writeValueAsBytes(new Backup("geo", List.of(new Backup.Part(0, 2, 40, "00")))))),
-        new Target("config", ParameterException.class, OperatorTargets::config,
+        new Target(
+            "backup",
+            IllegalArgumentException.class,
+            OperatorTargets::backup,
+            () ->
+                List.of(
+                    JsonMapper.shared()
+                        .writeValueAsBytes(
+                            new Backup("geo", List.of(new Backup.Part(0, 2, 40, "00")))))),
+        new Target(
+            "config",
+            ParameterException.class,
+            OperatorTargets::config,
             () -> Samples.texts("# A node.\nport = 7400\r\n\ndir=/var/lib/depot\n")));
   }
 
@@ -40,8 +50,8 @@ public final class OperatorTargets {
             .addOption(OptionSpec.builder("--port").type(int.class).build())
             .defaultValueProvider(new ConfigFile());
     try (var scratch = Scratch.open()) {
-      new CommandLine(command).parseArgs(ConfigFile.OPTION, scratch.write("config", lines).toString());
+      new CommandLine(command)
+          .parseArgs(ConfigFile.OPTION, scratch.write("config", lines).toString());
     }
   }
 }
-

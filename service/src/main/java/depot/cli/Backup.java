@@ -1,6 +1,5 @@
 package depot.cli;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -19,6 +18,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -51,8 +51,9 @@ record Backup(String space, List<Part> partitions) {
   static Backup read(Path directory) throws IOException {
     Path file = directory.resolve(NAME);
     try {
-      return Optional.ofNullable(JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class))
-.orElseThrow(() -> new IllegalArgumentException(file + " is damaged: it is null"));
+      return Optional.ofNullable(
+              JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class))
+          .orElseThrow(() -> new IllegalArgumentException(file + " is damaged: it is null"));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + " is damaged: " + e.getOriginalMessage(), e);
     }

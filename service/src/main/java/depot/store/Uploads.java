@@ -21,7 +21,8 @@ final class Uploads {
 
   /// Whether the same batch is here in another number of parts, which would not fit with this one.
   boolean isCutOtherwise(Part part) {
-    return runs.keySet().stream().anyMatch(other -> other.batch().equals(part.batch()) && other.count() != part.count());
+    return runs.keySet().stream()
+        .anyMatch(other -> other.batch().equals(part.batch()) && other.count() != part.count());
   }
 
   void add(Part part, Run run) throws IOException {

@@ -42,20 +42,20 @@ class FormatsTest {
       delimiter = '|',
       textBlock =
           """
-          duckdb-uncompressed.parquet |
-          duckdb-snappy.parquet       |
-          duckdb-zstd.parquet         |
-          duckdb-gzip.parquet         |
-          arrow-groups.parquet        |
-          arrow-indexed.parquet       |
-          decimal-and-text.parquet    |
-          duckdb-geometry.parquet     |
-          geometry-type.parquet       |
-      geo-wkb.parquet             |
-          geo-native.parquet          |
-          geo-unknown.parquet         | lon=geometry.x,lat=geometry.y
-          nested.parquet              | lat=pickup.north,longitude=pickup.east
-          drops.csv                   | lat=latitude,lon=Longitude
+              duckdb-uncompressed.parquet |
+              duckdb-snappy.parquet       |
+              duckdb-zstd.parquet         |
+              duckdb-gzip.parquet         |
+              arrow-groups.parquet        |
+              arrow-indexed.parquet       |
+              decimal-and-text.parquet    |
+              duckdb-geometry.parquet     |
+              geometry-type.parquet       |
+          geo-wkb.parquet             |
+              geo-native.parquet          |
+              geo-unknown.parquet         | lon=geometry.x,lat=geometry.y
+              nested.parquet              | lat=pickup.north,longitude=pickup.east
+              drops.csv                   | lat=latitude,lon=Longitude
           """)
   void everyFormatGivesTheSameDrops(String name, @Nullable String columns) throws IOException {
     String option = "--columns=" + Objects.requireNonNullElse(columns, "");

@@ -72,8 +72,8 @@ final class ParquetPages {
     if (chunk.offsetIndexOffset() != null) {
       var index =
           new ThriftCompactReader(
-              ThriftSizes.checked("index", 
-                  file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
+              ThriftSizes.checked(
+                  "index", file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
       require(
           OffsetIndexReader.read(index).pageLocations().equals(found),
           "an index disagrees with its column's pages");

@@ -1,10 +1,11 @@
 package depot.client.format;
 
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
+
 /// Walks Parquet's metadata, in Thrift's compact encoding, to see that every list and string is as
 /// long as it says. Hardwood makes room for what they claim before it looks.
 ///
@@ -31,7 +32,8 @@ final class ThriftSizes {
           "index.1", STRUCT); // where pages are
 
   /// A column's logical type, and the units of a time and of a timestamp.
-  private static final Set<String> UNIONS = Set.of("footer.2.10", "footer.2.10.7.2", "footer.2.10.8.2");
+  private static final Set<String> UNIONS =
+      Set.of("footer.2.10", "footer.2.10.7.2", "footer.2.10.8.2");
 
   private final ByteBuffer bytes;
 
@@ -114,4 +116,3 @@ final class ThriftSizes {
     }
   }
 }
-
