@@ -1,7 +1,7 @@
 # One structure for storage, index and net
 
 **Problem.** A partition must keep drops without loss in at most 8 bytes each, give a net at any scale, find the
-worst-served drops without a scan, and notice damage. The design listed a store, a bounding-box index and a net, each kept up
+worst-served drops without a scan, and notice damage. Our first design listed a store, a bounding-box index and a net, each kept up
 to date as batches apply: three things to keep in step at every version.
 
 **Options, weighed on paper.**

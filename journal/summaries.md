@@ -1,6 +1,6 @@
 # Which summary
 
-**Problem.** The brief suggests an r-net, by greedy farthest-point or by parametric pruning, and warns of
+**Problem.** The literature suggests an r-net, by greedy farthest-point or by parametric pruning, and warns of
 two failures: summaries that overflow a coordinator, and error that drifts in a deep tree.
 
 **Options.** We built all three. Each keeps real drops under a hard budget, and carries its own error.
@@ -45,7 +45,7 @@ small: a planner over files merges on every thread at once, and holds a pair of 
 **Agreeing on the scale.** Asked only for a budget, each regional partition fills all of it at its own fine scale.
 `Nets` asks for 256 cells first, measures how fast cells multiply from level to level, and then names the level.
 
-**No provenance in nets.** The design had each row remember its partition, so that rows could be dropped with a
+**No provenance in nets.** Our first design had each row remember its partition, so that rows could be dropped with a
 partition. But versions only grow, so that matters only when a partial plan loses a partition in mid-flight. Then the planner
 holds a roll call of its rows among the partitions that remain (`Draft.movedTo`). Nets are a fifth smaller, and an
 earlier plan needs no hidden column to serve as a warm start.

@@ -98,6 +98,9 @@ final class Proceedings {
   private Outcome attempt(Cut cut, Issue first, double pinSeconds) {
     try {
       if (cut.inArea().drops() == 0) {
+        if (!cut.missing().isEmpty()) {
+          return unavailable(cut.missing());
+        }
         return new Outcome.Unanswerable(
             "within and exclude leave out all %s drops; a GeoJSON position is [longitude, latitude]"
                 .formatted(cut.coverage().drops()));

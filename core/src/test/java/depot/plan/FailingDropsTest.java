@@ -26,10 +26,15 @@ import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The planner against drops that grow, vanish and lie, on a clock that moves only while it waits.
 class FailingDropsTest {
   private static final Space SPACE = Space.EUCLIDEAN_2;
+
+  /// Any seconds at all make the planner pin a final cut, though these leave no time to search.
+  private static final double AN_INSTANT = 1e-9;
 
   private final List<Points> batches = new ArrayList<>(List.of(cloud(0), cloud(100), cloud(200)));
   private final SortedSet<Integer> unpinned = new TreeSet<>();
@@ -40,15 +45,14 @@ class FailingDropsTest {
   private long summaryBytes;
   private Set<Integer> longAbsent = Set.of();
   private boolean doubled;
-
-  /// Any at all make the planner pin a final cut, though its deadline leaves no time to search.
-  private double seconds = 1e-9;
-
+  private double seconds = AN_INSTANT;
   private int pins;
   private long nanos;
 
-  @Test
-  void aMissingPartitionIsRefusedByNameAfterTenSeconds() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aMissingPartitionIsRefusedByNameAfterTenSeconds(double asked) {
+    seconds = asked;
     unpinned.add(1);
     assertThat(ask(false, null))
         .isInstanceOfSatisfying(
@@ -56,8 +60,10 @@ class FailingDropsTest {
     assertThat(nanos / 1e9).isBetween(10.0, 10.1);
   }
 
-  @Test
-  void aPartitionThatPinsButNeverAnswersIsMissingToo() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aPartitionThatPinsButNeverAnswersIsMissingToo(double asked) {
+    seconds = asked;
     silent.add(2);
     assertThat(ask(false, null))
         .isInstanceOfSatisfying(
@@ -159,8 +165,10 @@ class FailingDropsTest {
     assertThat(nanos / 1e9).isBetween(10.0, 10.1);
   }
 
-  @Test
-  void aPartialPlanHardlyWaitsForAPartitionThatIsLongGoneButWaitsForAnother() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aPartialPlanHardlyWaitsForAPartitionThatIsLongGoneButWaitsForAnother(double asked) {
+    seconds = asked;
     longAbsent = Set.of(1);
     assertThat(issued(ask(true, null)).complete()).isTrue();
     unpinned.add(1);
@@ -171,14 +179,18 @@ class FailingDropsTest {
     assertThat(nanos / 1e9).isGreaterThan(5);
   }
 
-  @Test
-  void aSummaryCountedTwiceNeverBecomesAPlan() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aSummaryCountedTwiceNeverBecomesAPlan(double asked) {
+    seconds = asked;
     doubled = true;
     assertThatThrownBy(() -> ask(false, null)).hasMessageContaining("covered twice");
   }
 
-  @Test
-  void aWarmPlanLeavesItsSitesWhereTheyWere() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aWarmPlanLeavesItsSitesWhereTheyWere(double asked) {
+    seconds = asked;
     Plan first = issued(ask(false, null));
     batches.add(batches.getFirst());
     Plan second = issued(ask(false, first));
@@ -186,8 +198,10 @@ class FailingDropsTest {
     assertThat(requireNonNull(second.movement()).farthestDistance()).isZero();
   }
 
-  @Test
-  void aLaterPlanFetchesOnlyTheNewCellsAndNoneFromAMissingPartition() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aLaterPlanFetchesOnlyTheNewCellsAndNoneFromAMissingPartition(double asked) {
+    seconds = asked;
     ask(false, null);
     long cold = summaryBytes;
     batches.add(Points.of(SPACE, -500, 3));
@@ -196,6 +210,34 @@ class FailingDropsTest {
     assertExact(later, all());
     unpinned.add(0);
     assertExact(issued(ask(true, null)), batches.get(1).concat(batches.get(2)));
+  }
+
+  @Test
+  void aFirstPlanThatLosesAPartitionWhileItWaitsTakesNoRowsOrSitesFromIt() {
+    seconds = 0;
+    publisher =
+        patience -> {
+          nanos += unpinned.add(0) ? 6_000_000_000L : 0;
+          return Publisher.ALONE.awaitTurn(patience);
+        };
+    Plan plan = issued(ask(true, null));
+    Points left = batches.get(1).concat(batches.get(2));
+    assertThat(plan.missing()).containsExactly(0);
+    assertExact(plan, left);
+    assertThat(Shapes.radius(plan.sites(), left)).isZero();
+  }
+
+  @Test
+  void anAreaWhoseDropsAreAllMissingIsNotCalledEmpty() {
+    var aroundPartitionOne = Points.of(SPACE, 90, 90, 160, 90, 160, 160, 90, 160, 90, 90);
+    var scope = new Scope(List.of(), List.of(new Polygon(List.of(aroundPartitionOne))), List.of());
+    var question = new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, true, false, false, 2, null, null, 0, scope);
+    unpinned.add(1);
+    assertThat(ask(question, null))
+        .isInstanceOfSatisfying(
+            Outcome.Unavailable.class, refusal -> assertThat(refusal.missing()).containsExactly(1));
+    unpinned.clear();
+    assertExact(issued(ask(question, null)), batches.get(1));
   }
 
   @Test

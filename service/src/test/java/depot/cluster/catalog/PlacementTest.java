@@ -82,7 +82,7 @@ class PlacementTest {
                     .forEach(moves::add));
 
     assertThat(new Loads(after).held("n5")).isEqualTo(30);
-    assertThat(moves).hasSizeBetween(30, 33);
+    assertThat(moves).hasSize(30);
     assertThat(spread(after, new Loads(after)::led)).isLessThanOrEqualTo(2);
   }
 

@@ -28,7 +28,7 @@ class RepairIT {
 
   @Test
   void aDeadNodeIsReplacedStandsDownOnItsReturnAndCanBeRemoved() throws IOException {
-    try (var cluster = TestCluster.up(directory, 5, PARTITIONS, "--", "--repair-after", "8")) {
+    try (var cluster = TestCluster.up(directory, 5, PARTITIONS, "--", "--repair-after", "5")) {
       var deliveries = new Deliveries(cluster, PARTITIONS);
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
@@ -36,7 +36,7 @@ class RepairIT {
       // It is a seed, and holds the catalog, which no other machine can take from it.
       cluster.kill("node-00");
       deliveries.saveRound();
-      cluster.awaitStatus(status -> assertThreeCopiesWithout("node-00", status));
+      cluster.awaitStatus(status -> assertThreeCopiesWithout("node-00", 4, status));
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
@@ -55,7 +55,7 @@ class RepairIT {
           status -> assertThat(status.catalog().replicas()).hasSize(5).allMatch(Copy::caughtUp));
 
       succeed("admin", "remove", "node-01", "--url", cluster.url().toString());
-      cluster.awaitStatus(status -> assertThreeCopiesWithout("node-01", status));
+      cluster.awaitStatus(status -> assertThreeCopiesWithout("node-01", 4, status));
       await()
           .atMost(TestCluster.PATIENCE)
           .until(() -> cluster.send("node-01", "GET", "/readyz", "").body().contains("removed"));
@@ -95,7 +95,7 @@ class RepairIT {
       deliveries.saveRound();
 
       cluster.upAgain("--nodes", "4");
-      cluster.awaitStatus(status -> assertThreeCopiesWithout("node-02", status));
+      cluster.awaitStatus(status -> assertThreeCopiesWithout("node-02", 3, status));
       deliveries.assertNothingIsLost();
     }
   }
@@ -118,15 +118,13 @@ class RepairIT {
     }
   }
 
-  private static void assertThreeCopiesWithout(String node, ClusterStatus status) {
+  private static void assertThreeCopiesWithout(String node, int catalogMembers, ClusterStatus status) {
     assertThat(status.partitions()).allSatisfy(group -> assertThat(group.replicas()).hasSize(3));
+    assertThat(status.catalog().replicas()).hasSize(catalogMembers);
     assertThat(Stream.concat(Stream.of(status.catalog()), status.partitions().stream()))
         .allSatisfy(group -> {
           assertThat(group.state()).isEqualTo("healthy");
-          assertThat(group.replicas())
-              .extracting(Copy::node)
-              .hasSizeGreaterThan(2)
-              .doesNotContain(node);
+          assertThat(group.replicas()).extracting(Copy::node).doesNotContain(node);
         });
   }
 }

@@ -45,6 +45,7 @@ class RequestsTest {
   private final List<Requests> nodes = new ArrayList<>();
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
   private volatile boolean ended;
+  private volatile long skippedNanos;
 
   @BeforeEach
   void start() throws IOException {
@@ -57,7 +58,7 @@ class RequestsTest {
           new Archive(topology, wire, catalog, suspects, directory.resolve(member.id()), 0);
       nodes.add(
           new Requests(
-              topology, wire, suspects, archive, System::nanoTime, InstantSource.system()));
+              topology, wire, suspects, archive, () -> System.nanoTime() + skippedNanos, InstantSource.system()));
       if (member.has(Role.PLANNER)) {
         desks.add(
             new Desk(member.id(), new Capacity(16, 0), workOn(member.id()), System::nanoTime));
@@ -73,12 +74,14 @@ class RequestsTest {
   }
 
   @Test
-  void aPlannerThatPausesOrDiesIsReplaced() throws Exception {
+  void aPlannerThatPausesOrDiesIsReplacedAndTheClockRunsOn() throws Exception {
     var answer = new FutureTask<>(() -> nodes.get(4).answer("a", NIGHTLY));
     Thread.startVirtualThread(answer);
     job("a on n0");
+    skippedNanos = 100_000_000_000L;
     network.paused.add("n0");
-    job("a on n1");
+    // A successor gets back 3.5 of the 100 seconds, and no more.
+    assertThat(job("a on n1").deadline().secondsLeft()).isLessThan(503.5);
     network.dead.add("n1");
     job("a on n2").outcome().complete(PUBLISHED);
 

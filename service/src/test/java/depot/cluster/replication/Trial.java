@@ -16,14 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,6 +41,7 @@ final class Trial implements AutoCloseable {
   private final Map<String, Node> nodes = new TreeMap<>();
   private final Map<List<String>, Link> links = new HashMap<>();
   private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
+  private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
   private final AtomicInteger serial = new AtomicInteger();
 
   final class Node {
@@ -235,6 +235,7 @@ final class Trial implements AutoCloseable {
       byte[] command = (line + " " + "x".repeat(paddingBytes)).getBytes(UTF_8);
       request(replica -> replica.submit(command, Duration.ofSeconds(2)));
       acknowledged.add(line);
+      byWriter.computeIfAbsent(Thread.currentThread(), _ -> new ArrayList<>()).add(line);
     }
   }
 
@@ -246,14 +247,16 @@ final class Trial implements AutoCloseable {
     request(replica -> replica.changeMembers(peers(List.of(members)), Duration.ofSeconds(5)));
   }
 
-  /// The group takes a write, and then these nodes all hold the same, acknowledged lines included.
+  /// The group takes a write, and then these nodes all hold the same, with every writer's acknowledged
+  /// lines in that writer's order.
   void assertNothingLost(List<Node> members) {
     write(1);
     String last = acknowledged.getLast();
     for (Node node : members) {
       eventually(() -> node.phase().running() && node.diary.lines().contains(last));
-      Set<String> held = new HashSet<>(node.diary.lines());
-      assertThat(acknowledged).as("lines lost on " + node.id()).allMatch(held::contains);
+      for (List<String> written : byWriter.values()) {
+        assertThat(node.diary.lines()).as(node.id()).containsSubsequence(written);
+      }
     }
     eventually(() -> members.stream().map(node -> node.diary.lines()).distinct().count() == 1);
   }

@@ -96,9 +96,6 @@ final class Sightings {
 
   private void checkNew(Exchange exchange, JsonNode question) {
     SeenPlan plan = plans.get(exchange);
-    if (exchange.status() == 422 && question.path("oneRound").asBoolean(false)) {
-      return;
-    }
     if (plan == null) {
       report.accept(
           NEVER_WRONG.broken("%s refused %s: %s", exchange, question, exchange.response()));
