@@ -231,7 +231,9 @@ class FailingDropsTest {
   void anAreaWhoseDropsAreAllMissingIsNotCalledEmpty() {
     var aroundPartitionOne = Points.of(SPACE, 90, 90, 160, 90, 160, 160, 90, 160, 90, 90);
     var scope = new Scope(List.of(), List.of(new Polygon(List.of(aroundPartitionOne))), List.of());
-    var question = new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, true, false, false, 2, null, null, 0, scope);
+    var question =
+        new Question(
+            9, seconds, 1, 0.1, Siting.AT_DROPS, true, false, false, 2, null, null, 0, scope);
     unpinned.add(1);
     assertThat(ask(question, null))
         .isInstanceOfSatisfying(

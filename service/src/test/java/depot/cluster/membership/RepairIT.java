@@ -118,7 +118,8 @@ class RepairIT {
     }
   }
 
-  private static void assertThreeCopiesWithout(String node, int catalogMembers, ClusterStatus status) {
+  private static void assertThreeCopiesWithout(
+      String node, int catalogMembers, ClusterStatus status) {
     assertThat(status.partitions()).allSatisfy(group -> assertThat(group.replicas()).hasSize(3));
     assertThat(status.catalog().replicas()).hasSize(catalogMembers);
     assertThat(Stream.concat(Stream.of(status.catalog()), status.partitions().stream()))

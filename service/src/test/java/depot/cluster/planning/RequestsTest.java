@@ -58,7 +58,12 @@ class RequestsTest {
           new Archive(topology, wire, catalog, suspects, directory.resolve(member.id()), 0);
       nodes.add(
           new Requests(
-              topology, wire, suspects, archive, () -> System.nanoTime() + skippedNanos, InstantSource.system()));
+              topology,
+              wire,
+              suspects,
+              archive,
+              () -> System.nanoTime() + skippedNanos,
+              InstantSource.system()));
       if (member.has(Role.PLANNER)) {
         desks.add(
             new Desk(member.id(), new Capacity(16, 0), workOn(member.id()), System::nanoTime));

@@ -247,8 +247,8 @@ final class Trial implements AutoCloseable {
     request(replica -> replica.changeMembers(peers(List.of(members)), Duration.ofSeconds(5)));
   }
 
-  /// The group takes a write, and then these nodes all hold the same, with every writer's acknowledged
-  /// lines in that writer's order.
+  /// The group takes a write, and then these nodes all hold the same, with every writer's
+  /// acknowledged lines in that writer's order.
   void assertNothingLost(List<Node> members) {
     write(1);
     String last = acknowledged.getLast();
