@@ -37,6 +37,9 @@ final class ClusterOptions {
 
   /// Never from the command line, which every user of the machine can read.
   static Optional<String> secret(@Nullable Path file, String variable) throws IOException {
+    if (file != null && Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory, not a file with a token");
+    }
     return file != null
         ? Optional.of(Files.readString(file).strip())
         : Optional.ofNullable(System.getenv(variable)).filter(value -> !value.isEmpty());

@@ -59,6 +59,7 @@ class NodeOptionsTest {
     Run.depot("node", "--config", directory.resolve("absent")).complains("absent", "no such file");
     node("prot = 1").complains("depot.conf", "line 3", "unknown setting 'prot'");
     node("port = 1\nport = 2").complains("line 4 repeats 'port'");
+    node("secret-file = " + directory).complains(directory + " is a directory");
     node("port = many").complains("--port", "many");
     node(NIGHTLY).complains("go together");
     node(NIGHTLY + "nightly-at = 02:00").complains("'02:00' is not a time and a zone");
