@@ -119,9 +119,12 @@ final class Hosting {
         "{} now lives on {}: standing down", LocalReplicas.name(group.group()), group.replicas());
     // A newer map may have given the group back meanwhile.
     hostedEpoch = 0;
-    replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));
-    if (group.group() != Assignment.CATALOG) {
-      tenant.release(group.group());
+    try {
+      replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));
+    } finally {
+      if (group.group() != Assignment.CATALOG) {
+        tenant.release(group.group());
+      }
     }
   }
 }

@@ -40,9 +40,14 @@ public final class LocalReplicas {
     return replica;
   }
 
+  /// The replica stops even if its files can't be retired, as on a full disk. It is forgotten
+  /// either way, so that it can be hosted again.
   void discard(int group, List<Peer> successors) throws IOException {
-    replication.discard(name(group), successors);
-    replicas.remove(group);
+    try {
+      replication.discard(name(group), successors);
+    } finally {
+      replicas.remove(group);
+    }
   }
 
   /// The groups on this disk, running or not.

@@ -3,14 +3,27 @@ package depot.lab.faults.nemesis;
 import depot.lab.faults.rig.Machine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /// Schedules in which every machine loses power at once, under writes.
 final class Blackouts {
   private Blackouts() {}
 
+  /// Right after an acknowledgment, and nothing survives that was not synced.
   static void blackout(Scene scene) throws IOException, InterruptedException {
     scene.tally().inject("blackout", "");
-    strike(scene);
+    List<Machine> all = scene.rig().machines();
+    all.forEach(machine -> machine.dials().delaySyncs(Duration.ofMillis(500)));
+    scene.waitSeconds(1, 2);
+    scene
+        .load()
+        .write(scene.random().nextInt(scene.status().partitionCount()), 5, Duration.ofSeconds(5));
+    Machine.pauseTogether(all);
+    for (Machine machine : all) {
+      machine.kill();
+      machine.disk().loseAllUnsynced();
+      machine.dials().syncAsUsual();
+    }
     restartInAnyOrder(scene);
   }
 

@@ -1,0 +1,143 @@
+# The fault suite
+
+[docs/fault-suite.md](../docs/fault-suite.md) says what it does. This is why, and what it found.
+
+## Mechanisms
+
+The suite must run in `./check`, for an ordinary user on a fresh machine. That decided most choices; the losers were
+reasoned about, not built.
+
+| Need | Chosen | Not chosen |
+|---|---|---|
+| Loss of unsynced writes | A preloaded library that notes how to undo each write, until its sync | FUSE and device-mapper need privileges. Copying a file at each sync costs its whole size, for every append. Patching the JDK's file classes ties the suite to their internals |
+| Cuts, delay, loss | The same library sends `connect` through a relay for each pair and port | Namespaces and nftables are refused to users on some distributions, and our kernel has no netem. They cannot make an old reply arrive late, which exposing stale reads needed |
+| Faults in mid-work | The library freezes the process at the nth write to a matching path | Timing, or watching logs: a merge of test size is over in milliseconds |
+| Planted bugs | Edited copies of classes, before the jar on the class path | An agent does the same at every restart, and reports a stale edit only in a node's log |
+
+The price: the relays never lose a real packet, and the disk is a model. The run on nine machines covers both.
+
+## Bugs found
+
+**1. Replicas diverged, and acknowledged batches were lost** (seed 1103; once in the first 2,049 faults). A new leader replaced
+the uncommitted entries 1716-1728 of the old one. Ratis truncates that log file and renames it to `log_1706-1715`, but never
+syncs it again. A power loss twelve seconds later brought the old entries back. Our reader trusted the content over the name,
+deleted the true `log_1716-1728` as a leftover, and joined `log_1729-…` on. The log looked whole and ended in the right term, so
+the restart gate had nothing to object to; that node then led, and gave used versions to other batches. It took both leaders
+having appended exactly 13 entries, which is less rare than it sounds, as both were sent the same retries. On ext4 a later
+sync would also have saved the truncation; POSIX doesn't promise that, so the model stayed. *Fix:* a closed file's name bounds
+its entries (`LogFile.read`). `replaced-tail` now plays the first half of this on purpose.
+*Wrong guess:* the same seconds held a move, a rollback and a wipe of another replica, and we suspected the gate. Printing the
+three logs side by side settled it.
+
+**2. A member could never be added again** (seed 2408; once in about 4,000 faults). The leader was killed while removing a
+member. Its successor finished the removal but, by a slip of Ratis's, kept that member's appender; adding the member again
+then failed an assertion, for as long as that leader led. *Fix:* a feeder whose follower is no member drops itself
+(`Feeder.leftBehind`).
+
+**3. A restarted node found its port taken** (seeds 1003, 1404). `depot up` chose ports up to 32,000, assuming that outgoing
+connections begin at 32,768. On those machines they began at 16,384. *Fix:* ports below 16,000.
+
+**4. The client waited on a frozen node**: for up to 10 s when following a plan, and it returned to that node after 3 s.
+*Fix:* 3 s, and a silent node is left alone for 10 s. See the figures below.
+
+**5. A stopped replica still counted as hosted** (seed 5406; once in about 9,000 faults). A node's disk filled just as it stood down
+from a group. The replica stopped, its tombstone could not be written, and the exception skipped the bookkeeping. When the map
+gave the group back, the node thought that it was running it, and the move never ended. *Fix:* forget the replica either way
+(`LocalReplicas.discard`).
+
+Bugs 1, 2 and 5 each have a unit test; those of 1 and 2 were seen to fail before the fix.
+
+## Mistakes in the suite
+
+- *Too weak:* it missed a planted stale read in three rounds of `paused-ex-leader`, because Ratis steps down the moment
+  it wakes. `partitioned-ex-leader` now delivers the followers' last replies late, one after the other, and finds it.
+- *Too weak:* it missed a dropped summary, because the planner's own count check turned those plans into 500s, which counted as
+  refusals. A 500 is now a violation, and that sabotage also silences the planner's check, so that ours must find it.
+- *Too weak:* a sync also saved what was written while it ran, and `blackout` let some unsynced writes survive by chance. So the
+  short run once missed the planted early acknowledgment, and after the first repair one run in three on two cores still did. Now a
+  sync covers only what came before it, and `blackout` strikes right after an acknowledgment and spares nothing: six of six
+  single rounds on two cores found it.
+- *Wrong:* it demanded that catalog followers come within 4 entries of the leader's log. Under load both lack the 7 that are
+  in flight. They must now come within 4 of each other, while plans are published. A stuck follower still fails this.
+- One early trial broke the 60 s rule on 16 cores with a load average of 165: leaders kept timing out. Nothing was changed
+  for it. The runs below had machines of their own.
+
+## It can fail
+
+`lab/run sabotage`, four rounds each, on 8 cores. Only the expected promise counts.
+
+| Planted | Schedule | Violations |
+|---|---|---|
+| Guard 1: a restart waits for no peer | `old-copy` | 253 of `SAVED_ONCE` |
+| Guard 2: a leader reads its own state | `partitioned-ex-leader` | 106 of `INCLUDED` or `NEVER_BACK` |
+| Guard 3: a repeated append is answered before its sync | `resent-appends` | 667 of `SAVED_ONCE` |
+| Guard 4: no help for a follower that went back | `stuck-follower` | 1 of `RECOVERS`, which ends the trial |
+| Acknowledgment before the sync | `blackout` | 6 of `SAVED_ONCE` |
+| One merge in 20 drops a summary | `storm` | 63 of `EXACT` |
+| One merge in 20 doubles a summary | `storm` | 7 of `EXACT` |
+
+A second run, at 0b284df with the stricter sync, found the first six again and was stopped during the last.
+
+Guards 3 and 4 are each built twice, and both halves are removed: appends also wait their turn, and a starting replica also
+copies what it lacks. Either half alone should hide the lack of the other; that was not tried.
+
+## Runs
+
+Two clusters on each of five or six 8-core machines, at 30 batches, 1 plan and 6 reads a second each. Trials that were still
+running when a series was stopped are not counted.
+
+| Commit | Trials | Faults | Plans checked | Red trials |
+|---|---|---|---|---|
+| 5981129 | 24 | 2,049 | 3,941 | 3: bugs 1 and 3 |
+| ee41137 | 25 | 1,974 | 4,201 | 1: bug 2 |
+| 83d2c56 | 22 | 1,790 | 3,892 | none |
+| 88683d7 (five trials at e578b2e) | 24 | 1,944 | 4,132 | none |
+| 0b284df, with the stricter sync | 18 | 1,483 | 3,203 | 1: bug 5 |
+
+**No long run has yet included the fix of bug 5.**
+
+A trial's median recovery was mostly 2 to 6 s. In the last series, trials that overloaded their machine (load average 30 to 40 on
+8 cores) had medians up to 16 s, and one recovery took 58.4 s, 25 of them in one plan request that timed out. We did not find out why.
+
+The short run's rounds took 176, 206 and 211 s on two cores, with a worst recovery of 34 s.
+
+### On nine machines
+
+One core and 4 GiB each, 18 partitions, a secret, and `lab/run load` on a tenth for 455 s (commit 77859ed). The faults were
+real: power loss of five single machines (two together, one with its disk wiped) and twice of all nine; four network cuts, one of them
+one-way; a pause; 20% loss with 200 ms of delay; and a seed node destroyed. 45 s after that, every group was healthy with all
+its copies, with no operator; the node was then removed.
+
+57,810 requests, 20,381 batches, 561 plans (13 partial) with their certificates: **no violation**. The final recovery check
+took 36 s, probably because the clients still waited out timeouts on the destroyed machine, which those checks now avoid.
+
+## One machine killed
+
+The targets: no write fails for good, writes stall at most 4 s, and a plan is at most 5 s late. No write failed in any run.
+A frozen node is the harder case, and the truer picture of a dead machine: nobody gets a reset.
+
+**At peak traffic**, 100,000 drops a second in 3,900 batches: six 8-core machines, 24 partitions, 20 million drops to begin with,
+`lab/run traffic` on a seventh, and one plan of 2,000 sites in 10 s after another (commit e578b2e). Write times are of all
+partitions, from when each batch was due. Lateness is of the five plans that were struck; the others were about 0.35 s late. These
+plans were not verified, and the node that was asked for them was never the victim.
+
+| | Batches | Writes: p50 | p99 | worst | Plans late: p50 | worst |
+|---|---|---|---|---|---|---|
+| No fault | 78,432 | 3.7 ms | 8.4 ms | 18 ms | | |
+| Five power cuts | 745,098 | 4.1 ms | 34 ms | 2.55 s | 0.35 s | 0.37 s |
+| Five freezes of 12 s | 588,236 | 4.1 ms | 2.54 s | 2.90 s | 0.40 s | 3.76 s |
+
+**Every node in turn**, planners too: `lab/run failover` with six nodes and the clients on one 8-core machine, 12 partitions, 10
+million drops, 20,000 more a second, and verified plans of 5 s. Write times are of the victim's partitions, for 6 s. With so few
+plans, their p99 is their worst.
+
+| | Deaths | Writes: p50 | p99 | worst | Plans late: p50 | worst |
+|---|---|---|---|---|---|---|
+| Killed | 12 | 9 ms | 2.18 s | 3.62 s | 0.87 s | 2.22 s |
+| Frozen, before the fix of bug 4 | 6 | 7 ms | 2.88 s | **5.88 s** | 3.54 s | **6.50 s** |
+| Frozen, after | 12 | 3 ms | 2.84 s | 2.98 s | 2.23 s | **5.60 s** |
+
+So a kill meets both targets, and a freeze missed the plan's once in twelve, by 0.6 s. We have not traced that one.
+
+At 100,000 drops a second, eight nodes on *one* 8-core machine were overloaded with no fault at all: a plan was refused, naming 21 of
+24 partitions. Pins have no precedence over batches.

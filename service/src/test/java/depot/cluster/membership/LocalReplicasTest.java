@@ -1,0 +1,39 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.Replication;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalReplicasTest {
+  @Test
+  void aReplicaThatStoppedButCouldNotBeRetiredNoLongerCountsAsHosted(@TempDir Path disk)
+      throws IOException {
+    var self = new Peer("a", "127.0.0.1:1");
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Path groups = disk.resolve("groups");
+    try (var replication =
+        Replication.start(new Replication.Settings(self, anyPort, groups, Optional.empty()))) {
+      Files.deleteIfExists(groups);
+      Files.writeString(groups, "a file, in which nothing can be created");
+      var replicas = new LocalReplicas(replication);
+      replicas.host(0, List.of(self), new CatalogState(Map.of(), _ -> {}));
+
+      assertThatIOException().isThrownBy(() -> replicas.discard(0, List.of()));
+
+      assertThat(replicas.get(0)).isEmpty();
+    }
+  }
+}
