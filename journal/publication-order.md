@@ -30,6 +30,8 @@ second publication with the first, which also makes a retried command, and a cli
 the planner and then that node each waited 2 s to find out, and a five-second plan took 9.4 s. The planner now hands over the listing:
 7.5 s. (Single runs on 16 and on 6 nodes, on overloaded cores.)
 
+A plan with no search pins and audits before its turn, and pins again in it only if the chain refuses ([first-plan.md](first-plan.md)).
+
 **The limit.** Turns are serial, and each holds a pin, a tally and a publication. On eight nodes sharing 16 cores that were
 overloaded sixfold, that came to about three plans a second. Fifty one-second what-ifs over 15 s, beside a ten-second plan and 50
 readers, took 7.0 s at the median and 9.3 s at worst; two were refused with 429, and the long plan waited 2.5 s for its turn.
