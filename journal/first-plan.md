@@ -15,7 +15,8 @@ The partition of 48 million drops took 15.9 ms, hardly more than one of 8 millio
 split a partition's audit among threads, as we had meant to.
 
 **What does cost it** is code that has not been compiled, in sixteen JVMs at once. By the threads' own clocks, over ten plans on 30 million drops, a plan
-spent 0.2 s in surveys, about 2.5 s in the threads that carry its 192 pins, and 1.3 s in the compilers. A pin is one entry in a log, but a node that has only taken
+spent 0.2 s in surveys, about 2.5 s in the threads that carry its 192 pins, and 1.3 s in the compilers. Those two are upper bounds, as they include
+heartbeats and the backfill's aftermath; sixty plans later they were about 1.3 and 0.6 s. A pin is one entry in a log, but a node that has only taken
 a backfill has run that path a few hundred times.
 
 **What we changed.**
