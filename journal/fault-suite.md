@@ -76,7 +76,7 @@ Bugs 1, 2 and 5 each have a unit test; those of 1 and 2 were seen to fail before
 | One merge in 20 drops a summary | `storm` | 63 of `EXACT` |
 | One merge in 20 doubles a summary | `storm` | 7 of `EXACT` |
 
-A second run, at 0b284df with the stricter sync, found the first six again and was stopped during the last.
+A second run, at 0b284df with the stricter sync, found the first six again and was stopped during the last, which was then found alone.
 
 Guards 3 and 4 are each built twice, and both halves are removed: appends also wait their turn, and a starting replica also
 copies what it lacks. Either half alone should hide the lack of the other; that was not tried.
@@ -94,7 +94,8 @@ running when a series was stopped are not counted.
 | 88683d7 (five trials at e578b2e) | 24 | 1,944 | 4,132 | none |
 | 0b284df, with the stricter sync | 18 | 1,483 | 3,203 | 1: bug 5 |
 
-**No long run has yet included the fix of bug 5.**
+**No long run has yet included the fix of bug 5.** Its seed alone passed afterwards (97 faults, 223 plans), which says little: a seed
+does not repeat the timing. All these series excused a 422 to a one-round plan, which the checker no longer does.
 
 A trial's median recovery was mostly 2 to 6 s. In the last series, trials that overloaded their machine (load average 30 to 40 on
 8 cores) had medians up to 16 s, and one recovery took 58.4 s, 25 of them in one plan request that timed out. We did not find out why.
