@@ -12,7 +12,7 @@ reasoned about, not built.
 | Loss of unsynced writes | A preloaded library that notes how to undo each write, until its sync | FUSE and device-mapper need privileges. Copying a file at each sync costs its whole size, for every append. Patching the JDK's file classes ties the suite to their internals |
 | Cuts, delay, loss | The same library sends `connect` through a relay for each pair and port | Namespaces and nftables are refused to users on some distributions, and our kernel has no netem. They cannot make an old reply arrive late, which exposing stale reads needed |
 | Faults in mid-work | The library freezes the process at the nth write to a matching path | Timing, or watching logs: a merge of test size is over in milliseconds |
-| Planted bugs | Edited copies of classes, before the jar on the class path | An agent does the same at every restart, and reports a stale edit only in a node's log |
+| Planted bugs | Edited copies of classes, before the jar on the class path | A Java agent does the same at every restart, and reports a stale edit only in a node's log |
 
 The price: the relays never lose a real packet, and the disk is a model. The run on nine machines covers both.
 
