@@ -45,7 +45,7 @@ After a day's drops (1/300 more), from a fresh ten-second plan of 35.92 km, whic
 With other seeds and earlier versions, one second ended up to 0.8% above the fresh plan, so "as good as a fresh ten" holds only roughly.
 A new drop far outside the old ones leaves a single stubborn hole, and only one thread can work on it.
 Eight in a hundred sites may move for each second allowed. The last row shows the price of that rule: most sites move
-for 0.2%. A rule that makes moves pay for themselves in radius would serve planners better.
+for 0.2%. Now moves must also pay for themselves: see `warm-plans.md`.
 
 **What failed.** On a cluster, a warm start from a plan that no search had touched stayed timid, and reached 37.4 km in ten
 seconds. Now sites are let go as soon as an audit shows them beaten by half a percent: from farthest-first's sites, with

@@ -20,6 +20,9 @@ final class Inquiry implements Approach {
   private static final double MENDING_SHARE = 0.05;
   private static final double MOST_MENDING_SECONDS = 1;
 
+  /// A warm start with less time than this would spend most of it on bringing nets up to date.
+  private static final double BRIEF_SECONDS = 3;
+
   /// A slower pin waited for an election or for cold code, which the next will not.
   private static final double USUAL_PIN_SECONDS = 0.1;
 
@@ -72,7 +75,8 @@ final class Inquiry implements Approach {
     if (deadline.passed()) {
       return;
     }
-    Nets nets = nets(cut);
+    boolean brief = start.seasoned() && deadline.secondsLeft() < BRIEF_SECONDS;
+    Nets nets = brief ? nets(cut).asRemembered() : nets(cut);
     // A rehearsal of the final audit tells how much time to leave for it.
     Verdict tally = cut.tally(start.network());
     double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);

@@ -33,6 +33,7 @@ public final class Nets implements Sampler {
   private final Space space;
   private final NetMemory memory;
   private final int mostCells;
+  private final double toleratedGrowth;
   private final NavigableMap<Integer, Known> known;
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
   private final ReentrantLock deepening = new ReentrantLock();
@@ -43,11 +44,22 @@ public final class Nets implements Sampler {
   }
 
   Nets(Cut cut, NetMemory memory, int mostCells) {
+    this(cut, memory, mostCells, NEGLIGIBLE_GROWTH);
+  }
+
+  private Nets(Cut cut, NetMemory memory, int mostCells, double toleratedGrowth) {
     this.cut = cut;
+    this.toleratedGrowth = toleratedGrowth;
     this.space = cut.drops().space();
     this.memory = memory;
     this.mostCells = mostCells;
     this.known = new ConcurrentSkipListMap<>(memory.within(cut.coverage()));
+  }
+
+  /// For a search that has no time to wait: what is remembered serves as it is, whatever it lacks.
+  /// Finding even a day's new cells takes a walk of every partition.
+  Nets asRemembered() {
+    return new Nets(cut, memory, mostCells, Double.POSITIVE_INFINITY);
   }
 
   @Override
@@ -74,7 +86,7 @@ public final class Nets implements Sampler {
             ? source.net()
             : source.net().coarsened(level, NetSurvey.MOST_CELLS);
     Coverage coverage = source.coverage();
-    double tolerated = net.exhaustive() ? 0 : NEGLIGIBLE_GROWTH * coverage.drops();
+    double tolerated = net.exhaustive() ? 0 : toleratedGrowth * coverage.drops();
     if (cut.coverage().drops() - coverage.drops() > tolerated) {
       var growth = new SlicedNet(cut, SLICE_CELLS, level, NetSurvey.MOST_CELLS, coverage);
       net = net.merge(growth.fetch(net.points(), net.size()), NetSurvey.MOST_CELLS);

@@ -27,6 +27,7 @@ final class Descent {
 
   private final Venture venture;
   private final Manner manner;
+  private final Concessions concessions;
   private final Predicate<double[][]> allowed;
   private final Deadline deadline;
   private CoverSearch search;
@@ -49,11 +50,13 @@ final class Descent {
       Venture venture,
       double[][] sites,
       Manner manner,
+      Concessions concessions,
       Predicate<double[][]> allowed,
       Deadline deadline) {
     this.venture = venture;
     this.sites = sites;
     this.manner = manner;
+    this.concessions = concessions;
     this.allowed = allowed;
     this.deadline = deadline;
     latest = sites;
@@ -157,7 +160,8 @@ final class Descent {
     }
     double auditsLeft = deadline.secondsLeft() / auditSeconds();
     double conceded = auditsLeft < FEW_AUDITS ? 1 / Math.max(2, auditsLeft) : 0;
-    return coverAtLeast(radius + conceded * (truth - radius), truth);
+    double gap = Math.min(truth - radius, concessions.widestGap() * radius);
+    return coverAtLeast(radius + conceded * gap, truth);
   }
 
   /// Covers the known drops at a radius, or at ever longer ones while that takes too long.
@@ -166,13 +170,13 @@ final class Descent {
   /// @return whether other sites did better than that
   private boolean coverAtLeast(double least, double standing) {
     latest = sites;
-    double concession = TOLERANCE * least + Math.min(least / 100, (standing - least) / 16);
+    double concession =
+        TOLERANCE * least + Math.min(concessions.afterFailure() * least, (standing - least) / 16);
     for (radius = least; 0 < radius && radius < standing && !deadline.passed(); concession *= 2) {
       double patience = Math.max(10 * auditSeconds(), secondsInAll() / Stride.STEPS);
       search.aim(latest, radius);
-      boolean covered =
-          search.run(
-              Manner.GENTLE, deadline.fromNow(Math.min(patience, deadline.secondsLeft() / 8)));
+      double most = concessions.patience() * deadline.secondsLeft();
+      boolean covered = search.run(Manner.GENTLE, deadline.fromNow(Math.min(patience, most)));
       boolean usable = allowed.test(search.sites());
       latest = usable ? search.sites() : sites;
       if (covered && usable) {

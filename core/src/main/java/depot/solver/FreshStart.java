@@ -50,7 +50,8 @@ final class FreshStart {
 
   private static double[][] descend(
       Venture venture, double[][] sites, double step, Deadline deadline) {
-    return new Descent(venture, sites, Manner.BOLD, _ -> true, deadline).run(step);
+    return new Descent(venture, sites, Manner.BOLD, Concessions.READY, _ -> true, deadline)
+        .run(step);
   }
 
   private static Deadline share(double share, Deadline deadline) {

@@ -23,7 +23,7 @@ public final class RadiusSearch {
   /// Searches until the deadline, and reports each audited layout that beats all before it.
   ///
   /// @param warm whether `start` is an earlier plan's layout, whose sites should not move without
-  ///   need
+  ///   need: then a layout must also pay for its moves, as [Thrift] reckons them
   public static void improve(
       Problem problem,
       Layout start,
@@ -32,9 +32,10 @@ public final class RadiusSearch {
       Auditor auditor,
       Effort effort,
       Consumer<Layout> better) {
+    Consumer<Layout> worthwhile = warm ? new Thrift(start, better) : better;
     try (var crew = new Crew(effort.threads());
         var referee =
-            new Referee(start, auditor, effort.deadline().orWhen(crew::hasFailed), better)) {
+            new Referee(start, auditor, effort.deadline().orWhen(crew::hasFailed), worthwhile)) {
       if (start.radius() == 0) {
         return;
       }

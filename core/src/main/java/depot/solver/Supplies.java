@@ -25,7 +25,7 @@ record Supplies(
   /// does little work, all of it at a fine scale, on a net that a planner usually remembers.
   private static final int FRESH_PACE = 150_000;
 
-  private static final int WARM_PACE = 500_000;
+  private static final int WARM_PACE = 1_500_000;
 
   /// Empty if the deadline comes before the coarse net does.
   static Optional<Supplies> fetch(

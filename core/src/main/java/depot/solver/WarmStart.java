@@ -13,8 +13,8 @@ final class WarmStart {
   /// The share of the cells that may have outgrown the earlier radius.
   private static final double OUTGROWN = 0.05;
 
-  /// A site has moved if it is this share of the radius away from every earlier one.
-  private static final double MOVED = 0.1;
+  /// At the earlier radius itself, every cell is tight, and mending one stirs up hundreds.
+  private static final double ELBOW_ROOM = 1.003;
 
   /// The share of the sites that may move, for each second allowed and at least one.
   private static final double MOVES_A_SECOND = 0.08;
@@ -50,11 +50,12 @@ final class WarmStart {
             venture,
             earlier,
             Manner.GENTLE,
-            layout -> moves(layout, MOVED * target) <= mostMoves,
+            Concessions.GRUDGING,
+            layout -> moves(layout, Thrift.MOVED * target) <= mostMoves,
             deadline
                 .fromNow(deadline.secondsLeft())
                 .orWhen(() -> venture.referee().bestRadius() < BEATEN * target));
-    descent.goFor(target);
+    descent.goFor(ELBOW_ROOM * target);
     double[][] sites = descent.run(Stride.SHORT);
     if (!deadline.passed()) {
       FreshStart.run(venture, sites, deadline);

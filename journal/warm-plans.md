@@ -1,0 +1,59 @@
+# Warm plans on a cluster
+
+**Problems.** After a day's drops, a one-second warm plan came back 3% above the fresh ten-second one before it (37.07 km
+against 35.94), with no site moved, although it nearly worked in one process. And ten warm seconds moved four sites in five for 0.2%.
+
+Figures are single runs of `lab/run reach --drops 50000000 --threads 12`, courier, k = 2,000, with the whole cluster on 14
+cores of a busy machine. A day's drops spoil a plan of 35.4 km to between 36 and 43.
+
+## Where the second went
+
+The search gets 0.6 to 0.7 s. A trace on overloaded cores showed 150 to 170 ms spent on bringing the *coarse* net up to date before the first
+audit could start, and the fine one never came; in a longer plan it took 3.5 s. Finding a day's new cells walks every partition.
+
+So a warm plan of under three seconds takes the nets as they are remembered, and audits find the new drops that matter.
+The fine net is then indexed within 0.1 s, during the first audit. After a long plan it takes 0.2 to 0.3 s, since a short
+plan's share of the heap holds only a coarser net (1.6 million cells against 3.1), which must first be made.
+
+That alone still ended 1.5 to 2.9% high on a loaded machine, because the search conceded too much: 1% after one failure to cover, and
+a sixth of the gap when an audit found one stray drop 5 km out. We raced settings on a running cluster, each from the same sites on the
+same cut, for 0.55 s, with 30 ms added to every audit. Each mean is of eight searches on four days; the fresh plans averaged 35.41.
+
+| | km |
+|---|---|
+| Conceding as a fresh search does | 35.67 |
+| At most 1% of gap open to concession, a quarter as much after a failure, twice the patience | 35.59 |
+| ... and aiming 0.3% above the earlier radius | 35.57 |
+| ... and at most 0.4% of gap (shipped) | **35.55** |
+| The third row, with audits that reach farther below the rim | 35.56 |
+| The third row, with all of the bound's threads but one | 35.58 |
+
+Only the first row is clearly apart from the others. **What failed:** more rim points and more threads, our first two
+guesses, gained nothing that we could tell from noise, so the bound keeps its threads.
+
+## Moves must pay
+
+`Thrift` reports a layout only if its radius, plus 1% of it times the share of sites moved, is the least so far. The search is not
+held back, since only trying tells a poor plan from a good one. The price of 1% is a judgement, and was not tuned.
+
+## Before and after
+
+Each warm plan follows one more day. Radii are in km, with the sites that moved in brackets.
+
+| | Before | After |
+|---|---|---|
+| 8 nodes, 96 partitions: fresh 10 s | 35.39 | 35.43 |
+| ... warm 1 s, three days running | 35.94 (3), 36.31 (25), 36.21 (23) | 35.58 (6), 35.57 (8), 35.54 (9) |
+| ... fresh 10 s, warm 1 s | 35.36, 35.57 (30) | 35.39, 35.57 (102) |
+| ... then warm 10 s | 35.32 (1,539) | 35.57 (109) |
+| 4 nodes, 24 partitions: fresh 10 s | 35.39 | 35.44 |
+| ... warm 1 s, three days running | 35.60 (5), 35.71 (54), 35.64 (24) | 35.57 (12), 35.56 (5), 35.66 (96) |
+| ... then warm 10 s | 35.36 (1,636) | 35.24 (1,659) |
+| ... fresh 10 s, warm 10 s | 35.39, 35.36 (1,472) | 35.35, 35.43 (2) |
+| ... from a poor plan: fresh 1 s, warm 1 s, warm 10 s | 36.55, 36.38 (150), 35.38 (1,784) | 36.81, 36.40 (140), 35.42 (1,744) |
+
+**Missed.** One warm second ends 0.3 to 0.6% above a fresh ten, not level with it. Ten warm seconds still move most sites when
+that gains about 0.8% over the best mending, as it did in one run of three; in the others, staying put cost up to 0.7% of radius.
+A layout that `Thrift` withholds does not count towards a factor that the question asks for.
+Brief plans never refresh a net: it ages until a longer plan comes, or is forgotten at 25% growth. With no net remembered, as after a change
+of planner, one second is still too short for the fine one; we did not measure that case again.
