@@ -52,8 +52,11 @@ Each warm plan follows one more day. Radii are in km, with the sites that moved 
 | ... fresh 10 s, warm 10 s | 35.39, 35.36 (1,472) | 35.35, 35.43 (2) |
 | ... from a poor plan: fresh 1 s, warm 1 s, warm 10 s | 36.55, 36.38 (150), 35.38 (1,784) | 36.81, 36.40 (140), 35.42 (1,744) |
 
+With 100 million drops on 16 nodes, after the change and every plan verified: fresh 10 s, 36.13; warm 1 s, 36.26 (19), 36.24 (11)
+and 36.25 (1); then warm 10 s, 35.96 (1,516).
+
 **Missed.** One warm second ends 0.3 to 0.6% above a fresh ten, not level with it. Ten warm seconds still move most sites when
-that gains about 0.8% over the best mending, as it did in one run of three; in the others, staying put cost up to 0.7% of radius.
+that gains about 0.8% over the best mending, as it did in two runs of four; in the others, staying put cost up to 0.7% of radius.
 A layout that `Thrift` withholds does not count towards a factor that the question asks for.
 Brief plans never refresh a net: it ages until a longer plan comes, or is forgotten at 25% growth. With no net remembered, as after a change
 of planner, one second is still too short for the fine one; we did not measure that case again.
