@@ -9,6 +9,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One structure for storage, index and net](segments.md)
 - [How sites are searched for](search-method.md)
 - [From the net's radius to the true one](settling.md)
+- [Warm plans on a cluster](warm-plans.md)
 - [Raising the lower bound](lower-bounds.md)
 - [How the verifier checks a certificate](verifying-certificates.md)
 - [The fewest sites for a radius](fewest-sites.md)
@@ -31,10 +32,14 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The order of publication](publication-order.md)
 - [The wait for the first plan](first-plan.md)
 - [Sharing a planner](sharing-a-planner.md)
+- [A nightly plan that runs once](nightly-schedule.md)
 
 ## Measuring and breaking it
 
 - [The baseline](baseline.md)
+- [The fault suite](fault-suite.md)
+- [Fuzzing the parsers](fuzzing.md)
 - [An independent check](independent-check.md)
 - [The compiler lost an object](jit-miscompilation.md)
-- [A nightly plan that runs once](nightly-schedule.md)
+- [What plans reach on a cluster](reach.md)
+- [Reading Parquet, gzip and dirty files](reading-other-formats.md)

@@ -71,3 +71,6 @@ programs omit.
   With ragged decimals it misses only cuts that leave as many as some nearby row has.
 
 A cut exactly at a line break cannot be seen in CSV at all. An HTTP body has a length, so the rule applies to files alone.
+
+**On a quiet 32-core machine** (`lab/run files` at `17a318d`, three seeds): a first plan over 100 million drops in 600 files took 10.5, 10.1 and 8.6 s,
+in 1,473, 1,604 and 1,572 MiB, which is at most 11.4 bytes a drop beyond 512 MiB. Verifying took 6.6 to 6.9 s.

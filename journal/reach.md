@@ -1,0 +1,48 @@
+# What plans reach on a cluster
+
+**Problem.** Both searches were tuned in one process, where an audit takes milliseconds and the JVM is warm. On the first real
+cluster a one-second plan came back no better than farthest-first, and a warm one had moved nothing. `lab/run reach` asks a fresh
+cluster for a series of plans over HTTP, and verifies each against drops made again from the seed.
+
+All figures are from a quiet 32-core AMD EPYC with 16 nodes, 96 partitions, k = 2,000, 16 planner threads and a trickle of
+new drops; courier has 100 million drops and the others 10 million. Each run has its own cluster and seed. Commits `b35623d` to `d2060d6`.
+
+| Plan | Target | Factor in every run | |
+|---|---|---|---|
+| courier, 10 s | 1.10, and 36.2 km | 1.092, 1.094, 1.092, 1.095, 1.094 (35.95 to 36.03 km), each after a one-second plan | met |
+| The same as a cluster's very first plan | | 1.102, 1.094, 1.094 (35.97 to 36.19 km) | one **missed**, by 0.002, on a noisy host |
+| With a data node killed midway | 1.12 | 1.091, 1.090, 1.089, 1.090, 1.091 | met |
+| At drops | 0.03 more | 1.110, 1.106, 1.106, 1.108 | met |
+| 60 s | 1.08 | 1.076, 1.071, 1.074 | met |
+| 80 s on two threads | as 10 s on 16 | 1.091 | met |
+| 1 s, after a ten-second plan | 1.20 | 1.235, 1.223, 1.216, 1.219, 1.201 | **missed** |
+| 1 s, a cluster's very first plan | 1.20 | 1.56, 2.01, 1.60, 1.92, 1.67, taking 1.2 to 1.4 s | **missed** |
+| 1 s warm, one day after a fresh 10 s | no worse; under 10% moved | 0.13 to 0.32% more radius; 3 to 24 sites moved (three runs) | **missed** narrowly |
+| courier-mixed, 10 s, the very first plan | within 0.01 of courier | 1.27, 1.29, 1.33, 1.27 | **missed** |
+| Its second, with nets remembered | | 1.098, 1.108, 1.097, 1.117 | two **missed** |
+| courier-repeat, 10 s | | 1.046 | met |
+| uniform-2d, -3d, -4d, 60 s | 1.17, 1.30, 1.35 | 1.119, 1.187, 1.260 (one run each) | met |
+| planted-2d, -3d, -4d, 10 s | 1.05 | at most 1.0001, 1.0014, 1.0086 (two plans on one cluster each) | met |
+
+The targets are for the worst of five seeds, and only the rows with five figures have had that. Plans of 10 s and more came within 4% of their
+seconds. The goal of 1.05 is out of reach of this kind of certificate, which seems to end near 33.3 km ([lower-bounds.md](lower-bounds.md)).
+
+**What changed on the way** (single runs):
+
+| Commit | 1 s, not the first | 10 s | 1 s warm |
+|---|---|---|---|
+| `5db9148` | 1.270 | 1.103, 1.100 | 37.80 km after 36.33 |
+| `17a318d`: a scheduling bug in the search fixed, less time in reserve, a dry run | 1.233, 1.245 | 1.092 | 37.07 km after 35.94 |
+| `d2060d6`: [warm plans](warm-plans.md) use nets as remembered, and concede less | as above | as above | 36.01 km after 35.97 |
+
+Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, no clear gain, and was not kept.
+
+**Why the misses.**
+- One second leaves the searches about half of it: a pin and a tally come before, and a pin, a tally and publication after. A cluster's
+  first timed plan also runs on code that is not yet compiled.
+- In courier-mixed every partition holds nearly every cell, so a fine net is merged from 96 near copies. The second plan, which
+  remembers the net, shows that this is most of the cost. Nothing has been tried for it yet. A net is only a hint, so the first thing to try is to
+  fetch fine nets from a few partitions when their coarse nets are alike.
+
+**Wrong guess.** We took a search that does well in one process, with a delay added to each audit, to be ready for a cluster. The fixed
+costs around it, and a cold JVM, mattered more than the audits' delay.
