@@ -94,13 +94,29 @@ running when a series was stopped are not counted.
 | 88683d7 (five trials at e578b2e) | 24 | 1,944 | 4,132 | none |
 | 0b284df, with the stricter sync | 18 | 1,483 | 3,203 | 1: bug 5 |
 
-**No long run has yet included the fix of bug 5.** Its seed alone passed afterwards (97 faults, 223 plans), which says little: a seed
+None of these had the fix of bug 5. Its seed alone passed afterwards (97 faults, 223 plans), which says little: a seed
 does not repeat the timing. All these series excused a 422 to a one-round plan, which the checker no longer does.
 
 A trial's median recovery was mostly 2 to 6 s. In the last series, trials that overloaded their machine (load average 30 to 40 on
 8 cores) had medians up to 16 s, and one recovery took 58.4 s, 25 of them in one plan request that timed out. We did not find out why.
 
 The short run's rounds took 176, 206 and 211 s on two cores, with a worst recovery of 34 s.
+
+### Again, with every fix
+
+At f90d73f, by someone who wrote none of the code, on twelve 8-core machines: one cluster on each, at 60 batches, 2 plans and 12
+reads a second. The seeds were new: 7001, 7002, 7101, 7102 and so on to 7902, then 8201 and 8301. Every trial ran to its end, and
+every schedule was played at least five times.
+
+| Trials | Faults | Requests | Batches | Plans checked | Partial | With their certificate | Red trials |
+|---|---|---|---|---|---|---|---|
+| 22 | 1,893 | 700,456 | 244,275 | 5,190 | 73 | 4,787 | none |
+
+A trial's median recovery was 1.8 to 13.3 s, and the worst of all 17.9 s. No cluster shared its machine, so this does not explain the
+58.4 s above. Bugs 2 and 5 showed once in 4,000 and 9,000 faults, so a run of this length could well miss another as rare.
+
+`lab/run sabotage` (seeds 8001 and 8101) found all seven planted bugs at that commit: 14, 81, 329, 1, 247, 55 and 9 times, in the
+order of their table.
 
 ### On nine machines
 

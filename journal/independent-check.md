@@ -32,13 +32,31 @@ commands, and 3 to 6 destroyed a partition. All 32 forgeries were caught on the 
    waiting requests. `api.md` now states a wait of 5 s for each planner's first; in seed 5 the later ones took at most about 3 s.
 4. **A planner that is stopped politely fails its requests.** After a SIGTERM, as in an upgrade, they end in a 500 with
    `"state": "refused"` and a `RejectedExecutionException`, where a killed planner's are taken over. One request that was
-   reported as refused had its plan published all the same. Open at 3fb6035; `run --seed 6 --seconds 45 --faults stop_planner` shows it.
+   reported as refused had its plan published all the same. At 3fb6035, `run --seed 6 --seconds 45 --faults stop_planner` showed it.
+   Fixed in 17a318d; see the repeat below.
 
 ## Time limits
 
 These say little at such a load. Recovery never came near 60 s. After a planner's pause, plans were 3.7, 4.6 and 7.6 s late, where
 3.5 s is promised. Five refusals came 13.8 to 17.2 s after their `seconds`, where 10 s is. Two plans arrived 5.7 and 8.6 s after their
 cut; a client cannot see when they were ready to publish.
+
+## Repeated after the last fixes
+
+The check was unchanged, and each seed was run once, on 16 cores of the same machine. The two commits have the same code.
+
+| Seed | Commit | Space | Faults | Batches | Drops | Plans (partial) | Certificates proved, unproved | Slowest recovery | Breaches |
+|---|---|---|---|---|---|---|---|---|---|
+| 6 | f90d73f | `geo` | 9 | 1,436 | 0.7M | 104 (0) | 97, 3 | 3.5 s | None |
+| 7 | f90d73f | 3-D | 20 | 4,252 | 3.4M | 378 (17) | 360, 14 | 6.3 s | None |
+| 8 | d2060d6 | `geo` | 24 | 4,823 | 3.9M | 369 (5) | 347, 18 | 6.6 s | None |
+
+Seed 6 only stopped planners, with `--no-commands` and without `--cuts`, and finding 4 did not show. Seeds 7 and 8 were full runs with
+`--cuts`, at load averages of 12 to 46 and 5 to 16. All 32 forgeries were caught on each record.
+
+Time limits were still missed. In seeds 7 and 8, 30 and 27 plans were over 3.5 s late, the worst by 17.9 s. Each overlapped a
+fault, and none a planner's fault alone, so T2 allows them; but four that met a paused planner and one more fault were 8.4 to 10 s late.
+In seed 7 one refusal, which spanned three faults in a row, came **22.2 s** after its `seconds`, where 10 s is promised. We did not trace these.
 
 ## The check's own mistakes
 
