@@ -79,11 +79,7 @@ class FailingDropsTest {
             unpinned.add(0);
           }
         };
-    Plan plan = issued(ask(true, null));
-    Points left = batches.get(1).concat(batches.get(2));
-    assertThat(plan.missing()).containsExactly(0);
-    assertExact(plan, left);
-    assertThat(Shapes.radius(plan.sites(), left)).isZero();
+    assertOwesNothingToPartitionZero(issued(ask(true, null)));
   }
 
   @Test
@@ -220,11 +216,7 @@ class FailingDropsTest {
           nanos += unpinned.add(0) ? 6_000_000_000L : 0;
           return Publisher.ALONE.awaitTurn(patience);
         };
-    Plan plan = issued(ask(true, null));
-    Points left = batches.get(1).concat(batches.get(2));
-    assertThat(plan.missing()).containsExactly(0);
-    assertExact(plan, left);
-    assertThat(Shapes.radius(plan.sites(), left)).isZero();
+    assertOwesNothingToPartitionZero(issued(ask(true, null)));
   }
 
   @Test
@@ -323,6 +315,13 @@ class FailingDropsTest {
     return new Planner(
             new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH.plusNanos(nanos), 1)
         .answer(question, Deadline.after(0, () -> nanos), earlier, _ -> {});
+  }
+
+  private void assertOwesNothingToPartitionZero(Plan plan) {
+    Points left = batches.get(1).concat(batches.get(2));
+    assertThat(plan.missing()).containsExactly(0);
+    assertExact(plan, left);
+    assertThat(Shapes.radius(plan.sites(), left)).isZero();
   }
 
   private Points all() {

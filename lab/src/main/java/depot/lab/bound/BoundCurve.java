@@ -4,7 +4,7 @@ import depot.bound.BoundSearch;
 import depot.bound.Certificate;
 import depot.bound.Witnesses;
 import depot.geometry.Points;
-import depot.lab.solver.Terrain;
+import depot.lab.solver.Course;
 import depot.plan.Cut;
 import depot.plan.Drops;
 import depot.plan.Nets;
@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /// Runs the search for bounds alone, and has `depot verify`'s check confirm what it ends with.
 @Command(
@@ -27,41 +27,25 @@ import picocli.CommandLine.Parameters;
     description = "Prints the lower bound against time, for standard workloads or terrains.",
     mixinStandardHelpOptions = true)
 public final class BoundCurve implements Runnable {
-  @Parameters(defaultValue = "courier", description = "Workloads, or terrains such as heavy-tail.")
-  private List<String> workloads;
-
-  @Option(names = "--points", defaultValue = "10000000")
-  private int points;
-
-  @Option(names = "-k", split = ",", defaultValue = "2000")
-  private List<Integer> ks;
-
-  @Option(names = "--seconds", split = ",", defaultValue = "1,10")
-  private List<Double> waits;
-
-  @Option(names = "--threads", defaultValue = "8")
-  private int threads;
-
-  @Option(names = "--seed", defaultValue = "1")
-  private long seed;
+  @Mixin private Course course;
 
   @Option(names = "--warm", description = "Starts each search from the one before.")
   private boolean warm;
 
   @Override
   public void run() {
-    for (String workload : workloads) {
-      Drops drops = Terrain.dropsOf(workload, points, seed, ks.getFirst());
+    for (String workload : course.workloads) {
+      Drops drops = course.dropsOf(workload);
       Deadline clock = Deadline.after(600, System::nanoTime);
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
-      for (int k : ks) {
+      for (int k : course.ks) {
         var problem = new Problem(drops.space(), k, Siting.ANYWHERE);
         Points net = new Nets(cut).sample(0, Math.clamp(64L * k, 16_384, 1 << 20)).points();
         Points picks = FarthestFirst.traverse(net, k + 1);
         Points sites = picks.select(IntStream.range(0, Math.min(k, picks.size())).toArray());
         double radius = cut.audit(sites, 0).radius();
         Certificate start = Witnesses.of(picks, k);
-        for (double seconds : waits) {
+        for (double seconds : course.waits) {
           System.out.printf("%s, k %s, %s s: %.6g", workload, k, seconds, start.lowerBound());
           Certificate best = search(problem, start, radius, cut, seconds);
           start = warm ? best : start;
@@ -80,7 +64,7 @@ public final class BoundCurve implements Runnable {
         start,
         () -> radius,
         new Nets(cut),
-        new Effort(threads, deadline, seed++),
+        new Effort(course.threads, deadline, course.seed++),
         better -> {
           found.set(0, better);
           if (deadline.secondsElapsed() > 1.5 * shown[0]) {
@@ -90,7 +74,8 @@ public final class BoundCurve implements Runnable {
         });
     double took = deadline.secondsElapsed();
     Certificate best = found.getFirst();
-    String verdict = CertificateCheck.objection(best, problem.k(), threads).orElse("confirmed");
+    String verdict =
+        CertificateCheck.objection(best, problem.k(), course.threads).orElse("confirmed");
     System.out.printf(
         "; ends with %.6g at %.2f, %s rows, %s in %.1f s%n",
         best.lowerBound(), took, best.rows().size(), verdict, deadline.secondsElapsed() - took);

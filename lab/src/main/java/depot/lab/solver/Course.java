@@ -1,0 +1,31 @@
+package depot.lab.solver;
+
+import depot.plan.Drops;
+import java.util.List;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// What one search is run over by itself: every workload, with every k, for every wait.
+public final class Course {
+  @Parameters(defaultValue = "courier", description = "Workloads, or terrains such as heavy-tail.")
+  public List<String> workloads;
+
+  @Option(names = "--points", defaultValue = "10000000")
+  public int points;
+
+  @Option(names = "-k", split = ",", defaultValue = "2000")
+  public List<Integer> ks;
+
+  @Option(names = "--seconds", split = ",", defaultValue = "1,10")
+  public List<Double> waits;
+
+  @Option(names = "--threads", defaultValue = "8")
+  public int threads;
+
+  @Option(names = "--seed", defaultValue = "1")
+  public long seed;
+
+  public Drops dropsOf(String workload) {
+    return Terrain.dropsOf(workload, points, seed, ks.getFirst());
+  }
+}
