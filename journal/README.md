@@ -41,5 +41,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Fuzzing the parsers](fuzzing.md)
 - [An independent check](independent-check.md)
 - [The compiler lost an object](jit-miscompilation.md)
+- [The map is one document](map-page.md)
 - [What plans reach on a cluster](reach.md)
 - [Reading Parquet, gzip and dirty files](reading-other-formats.md)

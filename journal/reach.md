@@ -10,7 +10,7 @@ new drops; courier has 100 million drops and the others 10 million. Each run has
 | Plan | Target | Factor in every run | |
 |---|---|---|---|
 | courier, 10 s | 1.10, and 36.2 km | 1.092, 1.094, 1.092, 1.095, 1.094 (35.95 to 36.03 km), each after a one-second plan | met |
-| The same as a cluster's very first plan | | 1.102, 1.094, 1.094 (35.97 to 36.19 km) | one **missed**, by 0.002, on a noisy host |
+| The same as a cluster's very first plan | | 1.102, 1.094, 1.094 (35.97 to 36.19 km) | one **missed**, by 0.002 |
 | With a data node killed midway | 1.12 | 1.091, 1.090, 1.089, 1.090, 1.091 | met |
 | At drops | 0.03 more | 1.110, 1.106, 1.106, 1.108 | met |
 | 60 s | 1.08 | 1.076, 1.071, 1.074 | met |
@@ -27,13 +27,13 @@ new drops; courier has 100 million drops and the others 10 million. Each run has
 The targets are for the worst of five seeds, and only the rows with five figures have had that. Plans of 10 s and more came within 4% of their
 seconds. The goal of 1.05 is out of reach of this kind of certificate, which seems to end near 33.3 km ([lower-bounds.md](lower-bounds.md)).
 
-**What changed on the way** (single runs):
+**What changed on the way** (each figure is one run):
 
 | Commit | 1 s, not the first | 10 s | 1 s warm |
 |---|---|---|---|
 | `5db9148` | 1.270 | 1.103, 1.100 | 37.80 km after 36.33 |
 | `17a318d`: a scheduling bug in the search fixed, less time in reserve, a dry run | 1.233, 1.245 | 1.092 | 37.07 km after 35.94 |
-| `d2060d6`: [warm plans](warm-plans.md) use nets as remembered, and concede less | as above | as above | 36.01 km after 35.97 |
+| `d2060d6`: [warm plans](warm-plans.md) use nets as remembered, and concede less | not run again | 1.102, 1.094, 1.094 | 36.26 km after 36.19; 36.14 after 36.02; 36.01 after 35.97 |
 
 Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, no clear gain, and was not kept.
 
