@@ -6,11 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
-import org.apache.ratis.thirdparty.io.grpc.InsecureChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -28,6 +27,7 @@ final class Dialer implements AutoCloseable {
 
   private final Peer self;
   private final byte[] credential;
+  private final ChannelCredentials encryption;
   private final Network network;
   private final Map<String, String> advertised = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
@@ -47,7 +47,7 @@ final class Dialer implements AutoCloseable {
       headers.put(Call.SENDER, Json.encode(self));
       headers.put(Call.RECIPIENT, id.getBytes(UTF_8));
       channel =
-          NettyChannelBuilder.forTarget(address, InsecureChannelCredentials.create())
+          NettyChannelBuilder.forTarget(address, encryption)
               .eventLoopGroup(network.loop())
               .withOption(ChannelOption.ALLOCATOR, network.buffers())
               .channelType(NioSocketChannel.class)
@@ -71,9 +71,10 @@ final class Dialer implements AutoCloseable {
     }
   }
 
-  Dialer(Peer self, Optional<String> secret, Network network) {
-    this.self = self;
-    this.credential = Call.credential(secret);
+  Dialer(Replication.Settings settings, Network network) {
+    this.self = settings.self();
+    this.credential = Call.credential(settings.secret());
+    this.encryption = Encryption.forDialing(settings.tls());
     this.network = network;
   }
 

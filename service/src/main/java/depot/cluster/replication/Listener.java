@@ -86,7 +86,7 @@ final class Listener implements AutoCloseable {
   void start(Replication.Settings settings, Network network, Consumer<Peer> callers)
       throws IOException {
     server =
-        NettyServerBuilder.forAddress(settings.bind())
+        NettyServerBuilder.forAddress(settings.bind(), Encryption.forListening(settings.tls()))
             .bossEventLoopGroup(network.loop())
             .workerEventLoopGroup(network.loop())
             .withChildOption(ChannelOption.ALLOCATOR, network.buffers())

@@ -33,7 +33,7 @@ final class RatisReplication implements Replication {
     root = settings.directory();
     Disk.createDirectories(root);
     Home.emptyTrash(root);
-    engine = new Engine(settings, new Dialer(settings.self(), settings.secret(), network));
+    engine = new Engine(settings, new Dialer(settings, network));
   }
 
   static Replication start(Settings settings) throws IOException {

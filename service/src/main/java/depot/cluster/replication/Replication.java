@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 
 /// One node's replicas of any number of Raft groups, behind one port.
 public interface Replication extends AutoCloseable {
@@ -13,7 +14,18 @@ public interface Replication extends AutoCloseable {
   /// @param directory holds every group's log and checkpoints; on the same file system as the files
   ///   that state machines hard-link
   /// @param secret if present, callers that don't know it are refused
-  record Settings(Peer self, InetSocketAddress bind, Path directory, Optional<String> secret) {}
+  /// @param tls if present, both ends of every connection must show a certificate that it trusts
+  record Settings(
+      Peer self,
+      InetSocketAddress bind,
+      Path directory,
+      Optional<String> secret,
+      Optional<SSLContext> tls) {
+    /// Without TLS.
+    public Settings(Peer self, InetSocketAddress bind, Path directory, Optional<String> secret) {
+      this(self, bind, directory, secret, Optional.empty());
+    }
+  }
 
   /// Starts listening. No group runs until it is [hosted][#host].
   static Replication start(Settings settings) throws IOException {

@@ -44,7 +44,7 @@ class IntakeTest {
         LOG_WRITER_STARTS,
         (id, _, _) -> SELF.id().equals(String.valueOf(id)) && diskMayWrite.join());
     var settings = new Replication.Settings(SELF, new InetSocketAddress(0), root, Optional.empty());
-    engine = new Engine(settings, new Dialer(SELF, Optional.empty(), network));
+    engine = new Engine(settings, new Dialer(settings, network));
     var stored = new StoredReplica(Home.of(root, Trial.GROUP));
     stored.found(THREE);
     stored.prepareForRatis(1, SELF.id());
