@@ -20,6 +20,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.search.Siting;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// Dependencies point down the list of rooms, never up.
@@ -54,6 +55,11 @@ class RoomsTest {
     for (int room = 1; room < ROOMS.size(); room++) {
       forbid(ROOMS.subList(room, room + 1), rooms(ROOMS.subList(0, room)));
     }
+  }
+
+  @Test
+  void theRoomsWithinARoomDependOneWay() {
+    oneWay("plan", "planner", "cut", "survey");
   }
 
   @Test
@@ -114,6 +120,20 @@ class RoomsTest {
         .callMethod(Points.class, "distance", int.class, Points.class, int.class)
         .orShould()
         .callMethod(Space.class, "distance", double[].class, int.class, double[].class, int.class)
+        .check(SHIPPED);
+  }
+
+  /// No inner room knows one before it, and the outer room's own classes know none of them.
+  private static void oneWay(String outer, String... inner) {
+    List<String> names = Stream.of(inner).map(name -> outer + "." + name).toList();
+    for (int room = 1; room < names.size(); room++) {
+      forbid(names.subList(room, room + 1), rooms(names.subList(0, room)));
+    }
+    noClasses()
+        .that()
+        .resideInAPackage("depot." + outer)
+        .should()
+        .dependOnClassesThat(resideInAnyPackage(rooms(names)))
         .check(SHIPPED);
   }
 

@@ -139,7 +139,7 @@ public record Question(
 
   /// The factor that every plan of k sites keeps, however little time it had.
   public double guaranteedFactor() {
-    return Greedy.factor(siting) + epsilon;
+    return Siting.greedyFactor(siting) + epsilon;
   }
 
   /// Whether an earlier plan's sites and certificate could be of use.
@@ -171,15 +171,15 @@ public record Question(
     }
   }
 
-  int threadsHere() {
+  public int threadsHere() {
     return threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
   }
 
-  Points fixedIn(Space space) {
+  public Points fixedIn(Space space) {
     return fixed == null ? Points.of(space) : fixed;
   }
 
-  Problem problem(Space space, int sites) {
+  public Problem problem(Space space, int sites) {
     return new Problem(space, sites, siting, fixedIn(space));
   }
 

@@ -13,6 +13,11 @@ public sealed interface Siting {
   Siting ANYWHERE = new Anywhere();
   Siting AT_DROPS = new AtDrops();
 
+  /// Farthest-first covers the drops within this many times its own lower bound.
+  static int greedyFactor(Siting siting) {
+    return siting instanceof Among ? 3 : 2;
+  }
+
   /// Any point of the space.
   record Anywhere() implements Siting {}
 

@@ -7,7 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
-import depot.plan.BruteForce;
+import depot.plan.planner.BruteForce;
 import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.plan.BruteForce;
+import depot.plan.planner.BruteForce;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package depot.cli;
 
 import depot.geometry.Points;
 import depot.index.Segment;
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package depot.server;
 
-import depot.plan.DensitySurvey;
-import depot.plan.Drops;
+import depot.plan.survey.DensitySurvey;
+import depot.plan.survey.Drops;
 import depot.search.Deadline;
 import depot.web.MapPage;
 import java.util.concurrent.locks.ReentrantLock;

@@ -1,6 +1,6 @@
 package depot.store;
 
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import java.util.List;
 
 /// Keeps the segments of a holding mapped, whatever becomes of their files, until it is closed. For

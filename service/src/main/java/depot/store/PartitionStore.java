@@ -6,7 +6,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import depot.client.format.PlanJson;
-import depot.plan.Covered;
 import depot.plan.Plan;
+import depot.plan.survey.Covered;
 import depot.summary.Density;
 import java.io.IOException;
 import java.io.InputStream;

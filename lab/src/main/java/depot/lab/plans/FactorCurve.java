@@ -1,12 +1,12 @@
 package depot.lab.plans;
 
-import depot.plan.Drops;
 import depot.plan.Outcome;
 import depot.plan.Plan;
-import depot.plan.Planner;
 import depot.plan.Progress;
 import depot.plan.Publisher;
 import depot.plan.Question;
+import depot.plan.planner.Planner;
+import depot.plan.survey.Drops;
 import depot.search.Deadline;
 import depot.search.Siting;
 import depot.workload.Workload;

@@ -1,8 +1,8 @@
 package depot.lab.plans;
 
 import depot.index.Segment;
-import depot.plan.Holding;
-import depot.plan.LocalDrops;
+import depot.plan.survey.Holding;
+import depot.plan.survey.LocalDrops;
 import depot.workload.Workload;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;

@@ -1,9 +1,9 @@
 package depot.lab.solver;
 
 import depot.geometry.Points;
-import depot.plan.Cut;
-import depot.plan.Drops;
-import depot.plan.Nets;
+import depot.plan.cut.Cut;
+import depot.plan.cut.Nets;
+import depot.plan.survey.Drops;
 import depot.search.Auditor;
 import depot.search.Deadline;
 import depot.search.Effort;

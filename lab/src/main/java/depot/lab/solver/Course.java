@@ -1,6 +1,6 @@
 package depot.lab.solver;
 
-import depot.plan.Drops;
+import depot.plan.survey.Drops;
 import java.util.List;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

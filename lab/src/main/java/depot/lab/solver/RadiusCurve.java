@@ -1,6 +1,6 @@
 package depot.lab.solver;
 
-import depot.plan.Drops;
+import depot.plan.survey.Drops;
 import depot.search.Deadline;
 import depot.search.Effort;
 import depot.search.Problem;

@@ -1,11 +1,11 @@
 package depot.lab.store;
 
 import depot.index.Segment;
-import depot.plan.Holding;
-import depot.plan.LocalDrops;
-import depot.plan.Planner;
 import depot.plan.Publisher;
 import depot.plan.Question;
+import depot.plan.planner.Planner;
+import depot.plan.survey.Holding;
+import depot.plan.survey.LocalDrops;
 import depot.search.Deadline;
 import depot.workload.Workload;
 import java.time.InstantSource;

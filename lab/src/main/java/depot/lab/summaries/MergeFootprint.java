@@ -2,8 +2,8 @@ package depot.lab.summaries;
 
 import depot.geometry.Grid;
 import depot.lab.plans.Generated;
-import depot.plan.Covered;
-import depot.plan.NetSurvey;
+import depot.plan.survey.Covered;
+import depot.plan.survey.NetSurvey;
 import depot.summary.Net;
 import depot.workload.Workload;
 import java.io.IOException;

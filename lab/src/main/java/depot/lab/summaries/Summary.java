@@ -2,7 +2,7 @@ package depot.lab.summaries;
 
 import depot.geometry.Points;
 import depot.plan.Coverage;
-import depot.plan.Covered;
+import depot.plan.survey.Covered;
 import depot.search.Sampler.Sample;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -7,7 +7,7 @@ import depot.audit.RollCall;
 import depot.geometry.Points;
 import depot.geometry.Rounding;
 import depot.index.Segment;
-import depot.plan.Covered;
+import depot.plan.survey.Covered;
 import depot.search.Sampler.Sample;
 import depot.workload.Workload;
 import java.util.List;

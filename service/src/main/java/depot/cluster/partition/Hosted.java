@@ -6,7 +6,7 @@ import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Reply;
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import depot.store.Lease;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -6,7 +6,7 @@ import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import depot.cluster.wire.Wire;
 import depot.plan.Coverage;
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import depot.search.Deadline;
 import depot.store.Directories;
 import depot.store.Part;

@@ -1,7 +1,7 @@
 package depot.cluster.partition;
 
 import depot.plan.Coverage;
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;

@@ -2,8 +2,8 @@ package depot.cluster.tree;
 
 import depot.cluster.partition.Partitions;
 import depot.plan.Coverage;
-import depot.plan.Covered;
-import depot.plan.Survey;
+import depot.plan.survey.Covered;
+import depot.plan.survey.Survey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package depot.cluster.tree;
 
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.plan.Covered;
-import depot.plan.Holding;
-import depot.plan.Survey;
+import depot.plan.survey.Covered;
+import depot.plan.survey.Holding;
+import depot.plan.survey.Survey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package depot.cluster.tree;
 
 import depot.plan.Coverage;
-import depot.plan.Covered;
+import depot.plan.survey.Covered;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

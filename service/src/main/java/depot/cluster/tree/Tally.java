@@ -1,6 +1,6 @@
 package depot.cluster.tree;
 
-import depot.plan.Covered;
+import depot.plan.survey.Covered;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -10,7 +10,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.plan.Holding;
+import depot.plan.survey.Holding;
 import depot.store.Part;
 import java.io.IOException;
 import java.io.RandomAccessFile;

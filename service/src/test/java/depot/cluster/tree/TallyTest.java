@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.plan.Coverage;
-import depot.plan.Covered;
+import depot.plan.survey.Covered;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

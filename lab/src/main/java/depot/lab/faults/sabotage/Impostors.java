@@ -6,7 +6,7 @@ import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Reply;
 import depot.cluster.replication.StateMachine;
-import depot.plan.Survey;
+import depot.plan.survey.Survey;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;

@@ -54,15 +54,15 @@ public enum Sabotage {
   DROPPED_SUMMARY(
       Schedule.STORM,
       Set.of(Promise.EXACT),
-      new Edit.Call("depot.plan.Survey", "merge", "combine", "dropOne"),
-      new Edit.Agreement("depot.plan.Assessment", "exact")),
+      new Edit.Call("depot.plan.survey.Survey", "merge", "combine", "dropOne"),
+      new Edit.Agreement("depot.plan.planner.Assessment", "exact")),
 
   /// Now and then a merge adds a child's summary twice.
   DOUBLED_SUMMARY(
       Schedule.STORM,
       Set.of(Promise.EXACT),
-      new Edit.Call("depot.plan.Survey", "merge", "combine", "doubleOne"),
-      new Edit.Agreement("depot.plan.Assessment", "exact"));
+      new Edit.Call("depot.plan.survey.Survey", "merge", "combine", "doubleOne"),
+      new Edit.Agreement("depot.plan.planner.Assessment", "exact"));
 
   final List<Edit> edits;
   private final Schedule exposure;

@@ -1,0 +1,76 @@
+package depot.plan.cut;
+
+import depot.audit.Audit;
+import depot.audit.Verdict;
+import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.survey.AuditSurvey;
+import depot.plan.survey.CensusSurvey;
+import depot.plan.survey.Covered;
+import depot.plan.survey.Drops;
+import depot.plan.survey.Survey;
+import depot.search.Auditor;
+import depot.search.Deadline;
+import java.util.List;
+import java.util.SortedSet;
+
+/// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
+public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienceSeconds)
+    implements Auditor {
+  /// Some partitions did not answer in time.
+  public static final class UnreachableException extends RuntimeException {
+    public final List<Integer> partitions;
+
+    UnreachableException(List<Integer> partitions) {
+      super("partitions %s did not answer".formatted(partitions));
+      this.partitions = partitions;
+    }
+  }
+
+  /// The partitions that a complete plan covers and this cut does not.
+  public List<Integer> missing() {
+    return absent(drops.partitions(), coverage);
+  }
+
+  public <R> R ask(Survey<R> survey) {
+    Covered<R> covered = drops.ask(coverage, survey, clock.fromNow(patienceSeconds));
+    covered
+        .coverage()
+        .firstNotIn(coverage)
+        .ifPresent(stray -> {
+          throw new IllegalStateException(
+              "a survey covered %s, which is not in its cut".formatted(stray));
+        });
+    List<Integer> silent = absent(coverage.partitions(), covered.coverage());
+    if (!silent.isEmpty()) {
+      throw new UnreachableException(silent);
+    }
+    return covered.result();
+  }
+
+  /// The coverage, counting only the drops in the question's area.
+  public Coverage inArea() {
+    boolean clipped = drops instanceof ScopedDrops scoped && scoped.area() != null;
+    return clipped ? ask(new CensusSurvey(drops.space())) : coverage;
+  }
+
+  /// Audits new sites together with some fixed depots.
+  public Auditor beside(Points fixed) {
+    return fixed.isEmpty() ? this : (sites, beyond) -> audit(fixed.concat(sites), beyond);
+  }
+
+  public Verdict tally(Points sites) {
+    return ask(new AuditSurvey(Audit.tally(sites)));
+  }
+
+  @Override
+  public Findings audit(Points sites, double beyond) {
+    Verdict verdict = ask(new AuditSurvey(Audit.beyond(sites, beyond)));
+    return new Findings(Math.max(beyond, verdict.radius()), verdict.worst(drops.space()));
+  }
+
+  private static List<Integer> absent(SortedSet<Integer> expected, Coverage found) {
+    SortedSet<Integer> present = found.partitions();
+    return expected.stream().filter(partition -> !present.contains(partition)).toList();
+  }
+}

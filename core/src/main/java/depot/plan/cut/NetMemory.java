@@ -1,0 +1,46 @@
+package depot.plan.cut;
+
+import depot.plan.Coverage;
+import depot.plan.survey.NetSurvey;
+import depot.summary.Net;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
+/// fetches only what is new. They are hints: losing them costs time alone.
+public final class NetMemory {
+  /// Past this much growth, fetching afresh costs little more than fetching the difference.
+  private static final double MOST_GROWTH = 1.25;
+
+  private static final long MOST_CELLS = 2L * NetSurvey.MOST_CELLS;
+
+  /// A net of exactly these versions.
+  ///
+  /// @param overflows a budget in which the next level is known not to fit, or 0
+  record Known(Net net, Coverage coverage, int[] cellsByLevel, int overflows) {
+    Known(Net net, Coverage coverage, int overflows) {
+      this(net, coverage, net.cellsByLevel(), overflows);
+    }
+  }
+
+  private final NavigableMap<Integer, Known> byLevel = new TreeMap<>();
+
+  /// The nets whose drops are all in a cut, and are most of it.
+  synchronized NavigableMap<Integer, Known> within(Coverage cut) {
+    byLevel.values().removeIf(known -> MOST_GROWTH * known.coverage().drops() < cut.drops());
+    var usable = new TreeMap<>(byLevel);
+    usable.values().removeIf(known -> !cut.includes(known.coverage()));
+    return usable;
+  }
+
+  synchronized void keep(Known known) {
+    byLevel.merge(
+        known.net().level(),
+        known,
+        (old, young) -> young.coverage().drops() >= old.coverage().drops() ? young : old);
+    // A coarse net can be made again from a finer one.
+    while (byLevel.values().stream().mapToLong(kept -> kept.net().size()).sum() > MOST_CELLS) {
+      byLevel.pollFirstEntry();
+    }
+  }
+}

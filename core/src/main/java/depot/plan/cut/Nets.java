@@ -1,0 +1,158 @@
+package depot.plan.cut;
+
+import static java.util.Objects.requireNonNull;
+
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.cut.NetMemory.Known;
+import depot.plan.survey.NetSurvey;
+import depot.search.Sampler;
+import depot.summary.Net;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.ReentrantLock;
+
+/// The merged nets of one cut, coarse first and finer on demand.
+///
+/// Asked only for a budget, each regional partition would fill all of it at its own far finer
+/// scale. So the level is agreed first: a tiny net shows how fast cells multiply from level to
+/// level, and each fetch goes only as deep as that predicts the budget to reach.
+public final class Nets implements Sampler {
+  private static final int FIRST_CELLS = 256;
+
+  /// The most that any node but the planner holds of a net at once: 4 MB on a map.
+  private static final int SLICE_CELLS = 1 << 18;
+
+  /// A remembered net that lacks less than this share of the drops serves as it is. The few that it
+  /// misses and that matter are found by audits.
+  private static final double NEGLIGIBLE_GROWTH = 1e-3;
+
+  private final Cut cut;
+  private final Space space;
+  private final NetMemory memory;
+  private final int mostCells;
+  private final double toleratedGrowth;
+  private final NavigableMap<Integer, Known> known;
+  private final Map<Integer, Net> served = new ConcurrentHashMap<>();
+  private final ReentrantLock deepening = new ReentrantLock();
+
+  /// With nothing remembered, so that every sample's error holds for all of the cut.
+  public Nets(Cut cut) {
+    this(cut, new NetMemory(), NetSurvey.MOST_CELLS);
+  }
+
+  public Nets(Cut cut, NetMemory memory, int mostCells) {
+    this(cut, memory, mostCells, NEGLIGIBLE_GROWTH);
+  }
+
+  private Nets(Cut cut, NetMemory memory, int mostCells, double toleratedGrowth) {
+    this.cut = cut;
+    this.toleratedGrowth = toleratedGrowth;
+    this.space = cut.drops().space();
+    this.memory = memory;
+    this.mostCells = mostCells;
+    this.known = new ConcurrentSkipListMap<>(memory.within(cut.coverage()));
+  }
+
+  /// For a search that has no time to wait: what is remembered serves as it is, whatever it lacks.
+  /// Finding even a day's new cells takes a walk of every partition.
+  public Nets asRemembered() {
+    return new Nets(cut, memory, mostCells, Double.POSITIVE_INFINITY);
+  }
+
+  @Override
+  public Sample sample(double error, int budget) {
+    int cells = Math.clamp(budget, 1, mostCells);
+    int wanted = Grid.levelFor(space, error);
+    if (known.isEmpty() || levelsToGo(wanted, cells) > 0) {
+      deepen(wanted, cells);
+    }
+    Known finest = finest();
+    int level = Math.min(wanted, finest.net().level());
+    while (finest.cellsByLevel()[level] > cells) {
+      level--;
+    }
+    Net net = served.computeIfAbsent(level, this::upToDate);
+    net = net.size() <= cells ? net : net.coarsened(level, cells);
+    return new Sample(net.points(), net.error());
+  }
+
+  private Net upToDate(int level) {
+    Known source = requireNonNull(known.ceilingEntry(level)).getValue();
+    Net net =
+        source.net().level() == level
+            ? source.net()
+            : source.net().coarsened(level, NetSurvey.MOST_CELLS);
+    Coverage coverage = source.coverage();
+    double tolerated = net.exhaustive() ? 0 : toleratedGrowth * coverage.drops();
+    if (cut.coverage().drops() - coverage.drops() > tolerated) {
+      var growth = new SlicedNet(cut, SLICE_CELLS, level, NetSurvey.MOST_CELLS, coverage);
+      net = net.merge(growth.fetch(net.points(), net.size()), NetSurvey.MOST_CELLS);
+      coverage = cut.coverage();
+    }
+    if (source.net().level() != level || !coverage.equals(source.coverage())) {
+      keep(new Known(net, coverage, 0));
+    }
+    return net;
+  }
+
+  private void deepen(int wanted, int budget) {
+    deepening.lock();
+    try {
+      if (known.isEmpty()) {
+        fetch(Grid.FINEST, FIRST_CELLS, Points.of(space), 0);
+      }
+      // Growth can stall and then resume, so the longest stride starts short and doubles.
+      for (int stride = 12; levelsToGo(wanted, budget) > 0; stride *= 2) {
+        Net guide = finest().net();
+        int levels = Math.min(stride, levelsToGo(wanted, budget));
+        int level = guide.level() + levels;
+        double expected = guide.size() * Math.exp(levels * growthPerLevel(finest()));
+        if (fetch(level, budget, guide.points(), expected) < level) {
+          return;
+        }
+      }
+    } finally {
+      deepening.unlock();
+    }
+  }
+
+  /// Returns the level that fitted.
+  private int fetch(int level, int budget, Points guide, double expectedCells) {
+    Net net =
+        new SlicedNet(cut, SLICE_CELLS, level, budget, Coverage.NONE).fetch(guide, expectedCells);
+    keep(new Known(net, cut.coverage(), net.level() < level ? budget : 0));
+    return net.level();
+  }
+
+  private void keep(Known net) {
+    known.put(net.net().level(), net);
+    memory.keep(net);
+  }
+
+  private Known finest() {
+    return known.lastEntry().getValue();
+  }
+
+  /// How many more levels are wanted and are expected to fit, at the latest rate of growth.
+  private int levelsToGo(int wanted, int budget) {
+    Known finest = finest();
+    Net net = finest.net();
+    if (net.exhaustive() || net.size() >= budget || finest.overflows() >= budget) {
+      return 0;
+    }
+    return (int)
+        Math.min(
+            wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel(finest));
+  }
+
+  /// The logarithm of the factor by which the last few levels each multiplied the cells.
+  private double growthPerLevel(Known finest) {
+    int earlier = finest.cellsByLevel()[Math.max(0, finest.net().level() - space.axes())];
+    return Math.log((double) finest.net().size() / earlier) / space.axes();
+  }
+}

@@ -1,0 +1,145 @@
+package depot.plan.planner;
+
+import depot.bound.BoundSearch;
+import depot.bound.Certificate;
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.geometry.ZOrder;
+import depot.plan.Coverage;
+import depot.plan.cut.Cut;
+import depot.plan.cut.Nets;
+import depot.plan.survey.RollCallSurvey;
+import depot.search.Auditor.Findings;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Layout;
+import depot.search.Problem;
+import depot.search.Sampler;
+import depot.search.Siting;
+import depot.solver.Recentring;
+import depot.summary.Net;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/// Sites and a certificate on their way to being a plan.
+///
+/// @param source every certificate row, and every site that must be a drop, is a drop of this
+/// @param seasoned a search has worked on the sites, tonight or on an earlier night
+record Draft(
+    Problem problem, Points sites, Certificate certificate, Coverage source, boolean seasoned) {
+  /// Enough for one audit to confirm 2+ε on a map, at the usual ε.
+  private static final int CELLS_PER_SITE = 64;
+
+  private static final long PACKING_CELLS_PER_SITE = 512;
+  private static final int PACKING_THREADS = 4;
+
+  static Points coarseNet(Problem problem, Sampler nets) {
+    return nets.sample(0, Math.clamp((long) CELLS_PER_SITE * problem.k(), 16_384, 1 << 20))
+        .points();
+  }
+
+  static Points firstOf(Points points, int count) {
+    return points.select(IntStream.range(0, Math.min(count, points.size())).toArray());
+  }
+
+  /// Farthest-first on some of the cut's drops. No audit has seen the result yet.
+  static Draft solve(Problem problem, Points working, Cut cut) {
+    Greedy greedy = Greedy.on(working, problem);
+    Points sites =
+        new Recentring(working, problem.siting()).improve(problem.fixed(), greedy.sites());
+    return new Draft(problem, sites, greedy.certificate(), cut.coverage(), false);
+  }
+
+  /// The fixed depots, and then the new sites.
+  Points network() {
+    return problem.network(sites);
+  }
+
+  boolean keeps(double factor, double radius) {
+    return Rounding.factorUp(Rounding.radiusUp(radius), certificate.lowerBound()) <= factor;
+  }
+
+  /// Audit rounds: solves a working set, adds the drops that are worst served, and repeats until
+  /// the factor holds on the cut.
+  ///
+  /// The certificate proves g/2, and the sites cover the working set within g·√(1+ε/2). While the
+  /// factor 2+ε fails, the farthest drop is therefore about εg/4 from all of the working set, and
+  /// joins it. Only finitely many drops can be that far apart, so the rounds end. Among candidates
+  /// the same holds with 3 in place of 2.
+  Draft repaired(double factor, Findings findings, Sampler nets, Cut cut) {
+    Net working = exhaustive(coarseNet(problem, nets));
+    double radius = findings.radius();
+    Draft best = keeps(factor, radius) ? this : packed(nets);
+    Points latest = sites;
+    for (int round = 0; !best.keeps(factor, radius); round++) {
+      int before = working.size();
+      working = working.merge(exhaustive(findings.worst()), Integer.MAX_VALUE);
+      if (round > 0 && working.size() == before) {
+        throw new IllegalStateException(
+            "no drop explains a radius of %s over a bound of %s"
+                .formatted(radius, best.certificate.lowerBound()));
+      }
+      Greedy greedy = Greedy.on(working.points(), problem);
+      best = best.with(greedy.certificate());
+      int greedyFactor = Siting.greedyFactor(problem.siting());
+      double gap = greedyFactor * best.certificate.lowerBound();
+      // New picks would move every site, and with it every hole that the audits have found.
+      var recentring = new Recentring(working.points(), problem.siting());
+      latest = recentring.improve(problem.fixed(), latest);
+      if (recentring.radius(problem.network(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
+        latest = recentring.improve(problem.fixed(), greedy.sites());
+      }
+      Points network = problem.network(latest);
+      findings = cut.audit(network, Math.min(0.8 * gap, recentring.radius(network)));
+      if (findings.radius() < radius) {
+        radius = findings.radius();
+        best = new Draft(problem, latest, best.certificate, source, false);
+      }
+    }
+    return best;
+  }
+
+  /// With the witnesses of a greedy packing, whose higher bound often spares every round of repair.
+  /// Its work is small and fixed, so it runs on a clock that stands still.
+  private Draft packed(Sampler nets) {
+    Points drops =
+        nets.sample(0, Math.clamp(PACKING_CELLS_PER_SITE * problem.k(), 16_384, 1 << 20)).points();
+    var effort = new Effort(PACKING_THREADS, Deadline.after(1, () -> 0), 0);
+    return with(BoundSearch.pack(problem, certificate, drops, effort));
+  }
+
+  /// This draft with nothing that the cut cannot vouch for. Versions only grow, so the drops are
+  /// asked only when a partition has gone missing.
+  Draft movedTo(Cut cut, Effort effort) {
+    if (cut.coverage().includes(source)) {
+      return new Draft(problem, sites, certificate, cut.coverage(), seasoned);
+    }
+    BitSet rows = cut.ask(new RollCallSurvey(certificate.rows()));
+    Certificate proved = BoundSearch.reprove(problem, certificate, rows::get, effort);
+    Points allowed =
+        problem.siting() instanceof Siting.AtDrops
+            ? sites.select(cut.ask(new RollCallSurvey(sites)).stream().toArray())
+            : sites;
+    if (allowed.isEmpty()) {
+      return solve(problem, coarseNet(problem, new Nets(cut)), cut);
+    }
+    return new Draft(problem, allowed, proved, cut.coverage(), seasoned);
+  }
+
+  Draft with(Layout searched) {
+    return new Draft(problem, searched.sites(), certificate, source, true);
+  }
+
+  /// Keeps the stronger of the two certificates.
+  Draft with(Certificate other) {
+    return other.lowerBound() > certificate.lowerBound()
+        ? new Draft(problem, sites, other, source, seasoned)
+        : this;
+  }
+
+  private static Net exhaustive(Points drops) {
+    return new Net(Grid.FINEST, drops.select(ZOrder.of(drops)), true)
+        .coarsened(Grid.FINEST, Integer.MAX_VALUE);
+  }
+}

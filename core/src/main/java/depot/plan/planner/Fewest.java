@@ -1,0 +1,94 @@
+package depot.plan.planner;
+
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.Progress;
+import depot.plan.Question;
+import depot.plan.cut.Cut;
+import depot.plan.cut.Nets;
+import depot.search.Deadline;
+import depot.search.Effort;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The fewest new sites that reach a radius, and a proved lower bound on their number.
+final class Fewest implements Approach {
+  private final Question question;
+  private final Deadline deadline;
+  private final Planner planner;
+  private final Stopwatch stopwatch;
+  private final Consumer<Progress> progress;
+  private @Nullable Bracket bracket;
+
+  /// The bracket's rows, and its sites if they must be drops, are drops of this.
+  private Coverage source = Coverage.NONE;
+
+  Fewest(
+      Question question,
+      Deadline deadline,
+      Planner planner,
+      Stopwatch stopwatch,
+      Consumer<Progress> progress) {
+    this.question = question;
+    this.deadline = deadline;
+    this.planner = planner;
+    this.stopwatch = stopwatch;
+    this.progress = progress;
+  }
+
+  @Override
+  public void search(Cut cut, double pinSeconds) {
+    Bracket start = bracketOn(cut);
+    stopwatch.charge("solve");
+    if (deadline.passed()) {
+      return;
+    }
+    // A rehearsal of the final audits tells how much time to leave for them.
+    cut.tally(question.fixedIn(cut.drops().space()).concat(start.sites()));
+    double reserve = 2 * (Math.min(pinSeconds, 0.2) + stopwatch.charge("audit"));
+    try {
+      new Narrowing(question, start, cut, nets(cut))
+          .run(new Effort(question.threadsHere(), deadline.extendedBy(-reserve), planner.seed()));
+    } finally {
+      stopwatch.charge("search");
+    }
+  }
+
+  @Override
+  public Assessment assess(Cut cut) {
+    Bracket last = bracketOn(cut);
+    Points added = new Reach(question, cut).completed(last.sites());
+    Points sites = question.fixedIn(added.space()).concat(added);
+    Certificate proof = last.certificate();
+    return Assessment.exact(
+            cut, sites, new Certificate(proof.rows(), proof.weights(), 0), cut.tally(sites))
+        .withLeastSites(last.leastSites());
+  }
+
+  /// Starts again only if a partition has gone missing.
+  private Bracket bracketOn(Cut cut) {
+    if (bracket == null || !cut.coverage().includes(source)) {
+      var reach = new Reach(question, cut);
+      Points net = reach.net(nets(cut));
+      Points sites = reach.completed(reach.covering(net));
+      bracket = new Bracket(sites, reach.witnesses(net, sites), counts -> report(cut, counts));
+    }
+    source = cut.coverage();
+    return bracket;
+  }
+
+  private Nets nets(Cut cut) {
+    return new Nets(cut, planner.memory(), planner.mostCells());
+  }
+
+  private void report(Cut cut, Bracket counts) {
+    progress.accept(
+        new Progress(
+            cut.clock().secondsElapsed(),
+            question.radius(),
+            0,
+            counts.sites().size(),
+            counts.leastSites()));
+  }
+}

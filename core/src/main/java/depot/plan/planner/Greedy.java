@@ -1,0 +1,60 @@
+package depot.plan.planner;
+
+import depot.bound.Certificate;
+import depot.bound.Witnesses;
+import depot.geometry.Nearest;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.search.Problem;
+import depot.search.Siting;
+import depot.solver.FarthestFirst;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/// What farthest-first gives on some drops: sites that, with the fixed depots, cover them within
+/// twice the certificate's bound, or three times among candidates. See docs/guarantees.md.
+record Greedy(Points sites, Certificate certificate) {
+  static Greedy on(Points drops, Problem problem) {
+    Points picks = FarthestFirst.traverse(drops, problem.fixed(), problem.k() + 1, 0);
+    Points first = Draft.firstOf(picks, problem.k());
+    Certificate witnesses = clearOf(problem.fixed(), Witnesses.of(picks, problem.k()));
+    if (!(problem.siting() instanceof Siting.Among among)) {
+      return new Greedy(first, witnesses);
+    }
+    Certificate remote = remotest(drops, among, problem.fixed());
+    return new Greedy(
+        candidatesFor(first, among),
+        remote.lowerBound() > witnesses.lowerBound() ? remote : witnesses);
+  }
+
+  /// The nearest candidate to each drop; one that is nearest to several is taken once.
+  static Points candidatesFor(Points drops, Siting.Among among) {
+    return FarthestFirst.traverse(among.nearestTo(drops), drops.size());
+  }
+
+  /// Lowers a certificate's bound, if need be, until no fixed depot is nearer than that to a row.
+  private static Certificate clearOf(Points fixed, Certificate certificate) {
+    if (fixed.isEmpty()) {
+      return certificate;
+    }
+    var depots = new Nearest(fixed);
+    Points rows = certificate.rows();
+    double bound =
+        IntStream.range(0, rows.size())
+            .mapToDouble(row -> Rounding.boundDown(depots.distance(rows, row)))
+            .reduce(certificate.lowerBound(), Math::min);
+    return new Certificate(rows, certificate.weights(), bound);
+  }
+
+  /// The drop that is farthest from every candidate and fixed depot is a certificate by itself.
+  private static Certificate remotest(Points drops, Siting.Among among, Points fixed) {
+    Nearest candidates = among.nearest();
+    var depots = new Nearest(fixed);
+    var gaps = new double[drops.size()];
+    Arrays.parallelSetAll(
+        gaps, drop -> Math.min(candidates.distance(drops, drop), depots.distance(drops, drop)));
+    int remotest = IntStream.range(0, gaps.length).reduce(0, (a, b) -> gaps[b] > gaps[a] ? b : a);
+    return new Certificate(
+        drops.select(remotest), new long[] {1}, Rounding.boundDown(gaps[remotest]));
+  }
+}

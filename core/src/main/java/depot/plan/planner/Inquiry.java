@@ -1,0 +1,150 @@
+package depot.plan.planner;
+
+import depot.audit.Verdict;
+import depot.geometry.Points;
+import depot.plan.Plan;
+import depot.plan.Progress;
+import depot.plan.Question;
+import depot.plan.cut.Cut;
+import depot.plan.cut.NetMemory;
+import depot.plan.cut.Nets;
+import depot.search.Auditor.Findings;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Problem;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The work on a question of k sites: a draft that outlives any one cut, so that a lost partition
+/// or a lost turn costs only the step that it interrupted.
+final class Inquiry implements Approach {
+  /// A searched layout has no slack, so drops that arrived during the search can cost it several
+  /// per cent. A little more search on the final cut wins that back, within the tenth that a plan
+  /// may be late.
+  private static final double WORTH_MENDING = 1.003;
+
+  private static final double MENDING_SHARE = 0.05;
+  private static final double MOST_MENDING_SECONDS = 1;
+
+  /// A warm start with less time than this would spend most of it on bringing nets up to date.
+  private static final double BRIEF_SECONDS = 3;
+
+  /// A slower pin waited for an election or for cold code, which the next will not.
+  private static final double USUAL_PIN_SECONDS = 0.1;
+
+  private static final double ROWS_PUBLISHED_A_SECOND = 2e6;
+  private static final double CERTIFICATE_SHARE = 0.01;
+  private static final double MOST_CERTIFICATE_SECONDS = 0.5;
+
+  private final Question question;
+  private final Problem problem;
+  private final Deadline deadline;
+  private final Stopwatch stopwatch;
+  private final Consumer<Progress> progress;
+  private final int threads;
+  private final long seed;
+  private final NetMemory memory;
+  private final int mostCells;
+  private @Nullable Draft draft;
+
+  /// What the latest search reached on its own cut.
+  private double searchedRadius = Double.POSITIVE_INFINITY;
+
+  Inquiry(
+      Question question,
+      Problem problem,
+      @Nullable Plan earlier,
+      Deadline deadline,
+      Stopwatch stopwatch,
+      Consumer<Progress> progress,
+      Planner planner) {
+    this.question = question;
+    this.problem = problem;
+    this.deadline = deadline;
+    this.stopwatch = stopwatch;
+    this.progress = progress;
+    this.threads = question.threadsHere();
+    this.seed = planner.seed();
+    this.memory = planner.memory();
+    this.mostCells = planner.mostCells();
+    this.draft =
+        earlier == null
+            ? null
+            : new Draft(
+                problem, earlier.newSites(), earlier.certificate(), earlier.coverage(), true);
+  }
+
+  /// Summarises, solves and audits on an early cut, for as long as the question allows.
+  @Override
+  public void search(Cut cut, double pinSeconds) {
+    Draft start = draftOn(cut);
+    if (deadline.passed()) {
+      return;
+    }
+    boolean brief = start.seasoned() && deadline.secondsLeft() < BRIEF_SECONDS;
+    Nets nets = brief ? nets(cut).asRemembered() : nets(cut);
+    // A rehearsal of the final audit tells how much time to leave for it.
+    Verdict tally = cut.tally(start.network());
+    double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
+    var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
+    try {
+      searches.run(effort(deadline.secondsLeft() - reserve));
+    } finally {
+      draft = searches.best();
+      searchedRadius = searches.radius();
+      stopwatch.charge("search");
+    }
+  }
+
+  /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one
+  /// that grows with the time given. Its few fixed hundredths of a second may make the plan late.
+  private double secondsToPinAndPublish(double pinSeconds, Draft start) {
+    double earlier = start.certificate().rows().size() / ROWS_PUBLISHED_A_SECOND;
+    double grown = Math.min(CERTIFICATE_SHARE * question.seconds(), MOST_CERTIFICATE_SECONDS);
+    return Math.min(pinSeconds, USUAL_PIN_SECONDS) + Math.max(earlier, grown);
+  }
+
+  /// Audits and repairs on the final cut until the guaranteed factor holds.
+  @Override
+  public Assessment assess(Cut cut) {
+    Draft last = draftOn(cut);
+    Verdict tally = cut.tally(last.network());
+    if (tally.radius() > WORTH_MENDING * searchedRadius) {
+      var mending = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
+      mending.shrinkRadius(
+          effort(Math.min(MOST_MENDING_SECONDS, MENDING_SHARE * question.seconds())));
+      if (mending.radius() < tally.radius()) {
+        last = mending.best();
+        draft = last;
+        tally = cut.tally(last.network());
+      }
+      searchedRadius = tally.radius();
+    }
+    if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
+      var findings = new Findings(tally.radius(), tally.worst(problem.space()));
+      last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
+      draft = last;
+      tally = cut.tally(last.network());
+    }
+    return Assessment.exact(cut, last.network(), last.certificate(), tally);
+  }
+
+  private Draft draftOn(Cut cut) {
+    if (draft == null) {
+      Points net = Draft.coarseNet(problem, nets(cut));
+      stopwatch.charge("summarise");
+      draft = Draft.solve(problem, net, cut);
+      stopwatch.charge("solve");
+    }
+    draft = draft.movedTo(cut, effort(2));
+    return draft;
+  }
+
+  private Nets nets(Cut cut) {
+    return new Nets(cut, memory, mostCells);
+  }
+
+  private Effort effort(double seconds) {
+    return new Effort(threads, deadline.fromNow(seconds), seed);
+  }
+}

@@ -1,0 +1,54 @@
+package depot.plan.planner;
+
+import depot.bound.Certificate;
+import depot.bound.Witnesses;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.plan.Question;
+import depot.plan.cut.Cut;
+import depot.plan.cut.Nets;
+import depot.plan.survey.NetSurvey;
+import depot.search.Sampler.Sample;
+import depot.solver.FarthestFirst;
+
+/// The classic composable-coreset result: farthest-first on the merged net, and no audit.
+///
+/// The sites cover the net within g and the net covers the drops within δ, so the radius is at most
+/// g + δ, against a bound of g/2. That is 2+ε once δ ≤ εg/2.
+record OneRound(Question question) implements Approach {
+  private static final int BUDGET = NetSurvey.MOST_CELLS;
+
+  @Override
+  public Assessment assess(Cut cut) {
+    int k = question.k();
+    double factor = question.guaranteedFactor();
+    var nets = new Nets(cut);
+    Sample net = nets.sample(0, 4 * k + 1_024);
+    while (true) {
+      Points picks = FarthestFirst.traverse(net.points(), k + 1);
+      Points sites = Draft.firstOf(picks, k);
+      Certificate witnesses = Witnesses.of(picks, k);
+      double radius = Rounding.radiusUp(gap(picks, sites) + net.error());
+      if (Rounding.factorUp(radius, witnesses.lowerBound()) <= factor) {
+        return new Assessment(cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0);
+      }
+      Sample finer =
+          nets.sample(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);
+      if (finer.error() >= net.error()) {
+        throw new UnanswerableException(
+            "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
+                .formatted(question.epsilon(), BUDGET));
+      }
+      net = finer;
+    }
+  }
+
+  /// How far the last pick is from the sites; no point of the net is farther.
+  private static double gap(Points picks, Points sites) {
+    double gap = Double.POSITIVE_INFINITY;
+    for (int site = 0; site < sites.size(); site++) {
+      gap = Math.min(gap, picks.distance(picks.size() - 1, sites, site));
+    }
+    return gap;
+  }
+}

@@ -1,0 +1,236 @@
+package depot.plan.planner;
+
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Outcome;
+import depot.plan.Plan;
+import depot.plan.Progress;
+import depot.plan.Publisher;
+import depot.plan.Question;
+import depot.plan.cut.Cut;
+import depot.plan.cut.Cut.UnreachableException;
+import depot.search.Deadline;
+import depot.search.Problem;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Takes one question from its first cut to publication, and starts over from a new cut whenever a
+/// partition, the turn or the archive lets it down.
+final class Proceedings {
+  /// How long past the question's seconds a partition may stay away.
+  private static final double LENIENCE_SECONDS = 10;
+
+  /// A plan is published this soon after its final cut begins, or pins again. The interface allows
+  /// five seconds to be ready.
+  private static final double FRESH_SECONDS = 4.5;
+
+  /// A plan that is late because it was hard to compute still gets this many tries.
+  private static final int LEAST_ATTEMPTS = 3;
+
+  /// The moment at which a cut began, and how long a plan on it may still be published.
+  private record Issue(Instant at, Deadline fresh) {}
+
+  private final Planner planner;
+  private final Question question;
+  private final @Nullable Plan earlier;
+  private final Deadline limit;
+  private final Attendance attendance;
+  private final Stopwatch stopwatch;
+  private final Approach approach;
+  private boolean searched;
+  private @Nullable Assessment assessment;
+
+  Proceedings(
+      Planner planner,
+      Question question,
+      Deadline deadline,
+      @Nullable Plan earlier,
+      Consumer<Progress> progress) {
+    this.planner = planner;
+    this.question = question;
+    this.earlier = earlier;
+    this.limit = deadline.extendedBy(LENIENCE_SECONDS);
+    this.attendance = new Attendance(planner.drops(), question.allowPartial(), limit);
+    this.stopwatch = new Stopwatch(planner.drops(), deadline);
+    this.approach = approach(deadline, progress);
+  }
+
+  private Approach approach(Deadline deadline, Consumer<Progress> progress) {
+    Space space = planner.drops().space();
+    Points fixed = question.fixedIn(space);
+    return switch (question.kind()) {
+      case PLAN -> {
+        if (question.oneRound()) {
+          yield new OneRound(question);
+        }
+        Problem problem = question.problem(space, question.k());
+        yield new Inquiry(question, problem, earlier, deadline, stopwatch, progress, planner);
+      }
+      case FEWEST -> new Fewest(question, deadline, planner, stopwatch, progress);
+      case SCORE -> cut -> Assessment.exact(cut, fixed, Certificate.none(space), cut.tally(fixed));
+    };
+  }
+
+  Outcome conclude() {
+    for (int attempt = 1; ; attempt++) {
+      Issue first = beginIssue();
+      Cut cut = attendance.await();
+      double pinSeconds = stopwatch.charge("pin");
+      if (!attendance.suffices(cut)) {
+        return unavailable(cut.missing());
+      }
+      if (cut.coverage().drops() == 0) {
+        return new Outcome.Unanswerable("there are no drops to plan for");
+      }
+      Outcome outcome = attempt(cut, first, pinSeconds);
+      if (!(outcome instanceof Outcome.Unavailable refusal)
+          || (limit.passed() && (attempt >= LEAST_ATTEMPTS || isFinal(refusal)))) {
+        return outcome;
+      }
+    }
+  }
+
+  /// A partial plan tries again without the partitions that were silent.
+  private boolean isFinal(Outcome.Unavailable refusal) {
+    return !question.allowPartial()
+        && !refusal.missing().isEmpty()
+        && attendance.hasWaitedOut(refusal.missing());
+  }
+
+  private Outcome attempt(Cut cut, Issue first, double pinSeconds) {
+    try {
+      if (cut.inArea().drops() == 0) {
+        if (!cut.missing().isEmpty()) {
+          return unavailable(cut.missing());
+        }
+        return new Outcome.Unanswerable(
+            "within and exclude leave out all %s drops; a GeoJSON position is [longitude, latitude]"
+                .formatted(cut.coverage().drops()));
+      }
+      if (question.seconds() == 0
+          || question.kind() == Question.Kind.SCORE
+          || question.oneRound()) {
+        return issueUnsearched(cut, first);
+      }
+      if (!searched) {
+        approach.search(cut, pinSeconds);
+        searched = true;
+      }
+      return inTurn(this::issueOnNewCut);
+    } catch (RuntimeException failure) {
+      // A search's threads wrap what they throw.
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof UnreachableException unreachable) {
+          attendance.noteSilent(unreachable.partitions);
+          return unavailable(unreachable.partitions);
+        }
+        if (cause instanceof Approach.UnanswerableException) {
+          return new Outcome.Unanswerable(String.valueOf(cause.getMessage()));
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /// With no search to wait for, the first cut serves as the final one, and is audited before the
+  /// turn. Only if it has aged or been overtaken by then is there a second.
+  private Outcome issueUnsearched(Cut cut, Issue first) {
+    Assessment assessed = assess(cut);
+    stopwatch.charge("issue");
+    return inTurn(turn ->
+        publish(turn, first, cut, assessed) instanceof Outcome.Issued issued
+            ? issued
+            : issueOnNewCut(turn));
+  }
+
+  private Outcome inTurn(Function<Publisher.Turn, Outcome> issuing) {
+    Deadline patience = limit.fromNow(Math.max(limit.secondsLeft(), LENIENCE_SECONDS));
+    try (Publisher.Turn turn = planner.publisher().awaitTurn(patience).orElse(null)) {
+      if (turn == null) {
+        return unpublished("no turn to publish came in time");
+      }
+      stopwatch.charge("queue");
+      return issuing.apply(turn);
+    }
+  }
+
+  private Outcome issueOnNewCut(Publisher.Turn turn) {
+    var issue = beginIssue();
+    Cut cut = attendance.pin();
+    if (!attendance.suffices(cut)) {
+      return unavailable(cut.missing());
+    }
+    Assessment assessed = assess(cut);
+    stopwatch.charge("issue");
+    return publish(turn, issue, cut, assessed);
+  }
+
+  private Issue beginIssue() {
+    return new Issue(planner.calendar().instant(), limit.fromNow(FRESH_SECONDS));
+  }
+
+  private Outcome publish(Publisher.Turn turn, Issue issue, Cut cut, Assessment assessed) {
+    if (issue.fresh().passed()) {
+      return unpublished("the final audit keeps taking over %s s".formatted(FRESH_SECONDS));
+    }
+    return turn.publish(plan(issue.at(), cut, assessed))
+        .<Outcome>map(Outcome.Issued::new)
+        .orElse(unpublished("the archive did not take the plan"));
+  }
+
+  /// A cut that has not moved since the last attempt needs no second audit.
+  private Assessment assess(Cut cut) {
+    if (assessment == null || !assessment.coverage().equals(cut.coverage())) {
+      assessment = approach.assess(cut);
+    }
+    return assessment;
+  }
+
+  private Plan plan(Instant issuedAt, Cut cut, Assessment assessed) {
+    var plan =
+        new Plan(
+            0,
+            issuedAt,
+            question,
+            assessed.inArea(),
+            cut.missing(),
+            assessed.sites(),
+            assessed.radius(),
+            assessed.certificate(),
+            assessed.service(),
+            earlier == null ? null : assessed.movementFrom(earlier),
+            stopwatch.steps(),
+            assessed.leftOut(),
+            assessed.leastSites());
+    if (!keepsItsPromises(plan)) {
+      throw new IllegalStateException(
+          "%s sites for k = %s, with radius %s and bound %s"
+              .formatted(plan.sites().size(), question.k(), plan.radius(), plan.lowerBound()));
+    }
+    return plan;
+  }
+
+  private boolean keepsItsPromises(Plan plan) {
+    int added = plan.sites().size() - plan.fixedSites();
+    return switch (question.kind()) {
+      case PLAN ->
+          plan.factor() <= question.guaranteedFactor()
+              && plan.lowerBound() <= plan.radius()
+              && added <= question.k();
+      case FEWEST -> plan.radius() <= question.radius() * (1 + 1e-6) && plan.leastSites() <= added;
+      case SCORE -> added == 0;
+    };
+  }
+
+  private static Outcome unavailable(List<Integer> missing) {
+    return new Outcome.Unavailable("partitions %s are unavailable".formatted(missing), missing);
+  }
+
+  private static Outcome unpublished(String reason) {
+    return new Outcome.Unavailable(reason, List.of());
+  }
+}

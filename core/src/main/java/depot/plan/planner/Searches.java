@@ -1,0 +1,110 @@
+package depot.plan.planner;
+
+import depot.bound.BoundSearch;
+import depot.bound.Certificate;
+import depot.geometry.Rounding;
+import depot.plan.Progress;
+import depot.plan.cut.Cut;
+import depot.search.Deadline;
+import depot.search.Effort;
+import depot.search.Layout;
+import depot.search.Sampler;
+import depot.solver.RadiusSearch;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+
+/// The two anytime searches side by side: one shrinks the radius, the other raises the bound.
+final class Searches {
+  /// A factor that only rounding keeps from 1, as when one drop is far from every candidate.
+  private static final double SETTLED = 1 + 1e-6;
+
+  private final Cut cut;
+  private final Sampler nets;
+  private final double goal;
+  private final Deadline clock;
+  private final Consumer<Progress> progress;
+  private volatile Draft best;
+  private volatile double radius;
+  private volatile boolean over;
+
+  /// @param radius the audited radius of the draft's sites
+  /// @param goal the factor at which both searches stop
+  Searches(
+      Draft start, double radius, Cut cut, Sampler nets, double goal, Consumer<Progress> progress) {
+    this.best = start;
+    this.radius = radius;
+    this.cut = cut;
+    this.nets = (error, budget) -> unlessOver(nets.sample(error, budget));
+    this.goal = goal;
+    this.clock = cut.clock();
+    this.progress = progress;
+  }
+
+  /// The best so far, which outlives a search that lost its partitions.
+  Draft best() {
+    return best;
+  }
+
+  double radius() {
+    return radius;
+  }
+
+  void run(Effort effort) {
+    report();
+    Deadline deadline = effort.deadline().orWhen(() -> best.keeps(Math.max(goal, SETTLED), radius));
+    SideBySide.run(
+        new Effort(effort.threads(), deadline, effort.seed()),
+        this::shrinkRadius,
+        this::raiseBound);
+    over = true;
+  }
+
+  void shrinkRadius(Effort effort) {
+    Draft start = best;
+    if (!effort.deadline().passed() && !start.sites().isEmpty() && !start.keeps(SETTLED, radius)) {
+      RadiusSearch.improve(
+          start.problem(),
+          new Layout(start.sites(), radius),
+          start.seasoned(),
+          nets,
+          cut.beside(start.problem().fixed()),
+          effort,
+          this::offer);
+    }
+  }
+
+  void raiseBound(Effort effort) {
+    if (!effort.deadline().passed()) {
+      BoundSearch.improve(
+          best.problem(), best.certificate(), () -> radius, nets, effort, this::offer);
+    }
+  }
+
+  /// A net that comes too late is remembered for the next plan, but indexing it now would take the
+  /// cores from the final audit.
+  private Sampler.Sample unlessOver(Sampler.Sample sample) {
+    if (over) {
+      throw new CancellationException("the search is over");
+    }
+    return sample;
+  }
+
+  private synchronized void offer(Layout layout) {
+    if (layout.radius() < radius) {
+      best = best.with(layout);
+      radius = layout.radius();
+      report();
+    }
+  }
+
+  private synchronized void offer(Certificate certificate) {
+    best = best.with(certificate);
+    report();
+  }
+
+  private void report() {
+    progress.accept(
+        new Progress(
+            clock.secondsElapsed(), Rounding.radiusUp(radius), best.certificate().lowerBound()));
+  }
+}

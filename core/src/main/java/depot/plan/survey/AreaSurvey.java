@@ -1,0 +1,52 @@
+package depot.plan.survey;
+
+import depot.geometry.Area;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/// Puts another survey to the drops of an area alone.
+public record AreaSurvey<R>(Area area, Survey<R> survey) implements Survey<R> {
+  @Override
+  public R answer(Holding holding) {
+    List<Holding.Layer> clipped =
+        holding.layers().stream()
+            .map(layer -> new Holding.Layer(layer.segment().clippedTo(area), layer.version()))
+            .toList();
+    return survey.answer(new Holding(holding.partition(), holding.version(), clipped));
+  }
+
+  @Override
+  public boolean summarises() {
+    return survey.summarises();
+  }
+
+  @Override
+  public boolean recurs() {
+    return survey.recurs();
+  }
+
+  @Override
+  public R nothing() {
+    return survey.nothing();
+  }
+
+  @Override
+  public R combine(R left, R right) {
+    return survey.combine(left, right);
+  }
+
+  @Override
+  public byte[] encode() {
+    return AreaFormat.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(R result) {
+    return survey.encodeResult(result);
+  }
+
+  @Override
+  public R decodeResult(ByteBuffer bytes) {
+    return survey.decodeResult(bytes);
+  }
+}

@@ -1,0 +1,50 @@
+package depot.plan.survey;
+
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Asks each partition for its count of drops. Inside an [AreaSurvey], those of the area.
+public record CensusSurvey(Space space) implements Survey<Coverage> {
+  @Override
+  public Coverage answer(Holding holding) {
+    return Coverage.of(holding.entry());
+  }
+
+  @Override
+  public Coverage nothing() {
+    return Coverage.NONE;
+  }
+
+  /// A large partition may be answered in parts.
+  @Override
+  public Coverage combine(Coverage left, Coverage right) {
+    Map<Integer, Coverage.Entry> sums =
+        Stream.concat(left.entries().stream(), right.entries().stream())
+            .collect(
+                Collectors.toMap(
+                    Coverage.Entry::partition,
+                    entry -> entry,
+                    (a, b) ->
+                        new Coverage.Entry(a.partition(), a.version(), a.drops() + b.drops())));
+    return new Coverage(sums.values().stream().toList());
+  }
+
+  @Override
+  public byte[] encode() {
+    return SurveyFormat.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(Coverage result) {
+    return SurveyFormat.encode(result);
+  }
+
+  @Override
+  public Coverage decodeResult(ByteBuffer bytes) {
+    return SurveyFormat.decodeCoverage(bytes);
+  }
+}

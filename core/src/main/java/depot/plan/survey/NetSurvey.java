@@ -1,0 +1,82 @@
+package depot.plan.survey;
+
+import depot.geometry.Grid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.summary.Net;
+import depot.summary.NetWalk;
+import depot.summary.Slice;
+import java.nio.ByteBuffer;
+import java.util.function.Predicate;
+
+/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells in a slice.
+///
+/// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
+///   then leave out the cells that they can tell it has.
+public record NetSurvey(Space space, int level, int budget, Coverage known, Slice slice)
+    implements Survey<Net> {
+  /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
+  public static final int MOST_CELLS = 1 << 22;
+
+  public NetSurvey {
+    if (level < 0 || level > Grid.FINEST || budget < 1 || budget > MOST_CELLS) {
+      throw new IllegalArgumentException("a net at level %s of %s cells".formatted(level, budget));
+    }
+  }
+
+  public NetSurvey(Space space, int level, int budget) {
+    this(space, level, budget, Coverage.NONE, Slice.all(space));
+  }
+
+  @Override
+  public Net answer(Holding holding) {
+    long knownVersion = known.versionOf(holding.partition());
+    Net young = netOf(holding, layer -> layer.version() > knownVersion);
+    // A net that overflowed stays whole, as the guide to smaller slices.
+    return young.size() == 0 || knownVersion == 0 || young.level() < level
+        ? young
+        : young.without(netOf(holding, layer -> layer.version() <= knownVersion));
+  }
+
+  private Net netOf(Holding holding, Predicate<Holding.Layer> wanted) {
+    Net net = nothing();
+    for (Holding.Layer layer : holding.layers()) {
+      if (wanted.test(layer)) {
+        net = combine(net, NetWalk.of(layer.segment(), net.level(), budget, slice));
+      }
+    }
+    return net;
+  }
+
+  @Override
+  public boolean summarises() {
+    return true;
+  }
+
+  @Override
+  public Net nothing() {
+    return new Net(level, Points.of(space), true);
+  }
+
+  @Override
+  public Net combine(Net left, Net right) {
+    boolean leftAddsNothing = left.size() == 0 && left.level() >= right.level();
+    return leftAddsNothing ? right : left.merge(right, budget);
+  }
+
+  @Override
+  public byte[] encode() {
+    return SurveyFormat.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(Net result) {
+    return SurveyFormat.encode(result);
+  }
+
+  @Override
+  public Net decodeResult(ByteBuffer bytes) {
+    return SurveyFormat.decodeNet(bytes, this);
+  }
+}

@@ -1,0 +1,60 @@
+package depot.plan.survey;
+
+import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+
+/// A question that each partition answers by itself, and whose answers merge in any order and any
+/// tree to the same result. Whoever carries surveys need not know what they ask.
+public interface Survey<R> {
+  /// The answer of one partition.
+  ///
+  /// @throws depot.index.DamagedSegmentException if what it read fails its checksum
+  R answer(Holding holding);
+
+  /// The answer of no partition at all.
+  R nothing();
+
+  R combine(R left, R right);
+
+  byte[] encode();
+
+  byte[] encodeResult(R result);
+
+  /// Reads the rest of the buffer.
+  ///
+  /// @throws IllegalArgumentException if the bytes are not a result of this survey
+  R decodeResult(ByteBuffer bytes);
+
+  /// Reads the rest of the buffer.
+  ///
+  /// @throws IllegalArgumentException if the bytes are not a survey
+  static Survey<?> decode(ByteBuffer bytes) {
+    return SurveyFormat.decode(bytes);
+  }
+
+  /// Whether its result is a summary of the drops.
+  default boolean summarises() {
+    return false;
+  }
+
+  /// Whether it may well be put again, unchanged, to a slightly later cut.
+  default boolean recurs() {
+    return false;
+  }
+
+  default Covered<R> none() {
+    return new Covered<>(Coverage.NONE, nothing());
+  }
+
+  default Covered<R> run(Holding holding) {
+    return new Covered<>(Coverage.of(holding.entry()), answer(holding));
+  }
+
+  /// Merges two results.
+  ///
+  /// @throws IllegalArgumentException if both cover the same partition
+  default Covered<R> merge(Covered<R> left, Covered<R> right) {
+    return new Covered<>(
+        left.coverage().disjointUnion(right.coverage()), combine(left.result(), right.result()));
+  }
+}
