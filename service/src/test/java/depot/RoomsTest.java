@@ -59,7 +59,16 @@ class RoomsTest {
 
   @Test
   void theRoomsWithinARoomDependOneWay() {
+    oneWay("cli", "plans", "drops", "nodes", "local", "common");
+    oneWay("server", "api", "http");
     oneWay("plan", "planner", "cut", "survey");
+    noClasses()
+        .that()
+        .resideInAPackage("depot.plan")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("depot.plan.*")
+        .check(SHIPPED);
   }
 
   @Test
@@ -123,18 +132,12 @@ class RoomsTest {
         .check(SHIPPED);
   }
 
-  /// No inner room knows one before it, and the outer room's own classes know none of them.
+  /// No inner room knows one before it.
   private static void oneWay(String outer, String... inner) {
     List<String> names = Stream.of(inner).map(name -> outer + "." + name).toList();
     for (int room = 1; room < names.size(); room++) {
       forbid(names.subList(room, room + 1), rooms(names.subList(0, room)));
     }
-    noClasses()
-        .that()
-        .resideInAPackage("depot." + outer)
-        .should()
-        .dependOnClassesThat(resideInAnyPackage(rooms(names)))
-        .check(SHIPPED);
   }
 
   private static void forbid(List<String> rooms, String... packages) {

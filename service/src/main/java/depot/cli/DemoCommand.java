@@ -1,8 +1,14 @@
 package depot.cli;
 
+import depot.cli.common.OnInterrupt;
+import depot.cli.common.Terminal;
+import depot.cli.drops.Generator;
 import depot.cli.local.LocalCluster;
 import depot.cli.local.Roster;
 import depot.cli.local.Shape;
+import depot.cli.plans.ClusterSource;
+import depot.cli.plans.PlanCommand;
+import depot.cli.plans.VerifyCommand;
 import depot.client.Connection;
 import depot.plan.Question;
 import depot.store.Directories;

@@ -1,5 +1,6 @@
 package depot.cli;
 
+import depot.cli.common.Exit;
 import depot.client.ClusterException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,6 +2,19 @@ package depot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cli.common.Exit;
+import depot.cli.drops.BackupCommand;
+import depot.cli.drops.GenerateCommand;
+import depot.cli.drops.IngestCommand;
+import depot.cli.drops.RestoreCommand;
+import depot.cli.nodes.AdminCommand;
+import depot.cli.nodes.DownCommand;
+import depot.cli.nodes.NodeCommand;
+import depot.cli.nodes.StatusCommand;
+import depot.cli.nodes.UpCommand;
+import depot.cli.plans.PlanCommand;
+import depot.cli.plans.ScoreCommand;
+import depot.cli.plans.VerifyCommand;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -12,6 +12,11 @@ import depot.cluster.membership.Membership;
 import depot.cluster.membership.Relocations;
 import depot.cluster.replication.Replication;
 import depot.cluster.wire.HttpWire;
+import depot.server.api.ClusterRoutes;
+import depot.server.api.Probes;
+import depot.server.api.WireRoute;
+import depot.server.http.HttpServer;
+import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -64,7 +69,7 @@ public final class Node implements AutoCloseable {
         .ifPresent(schedule -> probes.measure(services.keep(schedule)));
     Membership membership =
         open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
-    new ClusterRoutes(parts.cache(), membership, services).addTo(router);
+    new ClusterRoutes(parts.cache(), membership, services::requireDispensable).addTo(router);
     services.addTo(router);
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;

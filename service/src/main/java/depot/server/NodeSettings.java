@@ -4,6 +4,7 @@ import depot.cluster.catalog.Charter;
 import depot.cluster.catalog.Member;
 import depot.cluster.planning.Schedule;
 import depot.cluster.wire.Endpoint;
+import depot.server.http.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -2,13 +2,14 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cli.common.Exit;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
 
 /// One command, run in this process from its arguments to its exit code.
-record Run(int code, String out, String err) {
-  static Run depot(Object... arguments) {
+public record Run(int code, String out, String err) {
+  public static Run depot(Object... arguments) {
     var out = new StringWriter();
     var err = new StringWriter();
     int code =
@@ -19,13 +20,13 @@ record Run(int code, String out, String err) {
     return new Run(code, out.toString(), err.toString());
   }
 
-  Run exits(int expected) {
+  public Run exits(int expected) {
     assertThat(code).as("the exit code after:%n%s%s", out, err).isEqualTo(expected);
     return this;
   }
 
   /// Bad input gets exit code 2, no result, and one line, apart from any progress before it.
-  void complains(String... phrases) {
+  public void complains(String... phrases) {
     assertThat(exits(Exit.BAD_INPUT).out).isEmpty();
     assertThat(err.lines().filter(line -> !line.endsWith("a second")))
         .singleElement()

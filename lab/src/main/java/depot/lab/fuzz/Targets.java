@@ -1,6 +1,7 @@
 package depot.lab.fuzz;
 
-import depot.cli.OperatorTargets;
+import depot.cli.drops.BackupTargets;
+import depot.cli.nodes.ConfigTargets;
 import depot.client.format.FileTargets;
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.catalog.CatalogTargets;
@@ -10,7 +11,7 @@ import depot.cluster.planning.PlanningTargets;
 import depot.cluster.replication.ReplicationTargets;
 import depot.cluster.tree.TreeTargets;
 import depot.index.SegmentTargets;
-import depot.server.BatchTargets;
+import depot.server.api.BatchTargets;
 import depot.store.StoreTargets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,7 +23,8 @@ final class Targets {
   static List<Target> all() {
     return Stream.of(
             DocumentTargets.all(),
-            OperatorTargets.all(),
+            BackupTargets.all(),
+            ConfigTargets.all(),
             FileTargets.all(),
             BatchTargets.all(),
             SegmentTargets.all(),

@@ -1,0 +1,74 @@
+package depot.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.DropBlock;
+import depot.client.format.DropCsv;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.lab.fuzz.Samples;
+import depot.lab.fuzz.Target;
+import depot.server.http.ProblemException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/// Fuzzing of what a client sends about partitions.
+public final class BatchTargets {
+  private BatchTargets() {}
+
+  public static List<Target> all() {
+    return List.of(
+        batch(
+            "csv-batch",
+            "text/csv",
+            DropCsv::write,
+            "\0\uFEFFid,\"Latitude\",lng,note\r\n1,40.7,-74e0,\"a,\"\"b\"\"\n\"\r\n\r\n2, 1 ,+.5,\r\n"),
+        batch(
+            "json-batch",
+            "application/json",
+            BatchTargets::json,
+            "\0{\"a\":[1,{}],\"drops\":[{\"latitude\":1e1,\"lng\":-2,\"id\":\"\\u00e9\"},[0,0]]}"),
+        batch("binary-batch", "", DropBlock::encode),
+        new Target(
+            "page-cursor",
+            ProblemException.class,
+            input -> DropPages.cursor(Samples.space(input), new String(Samples.rest(input), UTF_8)),
+            () -> Samples.texts("\u000040.7,-7.4E-5")));
+  }
+
+  private static Target batch(
+      String name, String type, Function<Points, byte[]> format, String... more) {
+    var seeds = new ArrayList<>(Samples.texts(more));
+    for (Points drops : Samples.ofEverySpace()) {
+      seeds.add(Samples.choosing(drops.space().ordinal(), format.apply(drops)));
+    }
+    return new Target(
+        name,
+        ProblemException.class,
+        input -> parse(Samples.space(input), type, Samples.rest(input)),
+        () -> seeds);
+  }
+
+  private static void parse(Space space, String type, byte[] body) {
+    for (byte[] bytes : BatchBody.parse(space, "id", type, body).blocks()) {
+      var block = DropBlock.open(space, ByteBuffer.wrap(bytes));
+      Points drops = block.drops(0, block.size());
+      Segment segment = Segment.of(drops);
+      segment.check();
+      Target.require(segment.drops() == drops.size(), "an accepted batch can be stored");
+    }
+  }
+
+  private static byte[] json(Points drops) {
+    return IntStream.range(0, drops.size())
+        .mapToObj(drop -> Arrays.toString(drops.at(drop)))
+        .toList()
+        .toString()
+        .getBytes(UTF_8);
+  }
+}

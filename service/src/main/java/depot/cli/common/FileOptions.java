@@ -1,0 +1,89 @@
+package depot.cli.common;
+
+import depot.client.format.BadInputException;
+import depot.client.format.Columns;
+import depot.client.format.DropFile;
+import depot.client.format.DropFiles;
+import depot.client.format.RejectsFile;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// How to read files of drops, the same for every command that does.
+public final class FileOptions {
+  @Option(
+      names = "--columns",
+      paramLabel = "AXIS=NAME,...",
+      description =
+          "The coordinates' columns, if not named as usual: lat=pickup_lat,lon=pickup_lng.")
+  private String coordinates = "";
+
+  @Option(
+      names = "--partition-column",
+      paramLabel = "NAME",
+      description =
+          "The column with each row's partition, a number (default: a file is a partition).")
+  private @Nullable String partition;
+
+  @Option(
+      names = "--rejects",
+      paramLabel = "FILE",
+      description =
+          "Set bad rows aside in this CSV file, with their reasons (default: a bad row is an error).")
+  private @Nullable Path rejects;
+
+  public DropFiles files(List<Path> paths) throws IOException {
+    DropFiles files =
+        DropFiles.of(paths, Columns.parse(coordinates, Optional.ofNullable(partition)));
+    for (DropFile file : files.byPartition().values()) {
+      if (rejects != null
+          && Files.exists(rejects)
+          && Files.exists(file.path())
+          && Files.isSameFile(rejects, file.path())) {
+        throw new BadInputException(
+            rejects.toString(), "it is among the files of drops, so bad rows cannot go there");
+      }
+    }
+    return files;
+  }
+
+  public void requireNone() {
+    if (!coordinates.isEmpty() || partition != null || rejects != null) {
+      throw new IllegalArgumentException(
+          "--columns, --partition-column and --rejects are for files, not for --url");
+    }
+  }
+
+  /// Reads every drop, with a meter, and says how many rows were set aside.
+  public Space read(
+      DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
+      throws IOException {
+    LongConsumer meter = terminal.meter(work, files.bytes(), "bytes");
+    Consumer<DropFiles.Chunk> metered = sink.andThen(chunk -> meter.accept(chunk.bytes()));
+    if (rejects == null) {
+      return files.read(threads, metered, terminal::warn);
+    }
+    try (var aside = new RejectsFile(rejects)) {
+      Space space = files.read(threads, metered, terminal::warn, aside::add);
+      terminal.result(
+          "Set %s aside in %s".formatted(Wording.count(aside.count(), "bad row"), rejects));
+      return space;
+    }
+  }
+
+  /// Reads the same drops again, without a word.
+  public void readAgain(DropFiles files, int threads, Consumer<DropFiles.Chunk> sink) {
+    if (rejects == null) {
+      files.read(threads, sink, _ -> {});
+    } else {
+      files.read(threads, sink, _ -> {}, _ -> {});
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package depot.cli.common;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/// The values of `--only`, such as `3` and `10-19`.
+public final class PartitionRanges {
+  private static final Pattern RANGE = Pattern.compile("([0-9]{1,9})(?:-([0-9]{1,9}))?");
+
+  private PartitionRanges() {}
+
+  /// @param partitions none is numbered this high
+  public static List<Integer> parse(List<String> ranges, int partitions) {
+    return ranges.stream()
+        .flatMapToInt(text -> range(text, partitions))
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  private static IntStream range(String text, int partitions) {
+    Matcher range = RANGE.matcher(text);
+    if (range.matches()) {
+      int first = Integer.parseInt(range.group(1));
+      int last = range.group(2) == null ? first : Integer.parseInt(range.group(2));
+      if (first <= last && last < partitions) {
+        return IntStream.rangeClosed(first, last);
+      }
+    }
+    throw new IllegalArgumentException(
+        "--only needs partitions or ranges within 0-%s, not '%s'".formatted(partitions - 1, text));
+  }
+}

@@ -1,0 +1,105 @@
+package depot.cli.common;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import picocli.CommandLine.Model.CommandSpec;
+
+/// Where a command speaks: results on stdout, and progress on stderr. Safe for any number of
+/// threads.
+///
+/// Progress starts only once the work has lasted a second. A person sees one line that changes; a
+/// log gets a new one each second.
+public final class Terminal implements AutoCloseable {
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final String ERASE_LINE = "\r\033[K";
+  private static final int MOST_WARNINGS = 3;
+
+  private final PrintWriter out;
+  private final PrintWriter err;
+  private final boolean interactive;
+  private final LongSupplier nanoClock;
+  private final List<String> warnings = new ArrayList<>();
+  private long nextProgressNanos;
+  private boolean lineIsOpen;
+
+  private Terminal(PrintWriter out, PrintWriter err, boolean interactive, LongSupplier nanoClock) {
+    this.out = out;
+    this.err = err;
+    this.interactive = interactive;
+    this.nanoClock = nanoClock;
+    nextProgressNanos = nanoClock.getAsLong() + SECOND_NANOS;
+  }
+
+  /// The launcher sets `depot.terminal` if stderr is one, which Java cannot ask.
+  public static Terminal of(CommandSpec command) {
+    return new Terminal(
+        command.commandLine().getOut(),
+        command.commandLine().getErr(),
+        Boolean.getBoolean("depot.terminal"),
+        System::nanoTime);
+  }
+
+  /// Holds a warning back until there is a result, so that an error stands alone.
+  public synchronized void warn(String warning) {
+    warnings.add(warning);
+  }
+
+  public synchronized void result(String line) {
+    warnings.stream().limit(MOST_WARNINGS).forEach(warning -> note("warning: " + warning));
+    if (warnings.size() > MOST_WARNINGS) {
+      note("warning: and %s more".formatted(warnings.size() - MOST_WARNINGS));
+    }
+    warnings.clear();
+    close();
+    out.println(line);
+    out.flush();
+  }
+
+  /// A line on stderr that stays.
+  public synchronized void note(String line) {
+    close();
+    err.println(line);
+    err.flush();
+  }
+
+  public synchronized void progress(String line) {
+    long now = nanoClock.getAsLong();
+    if (now - nextProgressNanos >= 0) {
+      nextProgressNanos = now + (interactive ? SECOND_NANOS / 10 : SECOND_NANOS);
+      err.print(interactive ? ERASE_LINE + line : line + System.lineSeparator());
+      err.flush();
+      lineIsOpen = interactive;
+    }
+  }
+
+  /// Shows the progress of some work, whose steps are told to the returned consumer.
+  ///
+  /// @param total of all the steps; 0 if it is not known
+  public LongConsumer meter(String work, long total, String unit) {
+    var done = new AtomicLong();
+    long startNanos = nanoClock.getAsLong();
+    return step -> {
+      long sum = done.addAndGet(step);
+      String share = total == 0 ? "" : " " + Math.min(100, 100 * sum / total) + "%";
+      double millionsASecond = 1e3 * sum / Math.max(1, nanoClock.getAsLong() - startNanos);
+      progress(
+          String.format(
+              Locale.ROOT, "%s%s, %.2f million %s a second", work, share, millionsASecond, unit));
+    };
+  }
+
+  /// Takes away the line of progress.
+  @Override
+  public synchronized void close() {
+    if (lineIsOpen) {
+      err.print(ERASE_LINE);
+      err.flush();
+      lineIsOpen = false;
+    }
+  }
+}

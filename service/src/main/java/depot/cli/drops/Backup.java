@@ -1,0 +1,93 @@
+package depot.cli.drops;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.READ;
+
+import depot.geometry.Space;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
+/// row. It is written last, so a directory that has it is whole.
+record Backup(String space, List<Part> partitions) {
+  private static final String NAME = "backup.json";
+
+  /// @param version in the cluster that it came from
+  record Part(int partition, long version, long drops, String sha256) {
+    Part {
+      Objects.requireNonNull(sha256, "sha256");
+    }
+  }
+
+  Backup {
+    var _ = Space.named(space);
+    partitions = partitions.stream().sorted(Comparator.comparingInt(Part::partition)).toList();
+    List<Integer> numbers = partitions.stream().map(Part::partition).toList();
+    if (!numbers.equals(IntStream.range(0, numbers.size()).boxed().toList())) {
+      throw new IllegalArgumentException("a backup has every partition once, not " + numbers);
+    }
+  }
+
+  static Path fileOf(Path directory, int partition) {
+    return directory.resolve(partition + ".csv");
+  }
+
+  static Backup read(Path directory) throws IOException {
+    Path file = directory.resolve(NAME);
+    try {
+      return Optional.ofNullable(
+              JsonMapper.shared().readValue(Files.readAllBytes(file), Backup.class))
+          .orElseThrow(() -> new IllegalArgumentException(file + " is damaged: it is null"));
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(file + " is damaged: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /// Returns once it and the partitions' files are synced.
+  void write(Path directory) throws IOException {
+    Path draft = directory.resolve(NAME + ".tmp");
+    Files.writeString(draft, JsonMapper.shared().valueToTree(this).toPrettyString(), US_ASCII);
+    for (Part part : partitions) {
+      sync(fileOf(directory, part.partition()));
+    }
+    sync(draft);
+    Files.move(draft, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    sync(directory);
+  }
+
+  long drops() {
+    return partitions.stream().mapToLong(Part::drops).sum();
+  }
+
+  static String sha256(Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      new DigestInputStream(bytes, digest).transferTo(OutputStream.nullOutputStream());
+      return HexFormat.of().formatHex(digest.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/// `ingest`, `generate`, `backup` and `restore`: drops into a cluster and out of it.
+package depot.cli.drops;

@@ -1,0 +1,2 @@
+/// The processes of a cluster on this one machine.
+package depot.cli.local;

@@ -1,0 +1,117 @@
+package depot.cli.nodes;
+
+import depot.cli.common.ClusterOptions;
+import depot.client.Connection;
+import depot.client.Request;
+import depot.cluster.membership.Administration;
+import depot.cluster.membership.ClusterStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `depot admin`.
+@Command(
+    name = "admin",
+    description =
+        "Drains, removes or reactivates a node, or declares it lost. Adding one needs no command.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+public final class AdminCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofSeconds(1);
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "ACTION",
+      description = {
+        "drain: moves its replicas to other nodes, and waits.",
+        "remove: drains it, then ends its membership.",
+        "activate: undoes any of the others.",
+        "lost: restarted replicas stop waiting for it. Risky."
+      })
+  private String action;
+
+  @Parameters(index = "1", paramLabel = "NODE", description = "Its id, as 'depot status' shows it.")
+  private String node;
+
+  @Mixin private ClusterOptions cluster;
+
+  @Option(
+      names = "--accept-risk",
+      description = "For 'lost'. Without this, it only says what is at risk.")
+  private boolean acceptRisk;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (action.equals("lost") && !acceptRisk) {
+      note(Administration.riskOfLosing(node) + "\nNothing was done. To go on, add --accept-risk.");
+      return 1;
+    }
+    try (Connection connection = cluster.connect(Duration.ofSeconds(30))) {
+      switch (action) {
+        case "drain" -> drain(connection);
+        case "remove" -> {
+          if (!ClusterStatus.fetch(connection).removed().contains(node)) {
+            drain(connection);
+          }
+          post(connection, "remove");
+        }
+        case "activate" -> post(connection, "activate");
+        case "lost" -> post(connection, "lost?acceptRisk=true");
+        default ->
+            throw new IllegalArgumentException(
+                "unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
+      }
+    }
+    return 0;
+  }
+
+  private void drain(Connection connection) throws IOException, InterruptedException {
+    post(connection, "drain");
+    long noted = 0;
+    for (long held = held(connection); held > 0; held = held(connection)) {
+      if (held != noted) {
+        note(
+            "%s still holds %s replicas; the drain goes on even if this command is stopped"
+                .formatted(node, held));
+        noted = held;
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private long held(Connection connection) throws IOException {
+    ClusterStatus status = ClusterStatus.fetch(connection);
+    return Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
+        .flatMap(group -> group.replicas().stream())
+        .filter(copy -> copy.node().equals(node))
+        .count();
+  }
+
+  private void post(Connection connection, String ruling) throws IOException {
+    String path =
+        "/v1/admin/nodes/%s/%s".formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), ruling);
+    byte[] reply =
+        connection.send(Request.of("POST", path, "application/json", new byte[0])).body();
+    String standing = JsonMapper.shared().readTree(reply).path("standing").asString();
+    spec.commandLine().getOut().printf("%s is %s%n", node, standing).flush();
+  }
+
+  private void note(String text) {
+    PrintWriter err = spec.commandLine().getErr();
+    err.println(text);
+    err.flush();
+  }
+}

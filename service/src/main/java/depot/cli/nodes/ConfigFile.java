@@ -1,0 +1,84 @@
+package depot.cli.nodes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/// Takes a command's defaults from the file that its `--config` names, in lines of `option =
+/// value`. Unlike picocli's own reader, it refuses a misspelt or repeated option. A complaint never
+/// quotes a line, which might be a secret.
+final class ConfigFile implements IDefaultValueProvider {
+  static final String OPTION = "--config";
+
+  private static final Pattern SETTING = Pattern.compile("([a-z-]{1,20})\\s*=\\s*(.+)");
+  private static final List<String> NOT_SETTINGS = List.of(OPTION, "--help", "--version");
+
+  private @Nullable Map<String, String> values;
+
+  @Override
+  public @Nullable String defaultValue(ArgSpec argument) {
+    CommandSpec command = argument.command();
+    Path file = command.findOption(OPTION).getValue();
+    if (file == null || !(argument instanceof OptionSpec option)) {
+      return null;
+    }
+    if (values == null) {
+      values = read(file, command);
+    }
+    return values.get(option.longestName());
+  }
+
+  private static Map<String, String> read(Path file, CommandSpec command) {
+    String trouble;
+    try {
+      return parse(new String(Files.readAllBytes(file), UTF_8).lines().toList(), command);
+    } catch (NoSuchFileException _) {
+      trouble = "there is no such file";
+    } catch (IOException _) {
+      trouble = "it cannot be read";
+    } catch (IllegalArgumentException mistake) {
+      trouble = mistake.getMessage();
+    }
+    throw new ParameterException(command.commandLine(), file + ": " + trouble);
+  }
+
+  private static Map<String, String> parse(List<String> lines, CommandSpec command) {
+    var values = new HashMap<String, String>();
+    for (int number = 1; number <= lines.size(); number++) {
+      String line = lines.get(number - 1).strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      Matcher setting = SETTING.matcher(line);
+      require(setting.matches(), number, "is not like 'port = 7400'");
+      String name = setting.group(1);
+      String option = "--" + name;
+      require(
+          command.optionsMap().containsKey(option) && !NOT_SETTINGS.contains(option),
+          number,
+          "has the unknown setting '%s'".formatted(name));
+      require(values.put(option, setting.group(2)) == null, number, "repeats '" + name + "'");
+    }
+    return values;
+  }
+
+  private static void require(boolean condition, int line, String complaint) {
+    if (!condition) {
+      throw new IllegalArgumentException("line %s %s".formatted(line, complaint));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package depot.cli.nodes;
+
+import depot.cli.common.ClusterOptions;
+import depot.server.http.Credentials;
+import depot.server.http.Duty;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// Where a node finds the cluster's secret and its clients' tokens.
+final class CredentialOptions {
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description = "The cluster secret (default: $$DEPOT_SECRET). Needed beyond loopback.")
+  private @Nullable Path secretFile;
+
+  @Option(
+      names = "--ingest-token-file",
+      paramLabel = "FILE",
+      description = "The token that saves batches (default: $$DEPOT_INGEST_TOKEN).")
+  private @Nullable Path ingestFile;
+
+  @Option(
+      names = "--plan-token-file",
+      paramLabel = "FILE",
+      description = "The token that plans and reads (default: $$DEPOT_PLAN_TOKEN).")
+  private @Nullable Path planFile;
+
+  @Option(
+      names = "--admin-token-file",
+      paramLabel = "FILE",
+      description = "The token that administers (default: $$DEPOT_ADMIN_TOKEN).")
+  private @Nullable Path adminFile;
+
+  Credentials read() throws IOException {
+    var tokens = new EnumMap<Duty, String>(Duty.class);
+    for (Duty duty : Duty.values()) {
+      Path file =
+          switch (duty) {
+            case INGEST -> ingestFile;
+            case PLAN -> planFile;
+            case ADMIN -> adminFile;
+          };
+      ClusterOptions.secret(file, duty.variable()).ifPresent(token -> tokens.put(duty, token));
+    }
+    return new Credentials(ClusterOptions.secret(secretFile, "DEPOT_SECRET"), tokens);
+  }
+}

@@ -1,0 +1,220 @@
+package depot.cli.nodes;
+
+import depot.cluster.catalog.Charter;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.wire.Endpoint;
+import depot.geometry.Space;
+import depot.server.Node;
+import depot.server.NodeSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// `depot node`.
+@Command(
+    name = "node",
+    description = {
+      "Runs one node, in the foreground.",
+      "The same command founds the cluster, joins it and rejoins it, even on an emptied disk."
+    },
+    mixinStandardHelpOptions = true,
+    defaultValueProvider = ConfigFile.class,
+    sortOptions = false)
+public final class NodeCommand implements Callable<Integer> {
+  static final int USUAL_PORT = 7400;
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(2);
+
+  @Option(
+      names = ConfigFile.OPTION,
+      paramLabel = "FILE",
+      description = "Lines of 'option = value', for any option not given here.")
+  @Nullable Path configFile;
+
+  @Option(names = "--dir", required = true, description = "Holds all of this node's state.")
+  private Path directory;
+
+  @Option(
+      names = "--seeds",
+      required = true,
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "Three or five nodes, the same for all. They found the catalog.")
+  private List<String> seeds;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "The name by which others reach this node (default: ${DEFAULT-VALUE}).")
+  private String host = "127.0.0.1";
+
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description = "Where to listen (default: the advertised name).")
+  private @Nullable String bind;
+
+  @Option(names = "--port", description = "For HTTP (default: ${DEFAULT-VALUE}).")
+  private int port = USUAL_PORT;
+
+  @Option(names = "--raft-port", description = "For replication (default: the next port).")
+  private @Nullable Integer replicationPort;
+
+  @Option(names = "--id", description = "This node's lasting name (default: HOST-PORT).")
+  private @Nullable String id;
+
+  @Option(
+      names = "--machine",
+      description = "Nodes with one label never share a group (default: the advertised name).")
+  private @Nullable String machine;
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Of data, planner and catalog (default: all).")
+  private List<String> roles = List.of("data", "planner", "catalog");
+
+  @Option(
+      names = "--home",
+      split = ",",
+      paramLabel = "P[-Q]",
+      description = "Partitions to hold, and to lead when possible.")
+  private List<String> homes = List.of();
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "NAME",
+      description = "Tells clusters apart (default: ${DEFAULT-VALUE}).")
+  private String cluster = "depot";
+
+  @Option(
+      names = "--space",
+      description =
+          "To found a cluster: geo or euclidean:2 to euclidean:4 (default: ${DEFAULT-VALUE}).")
+  private String space = "geo";
+
+  @Option(
+      names = "--partitions",
+      description = "To found a cluster: how many partitions it has, for good.")
+  private @Nullable Integer partitions;
+
+  @Option(
+      names = "--nodes",
+      description =
+          "To found a cluster: the data nodes to wait for before placing partitions (default: 3).")
+  private @Nullable Integer nodesToForm;
+
+  @Option(
+      names = "--single-copy",
+      // Or else picocli would make the flag the opposite of what the file says.
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
+      description = "To found a cluster: keep one copy, giving up the two-machine promise.")
+  private boolean singleCopy;
+
+  @Option(
+      names = "--repair-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a node may be silent before it is replaced (default: ${DEFAULT-VALUE}).")
+  private int repairSeconds = 30;
+
+  @Mixin private CredentialOptions credentials;
+  @Mixin private NightlyOptions nightly;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    // Virtual threads are not preempted: with one carrier, an audit would hold up every request.
+    int carriers = Math.max(8, Runtime.getRuntime().availableProcessors());
+    System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "" + carriers);
+    var node = new Node(settings());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    node.start();
+    Thread.sleep(Long.MAX_VALUE);
+    return 0;
+  }
+
+  private static void stop(Node node) {
+    try {
+      Thread.ofPlatform().daemon().start(node::close).join(TIME_TO_STOP.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  NodeSettings settings() throws IOException {
+    if (repairSeconds < 1) {
+      throw new IllegalArgumentException("--repair-after must be positive, not " + repairSeconds);
+    }
+    return new NodeSettings(
+        cluster,
+        self(),
+        directory.toAbsolutePath(),
+        Objects.requireNonNullElse(bind, host),
+        seeds.stream().map(NodeCommand::seed).distinct().toList(),
+        charter(),
+        credentials.read(),
+        Duration.ofSeconds(repairSeconds),
+        nightly.read(Space.named(space)));
+  }
+
+  private Member self() {
+    String label = host.replaceAll("[^A-Za-z0-9.-]", "0");
+    return new Member(
+        Objects.requireNonNullElse(id, label + "-" + port),
+        host,
+        port,
+        Objects.requireNonNullElse(replicationPort, port + 1),
+        Objects.requireNonNullElse(machine, label),
+        roles.stream().map(NodeCommand::role).toList(),
+        homes.stream().flatMap(range -> partitionsIn(range).boxed()).toList());
+  }
+
+  private Optional<Charter> charter() {
+    int replicas = singleCopy ? 1 : 3;
+    int nodes = Objects.requireNonNullElse(nodesToForm, replicas);
+    return Optional.ofNullable(partitions)
+        .map(count -> new Charter(Space.named(space), count, replicas, nodes));
+  }
+
+  private static Role role(String name) {
+    if (!name.matches("data|planner|catalog")) {
+      throw new IllegalArgumentException(
+          "unknown role '%s'; expected data, planner or catalog".formatted(name));
+    }
+    return Role.valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
+  private static IntStream partitionsIn(String range) {
+    String[] ends = range.split("-", -1);
+    if (!range.matches("\\d{1,5}(-\\d{1,5})?")) {
+      throw new IllegalArgumentException(
+          "--home takes the likes of 17 or 20-29, not '%s'".formatted(range));
+    }
+    return IntStream.rangeClosed(
+        Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]));
+  }
+
+  private static Endpoint seed(String address) {
+    URI uri = URI.create(address.contains("://") ? address : "http://" + address);
+    if (uri.getHost() == null) {
+      throw new IllegalArgumentException(
+          "a seed is HOST or HOST:PORT, not '%s'".formatted(address));
+    }
+    String name = uri.getHost().replaceAll("[\\[\\]]", "");
+    return new Endpoint(Endpoint.ANY_NODE, name, uri.getPort() < 0 ? USUAL_PORT : uri.getPort());
+  }
+}

@@ -1,0 +1,138 @@
+package depot.cli.nodes;
+
+import depot.cli.common.ClusterOptions;
+import depot.client.Connection;
+import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.ClusterStatus.Copy;
+import depot.cluster.membership.ClusterStatus.Group;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `depot status`.
+@Command(
+    name = "status",
+    description = "Shows a cluster's nodes and partitions, with leaders, lag and disk.",
+    mixinStandardHelpOptions = true)
+public final class StatusCommand implements Callable<Integer> {
+  private static final int MOST_HEALTHY_SHOWN = 30;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--all", description = "Lists every partition, however many are healthy.")
+  private boolean all;
+
+  @Option(names = "--json", description = "Prints the body of GET /v1/status instead.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    try (Connection connection = cluster.connect(Duration.ofSeconds(3))) {
+      if (json) {
+        out.println(connection.getJson("/v1/status").toPrettyString());
+      } else {
+        print(ClusterStatus.fetch(connection), out);
+      }
+    }
+    out.flush();
+    return 0;
+  }
+
+  private void print(ClusterStatus status, PrintWriter out) {
+    out.printf(
+        Locale.ROOT,
+        "%s: %,d drops in %s partitions (%s) on %s nodes, at epoch %s%n",
+        status.state(),
+        status.drops(),
+        status.partitionCount(),
+        status.space(),
+        status.nodes().size(),
+        status.epoch());
+    table(
+        out,
+        "NODE URL MACHINE ROLES REPLICAS LEADS STORED FREE STATE",
+        status.nodes().stream().map(StatusCommand::row));
+    boolean few = all || status.partitions().size() <= MOST_HEALTHY_SHOWN;
+    List<Group> shown =
+        status.partitions().stream().filter(it -> few || !it.state().equals("healthy")).toList();
+    table(
+        out,
+        "PARTITION STATE LEADER VERSION DROPS LAG REPLICAS",
+        Stream.concat(Stream.of(status.catalog()), shown.stream()).map(StatusCommand::row));
+    if (!few) {
+      out.printf(
+          "and %s healthy partitions, which --all lists%n",
+          status.partitions().size() - shown.size());
+    }
+  }
+
+  private static List<String> row(ClusterStatus.Node node) {
+    return List.of(
+        node.id(),
+        node.url(),
+        node.machine(),
+        String.join(",", node.roles()),
+        "" + node.replicas(),
+        "" + node.leads(),
+        size(node.storedBytes()),
+        node.diskFreeBytes().map(StatusCommand::size).orElse("-"),
+        node.state()
+            + (node.standing().equals("active") ? "" : ", " + node.standing())
+            + node.problem().map(problem -> ": " + problem).orElse(""));
+  }
+
+  private static List<String> row(Group group) {
+    return List.of(
+        group.partition().map(String::valueOf).orElse("catalog"),
+        group.state(),
+        group.leader().orElse("-"),
+        group.version().map(String::valueOf).orElse("-"),
+        group.drops().map(String::valueOf).orElse("-"),
+        group.replicas().stream()
+            .flatMap(copy -> copy.lag().stream())
+            .max(Long::compare)
+            .map(String::valueOf)
+            .orElse("-"),
+        group.replicas().stream().map(StatusCommand::describe).collect(Collectors.joining(" ")));
+  }
+
+  private static String describe(Copy copy) {
+    List<String> notes =
+        Stream.concat(copy.move().stream(), Stream.of(copy.phase()).filter(_ -> !copy.caughtUp()))
+            .toList();
+    return copy.node() + (notes.isEmpty() ? "" : "(" + String.join(",", notes) + ")");
+  }
+
+  private static String size(long bytes) {
+    return bytes < 1L << 30
+        ? String.format(Locale.ROOT, "%.1f MiB", bytes / 0x1p20)
+        : String.format(Locale.ROOT, "%.1f GiB", bytes / 0x1p30);
+  }
+
+  private static void table(PrintWriter out, String header, Stream<List<String>> body) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(List.of(header.split(" ", -1)));
+    body.forEach(rows::add);
+    String format =
+        IntStream.range(0, rows.getFirst().size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
+            .mapToObj(width -> "%-" + width + "s")
+            .collect(Collectors.joining("  "));
+    out.println();
+    rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
+  }
+}

@@ -1,0 +1,92 @@
+package depot.cli.nodes;
+
+import depot.cli.local.LocalCluster;
+import depot.cli.local.Roster;
+import depot.cli.local.Shape;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `depot up`.
+@Command(
+    name = "up",
+    description = {
+      "Starts a cluster of processes on this machine, and prints a node's URL once it serves.",
+      "On an existing cluster it starts the nodes that are down, and adds nodes up to --nodes."
+    },
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+public final class UpCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "For the nodes' data and logs, and cluster.json.")
+  private Path directory;
+
+  @Option(names = "--nodes", description = "How many processes (default: 3).")
+  private @Nullable Integer nodes;
+
+  @Option(names = "--partitions", description = "How many partitions (default: one for each node).")
+  private @Nullable Integer partitions;
+
+  @Option(names = "--space", description = "geo, or euclidean:2 to euclidean:4 (default: geo).")
+  private @Nullable String space;
+
+  @Option(
+      names = "--single-copy",
+      description = "Allows --nodes 1. Keeps one copy, giving up the two-machine promise.")
+  private boolean singleCopy;
+
+  @Option(
+      names = "--port",
+      description =
+          "The first port, if it and the next are free; 0 for any (default: ${DEFAULT-VALUE}).")
+  private int port = NodeCommand.USUAL_PORT;
+
+  @Parameters(
+      paramLabel = "NODE_OPTION",
+      description = "After '--': options for every 'depot node' of a new cluster.")
+  private List<String> nodeOptions = List.of();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Shape shape =
+        Files.exists(Roster.file(directory)) ? shapeOf(Roster.read(directory)) : newShape();
+    Roster roster = LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
+    spec.commandLine().getOut().println(roster.nodes().getFirst().url());
+    return 0;
+  }
+
+  private Shape newShape() {
+    int count = Objects.requireNonNullElse(nodes, 3);
+    return shape(count, count, "geo", singleCopy);
+  }
+
+  private Shape shapeOf(Roster existing) {
+    boolean single = existing.shared().contains("--single-copy");
+    return shape(existing.nodes().size(), existing.partitions(), existing.space(), single);
+  }
+
+  /// The options that were given, and these for the rest.
+  private Shape shape(int usualNodes, int usualPartitions, String usualSpace, boolean single) {
+    return new Shape(
+        Objects.requireNonNullElse(nodes, usualNodes),
+        Objects.requireNonNullElse(partitions, usualPartitions),
+        Space.named(Objects.requireNonNullElse(space, usualSpace)),
+        single,
+        port,
+        nodeOptions);
+  }
+}

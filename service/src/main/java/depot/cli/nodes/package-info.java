@@ -1,0 +1,2 @@
+/// `node`, `up`, `down`, `status` and `admin`: running a cluster.
+package depot.cli.nodes;

@@ -1,0 +1,206 @@
+package depot.cli.plans;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
+import depot.cli.common.FileOptions;
+import depot.cli.common.Terminal;
+import depot.cli.common.Threads;
+import depot.cli.common.Wording;
+import depot.client.format.BadInputException;
+import depot.client.format.Length;
+import depot.client.format.PlanFiles;
+import depot.plan.Outcome;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import depot.web.MapPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `depot plan`.
+@Command(
+    name = "plan",
+    description = "Chooses k sites, and proves how near to the best they are.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    sortSynopsis = false)
+public final class PlanCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = {
+        "CSV, gzipped CSV or Parquet with the columns lat,lon or x,y[,z[,w]]; GeoParquet; a directory of such files; or - for stdin.",
+        "Each is a partition: 17.csv is partition 17, and others are numbered by position."
+      })
+  private List<Path> files = List.of();
+
+  @ArgGroup(exclusive = false)
+  private @Nullable ClusterOptions cluster;
+
+  @Option(names = "-k", paramLabel = "K", description = "How many sites.")
+  private @Nullable Integer k;
+
+  @Option(
+      names = "--radius",
+      paramLabel = "LENGTH",
+      description = "In place of -k: the fewest sites that reach this, such as 30km, 500m or 12mi.")
+  private @Nullable String radius;
+
+  @Option(
+      names = "--fixed",
+      paramLabel = "FILE",
+      description = "CSV of the depots that exist already. They stay, and the sites are added.")
+  private @Nullable Path fixed;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description =
+          "Gets plan.json, certificate.csv, sites.csv, map.html and, for geo, sites.geojson.")
+  private Path out;
+
+  @Option(
+      names = "--seconds",
+      description =
+          "The wait, once any files are read; 0 for the first plan that keeps 2+epsilon (default: 10).")
+  private double seconds = Question.DEFAULT_SECONDS;
+
+  @Option(names = "--factor", description = "Stop as soon as this factor is proved.")
+  private double factor = 1;
+
+  @Option(
+      names = "--epsilon",
+      description = "Every plan keeps a factor of 2+epsilon (default: ${DEFAULT-VALUE}).")
+  private double epsilon = Question.DEFAULT_EPSILON;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "anywhere|drops|FILE",
+      description = {
+        "Where a site may stand (default: anywhere).",
+        "A CSV file lists up to a million candidates; the factor kept is then 3+epsilon."
+      })
+  private String sites = "anywhere";
+
+  @Mixin private ScopeOptions scope;
+
+  @Option(
+      names = "--allow-partial",
+      description = "Accept a plan that lists the partitions it could not reach; exit code 3.")
+  private boolean allowPartial;
+
+  @Option(names = "--fresh", description = "Start from none of the cluster's earlier plans.")
+  private boolean fresh;
+
+  @Option(
+      names = "--one-round",
+      description = "Use the merged summary alone; the radius is then only an upper bound.")
+  private boolean oneRound;
+
+  @Option(
+      names = "--name",
+      description = "Such as 'nightly'. A cluster keeps named plans for good.")
+  private @Nullable String name;
+
+  @Mixin private FileOptions reading;
+
+  @Mixin private Threads threads;
+
+  @Override
+  public Integer call() throws IOException {
+    if ((k == null) == (radius == null)) {
+      throw new IllegalArgumentException("give either -k=K or --radius=LENGTH");
+    }
+    if (k != null && k == 0) {
+      throw new IllegalArgumentException(
+          "k must be from 1 to %s, not 0; 'depot score' adds no sites"
+              .formatted(Question.MOST_SITES));
+    }
+    Optional<Length> reach = Optional.ofNullable(radius).map(Length::parse);
+    var question =
+        new Question(
+            k == null ? 0 : k,
+            seconds,
+            factor,
+            epsilon,
+            siting(),
+            allowPartial,
+            fresh,
+            oneRound,
+            threads.asked(),
+            name,
+            fixed == null ? null : Inputs.sites(fixed, Question.MOST_SITES),
+            reach.map(Length::value).orElse(0.0),
+            scope.scope());
+    requireRoom(out);
+    try (Terminal terminal = Terminal.of(spec);
+        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
+      return deliver(
+          source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
+          out,
+          terminal);
+    }
+  }
+
+  private Siting siting() {
+    return switch (sites) {
+      case "anywhere" -> Siting.ANYWHERE;
+      case "drops" -> Siting.AT_DROPS;
+      case String file when Files.exists(Path.of(file)) ->
+          new Siting.Among(Inputs.sites(Path.of(file), Siting.Among.MOST));
+      default ->
+          throw new IllegalArgumentException(
+              "sites must be anywhere or drops, or a CSV file that exists, not '%s'"
+                  .formatted(sites));
+    };
+  }
+
+  /// Describes the plan, and writes its files if there is a directory for them.
+  ///
+  /// @return the exit code
+  public static int deliver(Source.Answer answer, @Nullable Path out, Terminal terminal)
+      throws IOException {
+    Plan plan =
+        switch (answer.outcome()) {
+          case Outcome.Issued(Plan issued) -> issued;
+          case Outcome.Unavailable(String reason, _) -> throw new IOException(reason);
+          case Outcome.Unanswerable(String reason) -> throw new IOException("refused: " + reason);
+        };
+    List<String> lines = new ArrayList<>(Wording.of(plan));
+    if (out != null) {
+      PlanFiles.write(
+          plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
+      lines.add("Plan %s is in %s".formatted(plan.id(), out));
+    }
+    lines.forEach(terminal::result);
+    return plan.complete() ? Exit.DONE : Exit.PARTIAL;
+  }
+
+  /// Finds out before the wait, and without making it, whether the directory can be written.
+  public static void requireRoom(Path directory) {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+      throw new BadInputException(
+          existing.toString(), "--out needs this to be a writable directory");
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package depot.cli.plans;
+
+import depot.cli.common.PartitionRanges;
+import depot.client.format.GeoJsonPolygons;
+import depot.geometry.Polygon;
+import depot.plan.Scope;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/// The options that narrow a question to some of the drops.
+final class ScopeOptions {
+  /// Bounds the list that a range becomes.
+  private static final int MOST_PARTITIONS = 1_000_000;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "P[-Q]",
+      description = "Just these partitions, such as 3,10-19.")
+  private List<String> only = List.of();
+
+  @Option(
+      names = "--within",
+      paramLabel = "GEOJSON",
+      description = "Just the drops in these polygons. The plan counts the others.")
+  private List<Path> within = List.of();
+
+  @Option(
+      names = "--exclude",
+      paramLabel = "GEOJSON",
+      description = "None of the drops in these polygons. The plan counts them.")
+  private List<Path> exclude = List.of();
+
+  Scope scope() {
+    return new Scope(
+        PartitionRanges.parse(only, MOST_PARTITIONS), polygons(within), polygons(exclude));
+  }
+
+  private static List<Polygon> polygons(List<Path> files) {
+    return files.stream()
+        .flatMap(file -> GeoJsonPolygons.read(file.toString(), Inputs.bytes(file)).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,89 @@
+package depot.cli.plans;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.FileOptions;
+import depot.cli.common.Terminal;
+import depot.cli.common.Threads;
+import depot.plan.Question;
+import depot.search.Siting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `depot score`.
+@Command(
+    name = "score",
+    description = "Measures the exact radius of some given sites, and the load on each.",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    sortSynopsis = false)
+public final class ScoreCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "SITES",
+      description = "CSV of the sites, such as today's depots or a plan's sites.csv.")
+  private Path sites;
+
+  @Parameters(index = "1..*", paramLabel = "FILE", description = "The drops, as for 'depot plan'.")
+  private List<Path> files = List.of();
+
+  @ArgGroup(exclusive = false)
+  private @Nullable ClusterOptions cluster;
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Gets the same files as from 'depot plan', for 'depot verify' among others.")
+  private @Nullable Path out;
+
+  @Mixin private ScopeOptions scope;
+
+  @Option(
+      names = "--allow-partial",
+      description = "Accept a score that lists the partitions it could not reach; exit code 3.")
+  private boolean allowPartial;
+
+  @Option(names = "--name", description = "A cluster keeps named scores for good.")
+  private @Nullable String name;
+
+  @Mixin private FileOptions reading;
+
+  @Mixin private Threads threads;
+
+  @Override
+  public Integer call() throws IOException {
+    var question =
+        new Question(
+            0,
+            0,
+            1,
+            Question.DEFAULT_EPSILON,
+            Siting.ANYWHERE,
+            allowPartial,
+            false,
+            false,
+            threads.asked(),
+            name,
+            Inputs.sites(sites, Question.MOST_SITES),
+            0,
+            scope.scope());
+    if (out != null) {
+      PlanCommand.requireRoom(out);
+    }
+    try (Terminal terminal = Terminal.of(spec);
+        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
+      return PlanCommand.deliver(source.answer(question, _ -> {}), out, terminal);
+    }
+  }
+}

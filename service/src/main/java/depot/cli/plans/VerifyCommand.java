@@ -1,0 +1,120 @@
+package depot.cli.plans;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
+import depot.cli.common.FileOptions;
+import depot.cli.common.Terminal;
+import depot.cli.common.Threads;
+import depot.cli.common.Wording;
+import depot.client.format.BadInputException;
+import depot.client.format.PlanFiles;
+import depot.plan.Plan;
+import depot.verify.Verdict;
+import depot.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `depot verify`.
+@Command(
+    name = "verify",
+    description = {
+      "Checks a plan against the raw drops, with none of the planner's code.",
+      "Exits with 0 if all that the plan says is true, and with 1 if not."
+    },
+    mixinStandardHelpOptions = true,
+    sortOptions = false)
+public final class VerifyCommand implements Callable<Integer> {
+  /// A certificate with fewer rows is checked in the blink of an eye.
+  private static final int ROWS_WORTH_MENTION = 10_000;
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "DIR", description = "As given to 'depot plan --out'.")
+  private Path directory;
+
+  @Parameters(index = "1..*", paramLabel = "FILE", description = "The files that were planned for.")
+  private List<Path> files = List.of();
+
+  @ArgGroup(exclusive = false)
+  private @Nullable ClusterOptions cluster;
+
+  @Mixin private FileOptions reading;
+
+  @Mixin private Threads threads;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Terminal terminal = Terminal.of(spec);
+        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
+      return verify(directory, source, threads.here(), terminal);
+    }
+  }
+
+  /// Says what it found, and returns the exit code.
+  public static int verify(Path directory, Source source, int threads, Terminal terminal)
+      throws IOException {
+    Plan plan;
+    try {
+      plan = PlanFiles.read(directory);
+    } catch (BadInputException malformed) {
+      return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
+    }
+    var verifier = new Verifier(plan);
+    Set<Integer> partitions = source.feed(plan, verifier);
+    int rows = plan.certificate().rows().size();
+    if (rows >= ROWS_WORTH_MENTION) {
+      terminal.note("Checking a certificate of " + Wording.count(rows, "row"));
+    }
+    Verdict verdict = verifier.finish(partitions, threads);
+    var faults = new ArrayList<>(verdict.faults());
+    for (String file : PlanFiles.foreignSiteFiles(plan, directory)) {
+      faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
+    }
+    if (!faults.isEmpty()) {
+      return reject(faults, terminal);
+    }
+    terminal.result(
+        "Verified: each of %s is within %s of a site%s"
+            .formatted(
+                Wording.count(verdict.drops(), "drop"),
+                Wording.radius(plan.space(), plan.radius()),
+                proved(plan)));
+    Wording.scope(plan).forEach(terminal::result);
+    if (!plan.complete()) {
+      terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
+    }
+    return Exit.DONE;
+  }
+
+  private static String proved(Plan plan) {
+    return switch (plan.question().kind()) {
+      case PLAN ->
+          ", and no %s can do better than %s"
+              .formatted(
+                  Wording.added(plan, plan.k()), Wording.bound(plan.space(), plan.lowerBound()));
+      case FEWEST ->
+          ", by %s, and it takes at least %s to reach %s"
+              .formatted(
+                  Wording.added(plan, plan.k()),
+                  plan.leastSites(),
+                  Wording.radius(plan.space(), plan.question().radius()));
+      case SCORE -> "";
+    };
+  }
+
+  private static int reject(List<String> faults, Terminal terminal) {
+    faults.forEach(fault -> terminal.result("REJECTED: " + fault));
+    return Exit.FAILED;
+  }
+}

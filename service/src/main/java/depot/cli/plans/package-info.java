@@ -1,0 +1,2 @@
+/// `plan`, `score` and `verify`, over files or over a cluster.
+package depot.cli.plans;

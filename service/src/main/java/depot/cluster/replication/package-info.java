@@ -1,0 +1,12 @@
+/// Raft groups, on Apache Ratis. The public types are the whole contract: start at [Replication].
+/// The rest stays in this one package so that nothing else can reach it:
+///
+/// - **A replica's life**: `HostedReplica` recovers, runs and stops it; `Facade` is what others
+///   see.
+/// - **On disk**: `Home`, `StoredReplica`, `Checkpoint` and its `Manifest`, `StoredLog`, `LogFile`.
+/// - **Coming back**: `Recovery` passes the `RestartGate`, and `CatchUp` copies from a `Donor`.
+/// - **Running**: `Requests` in, `Feeder` to each follower's `Intake`, `Applier` out; `Trimmer`,
+///   `Watchdog` and `MemberChange` tend it.
+/// - **Between nodes**: a `Dialer` makes each `Call` to a `Listener`; `RatisTransport` plugs them
+///   in.
+package depot.cluster.replication;

@@ -1,0 +1,106 @@
+package depot.server.api;
+
+import depot.cluster.catalog.Topology;
+import depot.cluster.membership.NodeReport;
+import depot.cluster.membership.Reports;
+import depot.cluster.planning.Nightly;
+import depot.server.http.ProblemException;
+import depot.server.http.Reply;
+import depot.server.http.Router;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/// `/healthz`, `/readyz` and `/metrics`: this node alone, answered without the network.
+public final class Probes {
+  private final PrometheusRegistry metrics;
+  private final Supplier<Optional<String>> problem;
+
+  /// @param problem why the node is not ready
+  public Probes(PrometheusRegistry metrics, Supplier<Optional<String>> problem) {
+    this.metrics = metrics;
+    this.problem = problem;
+    Runtime runtime = Runtime.getRuntime();
+    gauge("depot_ready", "1 if /readyz succeeds", () -> problem.get().isEmpty() ? 1 : 0);
+    gauge(
+        "depot_heap_used_bytes",
+        "Heap in use",
+        () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
+    gauge("depot_heap_limit_bytes", "The most heap allowed", () -> (double) runtime.maxMemory());
+  }
+
+  public void addTo(Router router) {
+    router
+        .get("/healthz", _ -> Reply.json(200, Map.of("status", "alive")))
+        .get("/readyz", _ -> readiness())
+        .get("/metrics", _ -> scrape());
+  }
+
+  /// Adds the metrics of a node that has found its cluster.
+  public void measure(Topology topology, Reports reports) {
+    gauge("depot_map_epoch", "The epoch of this node's map", () -> (double) topology.map().epoch());
+    gauge(
+        "depot_disk_free_bytes",
+        "Room on this node's disk",
+        () -> (double) reports.own().diskFreeBytes());
+    gauge(
+        "depot_follower_lag_entries",
+        "The greatest lag of a follower in the groups led here",
+        () -> (double) greatestLag(reports.own()));
+    GaugeWithCallback.builder()
+        .name("depot_replicas")
+        .help("Replicas on this node")
+        .labelNames("phase")
+        .callback(sample ->
+            reports.own().replicas().stream()
+                .collect(
+                    Collectors.groupingBy(it -> it.status().phase().name(), Collectors.counting()))
+                .forEach((phase, count) ->
+                    sample.call(count.doubleValue(), phase.toLowerCase(Locale.ROOT))))
+        .register(metrics);
+  }
+
+  public void measure(Nightly nightly) {
+    gauge(
+        "depot_nightly_overdue_seconds",
+        "Since an unanswered nightly question fell due",
+        nightly::overdueSeconds);
+  }
+
+  private static long greatestLag(NodeReport report) {
+    return report.replicas().stream()
+        .flatMap(held -> held.status().followers().stream())
+        .mapToLong(follower -> follower.lagEntries())
+        .max()
+        .orElse(0);
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(sample -> sample.call(value.getAsDouble()))
+        .register(metrics);
+  }
+
+  private Reply readiness() {
+    return problem
+        .get()
+        .map(reason -> new ProblemException(503, reason).reply())
+        .orElseGet(() -> Reply.json(200, Map.of("status", "ready")));
+  }
+
+  private Reply scrape() throws IOException {
+    var text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, metrics.scrape());
+    return Reply.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+}

@@ -1,0 +1,92 @@
+package depot.server.http;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Takes a request through credentials and its route, and counts it.
+final class Dispatcher extends Handler.Abstract {
+  private static final Logger log = LoggerFactory.getLogger(Dispatcher.class);
+  private static final int BUDGET_BYTES = 24 << 20;
+
+  private final Router router;
+  private final Credentials credentials;
+
+  /// Apart, so that a flood from clients leaves room for the calls that would clear it.
+  private final BodyBudget clientBudget = new BodyBudget(BUDGET_BYTES);
+
+  private final BodyBudget wireBudget = new BodyBudget(BUDGET_BYTES);
+  private final Counter requests;
+  private final Histogram seconds;
+
+  Dispatcher(Router router, Credentials credentials, PrometheusRegistry metrics) {
+    this.router = router;
+    this.credentials = credentials;
+    requests =
+        Counter.builder()
+            .name("depot_http_requests_total")
+            .help("Requests answered")
+            .labelNames("route", "status")
+            .withoutExemplars()
+            .register(metrics);
+    seconds =
+        Histogram.builder()
+            .name("depot_http_request_seconds")
+            .help("From a request's headers to its reply")
+            .labelNames("route")
+            .classicOnly()
+            .withoutExemplars()
+            .register(metrics);
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    long start = System.nanoTime();
+    // A plan may take hours. Reads and writes that stall still time out.
+    request.addIdleTimeoutListener(_ -> false);
+    // Jetty would drop what follows a semicolon, and so make one batch id of two.
+    String encoded = request.getHttpURI().getPath().replace(";", "%3B");
+    List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
+    Router.Match match = router.find(request.getMethod(), path);
+    BodyBudget budget = match.pattern().startsWith("/wire/") ? wireBudget : clientBudget;
+    var call = new JettyCall(request, match.values(), budget);
+    Reply reply;
+    try (call) {
+      reply = answer(match, call);
+    }
+    requests.labelValues(match.pattern(), Integer.toString(reply.status())).inc();
+    seconds.labelValues(match.pattern()).observe((System.nanoTime() - start) / 1e9);
+    write(call.discardRest() ? reply : reply.withHeader("Connection", "close"), response, callback);
+    return true;
+  }
+
+  private Reply answer(Router.Match match, Call call) {
+    try {
+      credentials.check(match.pattern(), call.header("Authorization"));
+      return match.route().answer(call);
+    } catch (ProblemException e) {
+      return e.reply();
+    } catch (Exception e) {
+      log.error("{} failed", match.pattern(), e);
+      return new ProblemException(500, "the node failed: " + e).reply();
+    }
+  }
+
+  static void write(Reply reply, Response response, Callback callback) {
+    response.setStatus(reply.status());
+    reply.headers().forEach(response.getHeaders()::put);
+    if (reply.status() == 401) {
+      response.getHeaders().put("WWW-Authenticate", "Bearer");
+    }
+    response.write(true, ByteBuffer.wrap(reply.body()), Callback.from(callback, reply.whenSent()));
+  }
+}

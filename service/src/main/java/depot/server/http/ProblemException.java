@@ -1,0 +1,33 @@
+package depot.server.http;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.eclipse.jetty.http.HttpStatus;
+
+/// Thrown by a route to answer with `application/problem+json` (RFC 9457). A 429 or a 503 carries
+/// `Retry-After`.
+public final class ProblemException extends RuntimeException {
+  private final int status;
+  private final Map<String, Object> members = new LinkedHashMap<>();
+
+  /// @param detail a sentence for a person, naming the offending values
+  public ProblemException(int status, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    members.put("title", HttpStatus.getMessage(status));
+    members.put("status", status);
+    members.put("detail", detail);
+  }
+
+  /// Adds a member for programs to read, such as `missing` or `row`.
+  public ProblemException with(String name, Object value) {
+    members.put(name, value);
+    return this;
+  }
+
+  public Reply reply() {
+    Reply reply =
+        Reply.json(status, members).withHeader("Content-Type", "application/problem+json");
+    return status == 429 || status == 503 ? reply.withHeader("Retry-After", "1") : reply;
+  }
+}

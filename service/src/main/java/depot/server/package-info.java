@@ -1,0 +1,3 @@
+/// A node's assembly: [depot.server.Node] opens its ports, joins the cluster and starts its
+/// services.
+package depot.server;

@@ -1,0 +1,138 @@
+package depot.cli.drops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.Run;
+import depot.cli.common.Exit;
+import depot.client.format.PlanFiles;
+import depot.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Real processes, with real pipes.
+class FormatsIT {
+  private static final Path FIXTURES =
+      Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
+
+  @TempDir Path root;
+
+  @Test
+  void plansFromAGzippedPipeAndSaysNothingElse() throws Exception {
+    Path csv = FIXTURES.resolve("drops.csv");
+    Path parquet = FIXTURES.resolve("duckdb-snappy.parquet");
+    piped(
+            gzip(Files.readAllBytes(csv)),
+            "plan",
+            "-",
+            "-k",
+            3,
+            "--seconds",
+            0,
+            "--out",
+            root.resolve("out"))
+        .exits(0);
+    piped(Files.readAllBytes(csv), "verify", root.resolve("out"), "-").exits(0);
+    assertThat(piped(new byte[0], "verify", root.resolve("out"), parquet).exits(0).err().lines())
+        .allMatch(line -> line.startsWith("Verifying"));
+    piped(Files.readAllBytes(parquet), "verify", root.resolve("out"), "-")
+        .complains("stdin: ", "pipe");
+    piped("lat,lon\n1,x\n".getBytes(UTF_8), "verify", root.resolve("out"), "-")
+        .complains("stdin:2: ");
+  }
+
+  @Test
+  void ingestsEveryFormatOnceHoweverOftenItIsRunOrInterrupted() throws Exception {
+    try (TestCluster cluster = TestCluster.up(root.resolve("cluster"), 3, 3, "--space", "geo")) {
+      String url = "--url=" + cluster.url();
+      String rejects = "--rejects=" + root.resolve("rejects.csv");
+      String dealt = "--partition-column=region";
+      byte[] rows = rows("oops");
+      Path csv = Files.write(root.resolve("night.csv"), rows);
+      Path parquet = FIXTURES.resolve("arrow-groups.parquet");
+
+      piped(rows, "ingest", "-", dealt, url).complains("stdin:102: ", "'oops'");
+      piped("lat,lon,region\n1,2,0\n1,2,3\n".getBytes(UTF_8), "ingest", "-", dealt, url, rejects)
+          .exits(Exit.BAD_INPUT);
+      Run.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
+      assertThat(held(cluster)).isZero();
+
+      Process first = process("ingest", csv, parquet, dealt, rejects, url, "--parallel=1").start();
+      try {
+        Awaitility.await().atMost(TestCluster.PATIENCE).until(() -> held(cluster) > 0);
+      } finally {
+        first.destroyForcibly().waitFor();
+      }
+      Path gzipped = Files.write(root.resolve("night.csv.gz"), gzip(rows));
+      assertThat(Run.depot("ingest", parquet, gzipped, dealt, rejects, url).exits(0).out())
+          .contains("Set 1 bad row aside", "Saved 600,039 drops");
+      assertThat(held(cluster)).isEqualTo(600_039);
+
+      // The longer row moves every later one into another batch.
+      Files.write(csv, rows("40.000000000000000000000000000000000000000000000000001"));
+      assertThat(Run.depot("ingest", csv, dealt, url).exits(Exit.FAILED).err())
+          .contains("a file has changed");
+      for (int run = 0; run < 2; run++) {
+        piped(
+                Files.readAllBytes(FIXTURES.resolve("geo-wkb.parquet")),
+                "ingest",
+                "-",
+                "--partition=2",
+                url)
+            .exits(0);
+      }
+      assertThat(held(cluster)).isEqualTo(600_079);
+    }
+  }
+
+  /// Three blocks' worth, of which the row on line 102 has the given latitude.
+  private static byte[] rows(String latitude) {
+    var csv = new StringBuilder("lat,lon,region\n");
+    for (int row = 0; row < 600_000; row++) {
+      csv.append(row == 100 ? latitude : "40." + row)
+          .append(",-74.")
+          .append(row % 977)
+          .append(',')
+          .append(row % 3)
+          .append('\n');
+    }
+    return csv.toString().getBytes(UTF_8);
+  }
+
+  private long held(TestCluster cluster) {
+    Path out = root.resolve("held");
+    Run run = Run.depot("plan", "--url", cluster.url(), "-k", 1, "--seconds", 0, "--out", out);
+    try {
+      return run.err().contains("no drops") ? 0 : PlanFiles.read(out).coverage().drops();
+    } catch (IOException e) {
+      throw new AssertionError(run.toString(), e);
+    }
+  }
+
+  private ProcessBuilder process(Object... arguments) {
+    return new ProcessBuilder(
+            TestCluster.command(Stream.of(arguments).map(String::valueOf).toArray(String[]::new)))
+        .redirectOutput(root.resolve("stdout").toFile())
+        .redirectError(root.resolve("stderr").toFile());
+  }
+
+  private Run piped(byte[] input, Object... arguments) throws IOException, InterruptedException {
+    Process process = process(arguments).start();
+    try (var pipe = process.getOutputStream()) {
+      pipe.write(input);
+    }
+    return new Run(
+        process.waitFor(),
+        Files.readString(root.resolve("stdout")),
+        Files.readString(root.resolve("stderr")));
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    return FormatsTest.gzip(new String(plain, UTF_8));
+  }
+}

@@ -1,0 +1,104 @@
+package depot.cli.nodes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.Run;
+import depot.cluster.catalog.Role;
+import depot.cluster.planning.Schedule;
+import depot.server.NodeSettings;
+import depot.server.http.Duty;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class NodeOptionsTest {
+  private static final String SECRET = "the-secret-of-the-cluster";
+  private static final String NIGHTLY = "nightly-question = {\"k\": 7, \"name\": \"n\"}\n";
+
+  @TempDir private Path directory;
+
+  @Test
+  void theFileGivesWhatTheCommandLineDoesNot() throws IOException {
+    Path file =
+        config(
+            """
+            # A comment.
+            port = 9000
+            id=from-the-file
+            roles = data,planner
+            partitions = 4
+            single-copy = true
+            nightly-at = 02:00 Europe/Oslo
+            secret-file = %s
+            plan-token-file = %s
+            """
+                    .formatted(file("secret", SECRET + "\n"), file("token", "the-token-for-plans"))
+                + NIGHTLY);
+    var command = new NodeCommand();
+    new CommandLine(command)
+        .parseArgs("--id", "given", "--config", file.toString(), "--single-copy");
+
+    NodeSettings settings = command.settings();
+    assertThat(settings.self().id()).isEqualTo("given");
+    assertThat(settings.self().port()).isEqualTo(9000);
+    assertThat(settings.self().has(Role.CATALOG)).isFalse();
+    assertThat(settings.seeds()).hasSize(2);
+    assertThat(settings.charter().orElseThrow().replicas()).isEqualTo(1);
+    assertThat(settings.credentials().tokens()).isEqualTo(Map.of(Duty.PLAN, "the-token-for-plans"));
+    assertThat(settings.toString()).doesNotContain(SECRET, "the-token-for-plans");
+    Schedule schedule = settings.schedule().orElseThrow();
+    assertThat(schedule.time() + " " + schedule.zone()).isEqualTo("02:00 Europe/Oslo");
+    assertThat(schedule.question().k()).isEqualTo(7);
+  }
+
+  @Test
+  void aBadFileGetsOneLine() throws IOException {
+    Run.depot("node", "--config", directory.resolve("absent")).complains("absent", "no such file");
+    node("prot = 1").complains("depot.conf", "line 3", "unknown setting 'prot'");
+    node("port = 1\nport = 2").complains("line 4 repeats 'port'");
+    node("secret-file = " + directory).complains(directory + " is a directory");
+    node("port = many").complains("--port", "many");
+    node(NIGHTLY).complains("go together");
+    node(NIGHTLY + "nightly-at = 02:00").complains("'02:00' is not a time and a zone");
+    node(NIGHTLY + "nightly-at = 02:00 Mars/Olympus").complains("Mars/Olympus");
+    node("nightly-at = 02:00 UTC\nnightly-question = {\"k\": 7}").complains("needs a \"name\"");
+    node("nightly-at = 02:00 UTC\nnightly-question = {\"kay\": 7}")
+        .complains("--nightly-question", "kay");
+    node("nightly-at = 02:00 UTC\nnightly-question = {\"k\"").complains("--nightly-question");
+  }
+
+  @Test
+  void aComplaintNeverQuotesASecret() throws IOException {
+    Path secret = file("secret", SECRET);
+    Path twoLines = file("two", SECRET + "\n" + SECRET);
+    for (Run run :
+        new Run[] {
+          node(SECRET),
+          node("secret = " + SECRET),
+          node("secret-file = " + twoLines),
+          node("admin-token-file = " + secret),
+          node("secret-file = %1$s\ningest-token-file = %1$s".formatted(secret)),
+          Run.depot("status", "--url", "http://127.0.0.1:1", "--token-file", twoLines)
+        }) {
+      run.complains("depot");
+      assertThat(run.err()).doesNotContain(SECRET);
+    }
+  }
+
+  private Run node(String lines) throws IOException {
+    return Run.depot("node", "--config", config(lines));
+  }
+
+  private Path config(String lines) throws IOException {
+    return file(
+        "depot.conf", "dir = %s\nseeds = 127.0.0.1:1,127.0.0.1:3\n%s".formatted(directory, lines));
+  }
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}

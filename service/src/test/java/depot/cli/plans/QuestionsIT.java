@@ -1,0 +1,83 @@
+package depot.cli.plans;
+
+import static depot.cli.Run.depot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.Connection;
+import depot.client.PartitionClient;
+import depot.client.Plans;
+import depot.client.format.DropCsv;
+import depot.client.format.PlanFiles;
+import depot.cluster.TestCluster;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Each question, put to real nodes and verified against their drops.
+class QuestionsIT {
+  @TempDir Path directory;
+
+  @Test
+  void everyQuestionIsAnsweredAndOnlyWholePlansAreLatest() throws IOException {
+    Path today =
+        Files.writeString(directory.resolve("today.csv"), "lat,lon\n40.71,-74.01\n34.05,-118.24\n");
+    Path plots = Files.write(directory.resolve("plots.csv"), DropCsv.write(plots()));
+    Path zero =
+        Files.writeString(
+            directory.resolve("zero.geojson"),
+            "{\"type\": \"Polygon\", \"coordinates\": [[[-1,-1],[1,-1],[1,1],[-1,1],[-1,-1]]]}");
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 4, "--space", "geo");
+        Connection connection = cluster.connect()) {
+      URI url = cluster.url();
+      depot("generate", "courier", "--points", 50_000, "--partitions", 4, "--seed", 1, "--url", url)
+          .exits(0);
+      new PartitionClient(connection).save(2, "bad", Points.of(Space.GEO, 0, 0));
+
+      Plan dirty = verified(url, "plan", "-k", 40, "--seconds", 0.5);
+      Object[] whatIf = {
+        "plan", "-k", 40, "--seconds", 0.5, "--exclude", zero, "--fixed", today, "--sites", plots
+      };
+      Plan clean = verified(url, whatIf);
+      assertThat(clean.leftOut()).containsOnlyKeys(2).containsValue(1L);
+      assertThat(clean.movement()).isNull();
+      assertThat(verified(url, whatIf).movement()).isNotNull();
+      Plan fewest = verified(url, "plan", "--radius", "300km", "--seconds", 1);
+      assertThat(fewest.coverage()).isEqualTo(dirty.coverage());
+
+      Plan some = verified(url, "plan", "-k", 40, "--seconds", 0.5, "--only", "1,3");
+      assertThat(some.coverage().partitions()).containsExactly(1, 3);
+      assertThat(verified(url, "score", today).radius()).isGreaterThan(dirty.radius());
+      assertThat(new Plans(connection).latest().map(Plan::id)).hasValue(fewest.id());
+      depot("plan", "-k", 1, "--only", 4, "--url", url, "--out", directory)
+          .complains("partition 4");
+    }
+  }
+
+  private Plan verified(URI url, Object... command) throws IOException {
+    Path out = directory.resolve("out");
+    depot(Stream.concat(Stream.of(command), Stream.of("--url", url, "--out", out)).toArray())
+        .exits(0);
+    depot("verify", out, "--url", url).exits(0);
+    return PlanFiles.read(out);
+  }
+
+  /// Too many for the catalog's log.
+  private static Points plots() {
+    var random = new SplittableRandom(1);
+    return new Points(
+        Space.GEO,
+        random
+            .doubles(100_000, 15, 72)
+            .flatMap(lat -> DoubleStream.of(lat, random.nextDouble(-180, -60)))
+            .toArray());
+  }
+}

@@ -1,0 +1,111 @@
+package depot.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import depot.cluster.wire.Endpoint;
+import depot.cluster.wire.HttpWire;
+import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
+import depot.cluster.wire.WireException.Kind;
+import depot.server.http.Credentials;
+import depot.server.http.HttpServer;
+import depot.server.http.Router;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HttpWireTest {
+  private static final Optional<String> SECRET = Optional.of("the-secret-of-the-cluster");
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private final HttpWire callee = new HttpWire("cluster", "callee", SECRET);
+  private final HttpWire caller = new HttpWire("cluster", "caller", SECRET);
+  private final CountDownLatch finished = new CountDownLatch(1);
+  private final HttpServer server;
+  private final Endpoint endpoint;
+
+  HttpWireTest() throws IOException {
+    var router = new Router();
+    WireRoute.addTo(router, callee);
+    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server =
+        new HttpServer(
+            loopback, new Credentials(SECRET, Map.of()), router, new PrometheusRegistry());
+    endpoint = new Endpoint("callee", loopback.getAddress().getHostAddress(), server.port());
+    callee.handle("echo", request -> request);
+    callee.handle(
+        "fail",
+        _ -> {
+          throw new IOException("out of luck");
+        });
+    callee.handle(
+        "hang",
+        request -> {
+          finished.await();
+          return request;
+        });
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    finished.countDown();
+    caller.close();
+    callee.close();
+    server.close();
+  }
+
+  @Test
+  void messagesFromEmptyToTheLargestComeBackWhole() throws WireException {
+    for (int length : List.of(0, 1, 20_000, Wire.LARGEST_MESSAGE_BYTES)) {
+      byte[] message = new byte[length];
+      new Random(length).nextBytes(message);
+      assertThat(Arrays.mismatch(caller.call(endpoint, "echo", message, PATIENCE), message))
+          .isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aFailureAndATimeoutLookTheSameNearAndFar() {
+    for (Wire wire : List.of(caller, callee)) {
+      WireException failure = failure(wire, endpoint, "fail", PATIENCE);
+      assertThat(failure.kind()).isEqualTo(Kind.FAILED);
+      assertThat(failure).hasMessageContaining("out of luck");
+      assertThat(failure(wire, endpoint, "hang", Duration.ofMillis(50)).kind())
+          .isEqualTo(Kind.NO_REPLY);
+      assertThat(failure(wire, endpoint, "unknown", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+    }
+  }
+
+  @Test
+  void aCallMeantForAnotherNodeOrClusterIsNotAnswered() {
+    var formerOwner = new Endpoint("other", endpoint.host(), endpoint.port());
+    assertThat(failure(caller, formerOwner, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+    try (var foreign = new HttpWire("another", "caller", SECRET);
+        var stranger = new HttpWire("cluster", "caller", Optional.empty())) {
+      assertThat(failure(foreign, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+      assertThat(failure(stranger, endpoint, "echo", PATIENCE)).hasMessageContaining("401");
+    }
+  }
+
+  @Test
+  void aClosedPortIsUnreachable() throws IOException {
+    server.close();
+    assertThat(failure(caller, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+  }
+
+  private static WireException failure(Wire wire, Endpoint node, String method, Duration timeout) {
+    return catchThrowableOfType(
+        WireException.class, () -> wire.call(node, method, new byte[0], timeout));
+  }
+}
