@@ -1,12 +1,10 @@
 package depot.bound;
 
 import depot.geometry.Space;
+import depot.search.Background;
 import depot.search.Sampler;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 
-/// Keeps the search supplied with [Pool]: it works on one net while a finer one is fetched.
+/// Keeps the search supplied with a [Pool]: it works on one net while a finer one is fetched.
 final class Supply {
   private static final int FEWEST = 50_000;
   private static final int MOST = 1 << 22;
@@ -14,14 +12,12 @@ final class Supply {
   /// Cells smaller than this part of the radius would add nothing that a proof could use.
   private static final double FINEST = 1e-4;
 
-  private static final long POLL_NANOS = 500_000;
-
   private final Space space;
   private final Sampler sampler;
   private final Workers workers;
   private int budget;
-  private CompletableFuture<Pool> current;
-  private CompletableFuture<Pool> next;
+  private Background<Pool> current;
+  private Background<Pool> next;
 
   Supply(Space space, Sampler sampler, Workers workers, double wanted, double radius) {
     this.space = space;
@@ -43,22 +39,13 @@ final class Supply {
   /// The finest net that has arrived. Waits only for the first, and passes on the sampler's
   /// failure.
   Pool pool() {
-    while (!current.isDone()) {
-      workers.checkTime();
-      LockSupport.parkNanos(POLL_NANOS);
-    }
-    try {
-      return (next.isDone() ? next : current).join();
-    } catch (CompletionException failure) {
-      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-    }
+    return workers.await(next.isDone() ? next : current);
   }
 
-  private CompletableFuture<Pool> fetch(double wanted, double radius) {
+  private Background<Pool> fetch(double wanted, double radius) {
     int cells = (int) Math.clamp(wanted, FEWEST, MOST);
     budget = cells;
-    return CompletableFuture.supplyAsync(
-        () -> Pool.of(sampler.sample(FINEST * radius, cells).points(), space.toChord(radius)),
-        Thread.ofPlatform().daemon().name("bound-net")::start);
+    return new Background<>(
+        () -> Pool.of(sampler.sample(FINEST * radius, cells).points(), space.toChord(radius)));
   }
 }

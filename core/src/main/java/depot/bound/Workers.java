@@ -1,14 +1,15 @@
 package depot.bound;
 
+import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Effort;
+import depot.search.Turns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -18,6 +19,8 @@ import java.util.function.Supplier;
 /// The threads of one search, its randomness and its deadline. Once that has passed, the work is
 /// abandoned wherever it stands: all that it has proved has been reported already.
 record Workers(int threads, Deadline deadline, SplittableRandom random) {
+  private static final int BATCHES_FOR_A_THREAD = 128;
+
   private static final class OutOfTime extends RuntimeException {
     OutOfTime() {
       super(null, null, false, false);
@@ -52,6 +55,10 @@ record Workers(int threads, Deadline deadline, SplittableRandom random) {
     }
   }
 
+  <T> T await(Background<T> call) {
+    return call.await(deadline).orElseThrow(OutOfTime::new);
+  }
+
   void checkTime() {
     if (deadline.passed()) {
       throw new OutOfTime();
@@ -64,23 +71,18 @@ record Workers(int threads, Deadline deadline, SplittableRandom random) {
 
   /// Does the tasks numbered below `count`, and returns the state that each thread worked with.
   <S> List<S> forEach(int count, Supplier<S> newState, ObjIntConsumer<S> task) {
-    var next = new AtomicInteger();
-    int batch = 1 + count / (128 * threads);
+    var turns = new Turns(count, threads * BATCHES_FOR_A_THREAD);
     var states = new ArrayList<S>();
     var loops = new ArrayList<ForkJoinTask<?>>();
     for (int thread = 0; thread < Math.min(threads, count); thread++) {
       S state = newState.get();
       states.add(state);
-      Runnable loop =
-          () -> {
-            for (int from = next.getAndAdd(batch); from < count; from = next.getAndAdd(batch)) {
-              for (int index = from; index < Math.min(count, from + batch); index++) {
-                checkTime();
-                task.accept(state, index);
-              }
-            }
+      IntConsumer turn =
+          index -> {
+            checkTime();
+            task.accept(state, index);
           };
-      loops.add(ForkJoinTask.adapt(loop));
+      loops.add(ForkJoinTask.adapt(() -> turns.take(turn)));
     }
     ForkJoinTask.invokeAll(loops);
     return states;

@@ -9,6 +9,12 @@ public interface Sampler {
   /// finest that is expected to have no more. It never has more than `budget`.
   Sample sample(double error, int budget);
 
+  /// The budget of the net on which work for this many depots starts. With 64 cells for each, one
+  /// audit is enough to confirm 2+ε on a map, at the usual ε.
+  static int coarseBudget(int depots) {
+    return Math.clamp(64L * depots, 1 << 14, 1 << 20);
+  }
+
   /// Real drops, in Z-order, one from each occupied cell of a grid.
   ///
   /// @param error every drop is within this distance of one of the points: a cell's diagonal, or

@@ -1,12 +1,12 @@
 package depot.solver;
 
+import depot.search.Turns;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -36,12 +36,12 @@ final class Crew implements AutoCloseable {
   /// Runs the task for every index below `count`, and returns when all have ended. Throws what the
   /// first task to fail threw.
   void forEach(int count, IntConsumer task) {
-    var next = new AtomicInteger();
+    var turns = new Turns(count, size * BATCHES_FOR_A_THREAD);
     var shares = new ArrayList<CompletableFuture<Void>>();
     for (int thread = 1; thread < Math.min(size, count); thread++) {
-      shares.add(CompletableFuture.runAsync(() -> takeTurns(next, count, task), others));
+      shares.add(CompletableFuture.runAsync(() -> take(turns, task), others));
     }
-    takeTurns(next, count, task);
+    take(turns, task);
     shares.forEach(CompletableFuture::join);
     if (failure.get() instanceof Error error) {
       throw error;
@@ -51,14 +51,9 @@ final class Crew implements AutoCloseable {
     }
   }
 
-  private void takeTurns(AtomicInteger next, int count, IntConsumer task) {
-    int batch = Math.max(1, count / (size * BATCHES_FOR_A_THREAD));
+  private void take(Turns turns, IntConsumer task) {
     try {
-      for (int from = next.getAndAdd(batch); from < count; from = next.getAndAdd(batch)) {
-        for (int index = from; index < Math.min(count, from + batch); index++) {
-          task.accept(index);
-        }
-      }
+      turns.take(task);
     } catch (RuntimeException | Error thrown) {
       failure.compareAndSet(null, thrown);
     }

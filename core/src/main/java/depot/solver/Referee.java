@@ -3,6 +3,7 @@ package depot.solver;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.Auditor;
+import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Layout;
 import java.util.function.Consumer;

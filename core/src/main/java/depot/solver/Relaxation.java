@@ -1,6 +1,7 @@
 package depot.solver;
 
 import depot.search.Auditor;
+import depot.search.Background;
 import depot.search.Deadline;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package depot.solver;
 
 import depot.geometry.Points;
 import depot.geometry.ZOrder;
+import depot.search.Background;
 import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /// @param candidates null unless sites must be chosen among some
 record Supplies(
     WorkingSet coarse, @Nullable Background<WorkingSet> fine, @Nullable WorkingSet candidates) {
-  private static final int COARSE_DROPS_FOR_A_DEPOT = 64;
   private static final int FINE_DROPS_FOR_A_DEPOT = 2_000;
 
   /// However few the sites, a net of this size is cheap and saves audits.
@@ -40,8 +40,7 @@ record Supplies(
   }
 
   private static Supplies fetch(Siting siting, Sampler sampler, int budget, Indexer indexer) {
-    int few = Math.clamp((long) COARSE_DROPS_FOR_A_DEPOT * indexer.depots(), 1 << 14, 1 << 20);
-    Sampler.Sample coarse = sampler.sample(0, few);
+    Sampler.Sample coarse = sampler.sample(0, Sampler.coarseBudget(indexer.depots()));
     Background<WorkingSet> fine = null;
     if (coarse.error() > 0 && budget >= 2 * coarse.points().size()) {
       fine = new Background<>(() -> indexer.index(sampler.sample(0, budget).points()));

@@ -2,6 +2,7 @@ package depot.solver;
 
 import depot.geometry.Points;
 import depot.search.Auditor;
+import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.Siting;

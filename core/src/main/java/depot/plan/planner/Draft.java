@@ -28,15 +28,12 @@ import java.util.stream.IntStream;
 /// @param seasoned a search has worked on the sites, tonight or on an earlier night
 record Draft(
     Problem problem, Points sites, Certificate certificate, Coverage source, boolean seasoned) {
-  /// Enough for one audit to confirm 2+ε on a map, at the usual ε.
-  private static final int CELLS_PER_SITE = 64;
 
   private static final long PACKING_CELLS_PER_SITE = 512;
   private static final int PACKING_THREADS = 4;
 
   static Points coarseNet(Problem problem, Sampler nets) {
-    return nets.sample(0, Math.clamp((long) CELLS_PER_SITE * problem.k(), 16_384, 1 << 20))
-        .points();
+    return nets.sample(0, Sampler.coarseBudget(problem.k())).points();
   }
 
   static Points firstOf(Points points, int count) {

@@ -11,6 +11,7 @@ import depot.plan.survey.Drops;
 import depot.search.Deadline;
 import depot.search.Effort;
 import depot.search.Problem;
+import depot.search.Sampler;
 import depot.search.Siting;
 import depot.solver.FarthestFirst;
 import depot.verify.CertificateCheck;
@@ -40,7 +41,7 @@ public final class BoundCurve implements Runnable {
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
       for (int k : course.ks) {
         var problem = new Problem(drops.space(), k, Siting.ANYWHERE);
-        Points net = new Nets(cut).sample(0, Math.clamp(64L * k, 16_384, 1 << 20)).points();
+        Points net = new Nets(cut).sample(0, Sampler.coarseBudget(k)).points();
         Points picks = FarthestFirst.traverse(net, k + 1);
         Points sites = picks.select(IntStream.range(0, Math.min(k, picks.size())).toArray());
         double radius = cut.audit(sites, 0).radius();

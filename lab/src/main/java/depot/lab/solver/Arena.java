@@ -31,7 +31,7 @@ final class Arena {
     Deadline clock = Deadline.after(600, System::nanoTime);
     var cut = new Cut(drops, drops.pin(clock), clock, 600);
     var nets = new Nets(cut);
-    int coarse = Math.clamp(64L * problem.k(), 16_384, 1 << 20);
+    int coarse = Sampler.coarseBudget(problem.k());
     Points net = nets.sample(0, coarse).points();
     Points sites =
         new Recentring(net, problem.siting()).improve(FarthestFirst.traverse(net, problem.k()));

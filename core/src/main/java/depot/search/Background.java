@@ -1,6 +1,5 @@
-package depot.solver;
+package depot.search;
 
-import depot.search.Deadline;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -11,25 +10,26 @@ import java.util.concurrent.TimeoutException;
 
 /// A call that may take a trip through the cluster, made on a thread of its own so that the search
 /// can work meanwhile, and can keep its deadline by walking away.
-final class Background<T> {
-  private static final int POLL_MILLIS = 20;
+public final class Background<T> {
+  private static final double POLL_SECONDS = 0.02;
 
   private final FutureTask<T> task;
 
-  Background(Callable<T> call) {
+  public Background(Callable<T> call) {
     task = new FutureTask<>(call);
-    Thread.ofPlatform().daemon().name("solver-call").start(task);
+    Thread.ofPlatform().daemon().name("search-call").start(task);
   }
 
-  boolean isDone() {
+  public boolean isDone() {
     return task.isDone();
   }
 
   /// The result, unless the deadline comes first. Throws what the call threw.
-  Optional<T> await(Deadline deadline) {
+  public Optional<T> await(Deadline deadline) {
     do {
       try {
-        return Optional.of(task.get(POLL_MILLIS, TimeUnit.MILLISECONDS));
+        double seconds = Math.min(POLL_SECONDS, deadline.secondsLeft());
+        return Optional.of(task.get((long) (seconds * 1e9), TimeUnit.NANOSECONDS));
       } catch (TimeoutException _) {
         // A deadline can be cancelled at any moment, so it is polled.
       } catch (InterruptedException _) {
