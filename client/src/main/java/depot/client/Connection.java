@@ -1,5 +1,8 @@
 package depot.client;
 
+import depot.client.tls.TlsTrouble;
+import depot.client.tls.Trust;
+import javax.net.ssl.SSLContext;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -32,23 +35,23 @@ public final class Connection implements AutoCloseable {
   /// A cluster that has never answered is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_PATIENCE = Duration.ofSeconds(5);
 
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          // Nothing that it runs blocks, and handing each step to a pool costs more than the step.
-          .executor(Runnable::run)
-          .connectTimeout(Duration.ofSeconds(3))
-          .build();
+  private final HttpClient http;
   private final Nodes nodes;
   private final Optional<String> token;
   private final Duration patience;
   private volatile boolean everAnswered;
 
+  /// For `http`, or for `https` with a certificate that the JDK trusts.
+  public Connection(List<URI> urls, Optional<String> token, Duration patience) {
+    this(urls, token, Optional.empty(), patience);
+  }
+
   /// Connects lazily.
   ///
   /// @param urls any nodes of the cluster, such as `http://127.0.0.1:7400`
+  /// @param tls whom to believe over `https`, as from [Trust#in]
   /// @param patience how long to keep retrying one request
-  public Connection(List<URI> urls, Optional<String> token, Duration patience) {
+  public Connection(List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration patience) {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("the URL of at least one node is needed");
     }
@@ -65,6 +68,13 @@ public final class Connection implements AutoCloseable {
     this.nodes = new Nodes(urls, System::nanoTime, new SplittableRandom());
     this.token = token;
     this.patience = patience;
+    HttpClient.Builder builder = HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          // Nothing that it runs blocks, and handing each step to a pool costs more than the step.
+          .executor(Runnable::run)
+          .connectTimeout(Duration.ofSeconds(3));
+    tls.ifPresent(builder::sslContext);
+    this.http = builder.build();
   }
 
   public static Connection to(URI... urls) {
@@ -95,7 +105,7 @@ public final class Connection implements AutoCloseable {
       } catch (InterruptedIOException interrupted) {
         throw interrupted;
       } catch (IOException noReply) {
-        failure = new IOException("no reply from %s: %s".formatted(node, noReply), noReply);
+        failure = new IOException(describe(node, noReply), noReply);
         // If the whole cluster is slow, giving up as soon again would only add to its load.
         timeout = noReply instanceof HttpTimeoutException ? timeout.multipliedBy(2) : timeout;
       }
@@ -117,6 +127,12 @@ public final class Connection implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
+  }
+
+  private static String describe(URI node, IOException noReply) {
+    return TlsTrouble.explain(noReply)
+        .map(trouble -> "cannot use %s: %s".formatted(node, trouble))
+        .orElseGet(() -> "no reply from %s: %s".formatted(node, noReply));
   }
 
   private boolean mayRetry(Request request, IOException failure, Duration spent) {

@@ -1,5 +1,6 @@
 package depot.cli;
 
+import depot.cli.nodes.CertsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.Exit;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
+      CertsCommand.class,
       StatusCommand.class,
       AdminCommand.class,
       BackupCommand.class,

@@ -1,5 +1,8 @@
 package depot.server;
 
+import java.time.InstantSource;
+import depot.cluster.tls.NodeTls;
+import javax.net.ssl.SSLContext;
 import depot.cluster.catalog.Assignment;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
@@ -51,16 +54,17 @@ public final class Node implements AutoCloseable {
             () -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
     var probes = new Probes(metrics, () -> problem.get());
     probes.addTo(router);
+    Optional<SSLContext> tls = tls(probes);
     HttpWire wire =
-        open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret()));
+        open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret(), tls));
     WireRoute.addTo(router, wire);
-    open(new HttpServer(address(self.port()), settings.credentials(), router, metrics));
+    open(new HttpServer(address(self.port()), settings.credentials(), tls, router, metrics));
     open(
         new NodeDirectory(
             settings.directory(), new NodeDirectory.Owner(settings.cluster(), self.id())));
-    log.info("{} listens at {}", self.id(), self.endpoint().url());
+    log.info("{} listens at {}", self.id(), wire.url(self.endpoint()));
 
-    Membership.Parts parts = findCluster(wire);
+    Membership.Parts parts = findCluster(wire, tls);
     Services services =
         open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
     settings
@@ -82,8 +86,17 @@ public final class Node implements AutoCloseable {
         parts.cache().map().charter());
   }
 
-  private Membership.Parts findCluster(HttpWire wire) throws IOException, InterruptedException {
-    var replicas = new LocalReplicas(open(replication()));
+  private Optional<SSLContext> tls(Probes probes) throws IOException {
+    if (settings.tls().isEmpty()) {
+      return Optional.empty();
+    }
+    NodeTls tls = open(new NodeTls(settings.tls().get(), settings.self().host(), InstantSource.system()));
+    probes.measure(tls);
+    return Optional.of(tls.context());
+  }
+
+  private Membership.Parts findCluster(HttpWire wire, Optional<SSLContext> tls) throws IOException, InterruptedException {
+    var replicas = new LocalReplicas(open(replication(tls)));
     var cache = new MapCache(settings.self(), wire, settings.directory().resolve("map"));
     var state = new CatalogState(Services.LEDGERS, cache::adopt);
 
@@ -100,13 +113,13 @@ public final class Node implements AutoCloseable {
 
   /// The cluster's name is part of the password even without a secret, so that two clusters on one
   /// machine cannot vote in each other's groups when one takes over a port of the other.
-  private Replication replication() throws IOException {
+  private Replication replication(Optional<SSLContext> tls) throws IOException {
     return Replication.start(
         new Replication.Settings(
             LocalReplicas.peer(settings.self()),
             address(settings.self().replicationPort()),
             settings.directory().resolve("groups"),
-            Optional.of(settings.cluster() + ":" + settings.credentials().secret().orElse(""))));
+            Optional.of(settings.cluster() + ":" + settings.credentials().secret().orElse("")), tls));
   }
 
   private InetSocketAddress address(int port) {

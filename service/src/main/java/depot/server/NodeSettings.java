@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.cluster.tls.TlsFiles;
 import depot.cluster.catalog.Charter;
 import depot.cluster.catalog.Member;
 import depot.cluster.planning.Schedule;
@@ -25,6 +26,7 @@ public record NodeSettings(
     List<Endpoint> seeds,
     Optional<Charter> charter,
     Credentials credentials,
+    Optional<TlsFiles> tls,
     Duration repairDelay,
     Optional<Schedule> schedule) {
   public NodeSettings {

@@ -1,5 +1,6 @@
 package depot.cluster;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -120,7 +121,11 @@ public final class TestCluster implements AutoCloseable {
 
   /// A client of all the nodes, which retries.
   public Connection connect() {
-    return new Connection(nodes().stream().map(this::url).toList(), Optional.empty(), PATIENCE);
+    try {
+      return roster.connect(PATIENCE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /// One request to one node, without retries.

@@ -1,5 +1,7 @@
 package depot.cli.common;
 
+import depot.client.tls.Trust;
+import javax.net.ssl.SSLContext;
 import depot.client.Connection;
 import java.io.IOException;
 import java.net.URI;
@@ -27,12 +29,30 @@ public final class ClusterOptions {
       description = "A token, or the cluster secret (default: $$DEPOT_TOKEN).")
   private @Nullable Path tokenFile;
 
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "For https: the CA to trust (default: $$DEPOT_CA_FILE, or else the JDK's own).")
+  private @Nullable Path caFile;
+
   public Connection connect() throws IOException {
     return connect(Connection.USUAL_PATIENCE);
   }
 
   public Connection connect(Duration patience) throws IOException {
-    return new Connection(urls, secret(tokenFile, "DEPOT_TOKEN"), patience);
+    return new Connection(urls, secret(tokenFile, "DEPOT_TOKEN"), trust(), patience);
+  }
+
+  private Optional<SSLContext> trust() throws IOException {
+    if (caFile != null) {
+      // Before the token has gone out in the clear.
+      if (!urls.stream().allMatch(url -> "https".equals(url.getScheme()))) {
+        throw new IllegalArgumentException("--ca-file needs https:// in each of " + urls);
+      }
+      return Optional.of(Trust.in(caFile));
+    }
+    String file = System.getenv().getOrDefault("DEPOT_CA_FILE", "");
+    return file.isEmpty() ? Optional.empty() : Optional.of(Trust.in(Path.of(file)));
   }
 
   /// Never from the command line, which every user of the machine can read.

@@ -4,7 +4,6 @@ import depot.client.Connection;
 import depot.cluster.membership.ClusterStatus;
 import depot.store.Directories;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +84,7 @@ public final class LocalCluster {
       progress.accept("Started %s of %s nodes".formatted(started.size(), entries.size()));
       awaitService(roster, started, progress);
       return roster.withNodes(entries);
-    } catch (IOException | InterruptedException failure) {
+    } catch (IOException | InterruptedException | IllegalArgumentException failure) {
       Processes.kill(started.values());
       throw failure;
     }
@@ -96,8 +95,7 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     long notes = 0;
-    List<URI> urls = roster.nodes().stream().map(node -> URI.create(node.url())).toList();
-    try (var connection = new Connection(urls, Optional.empty(), Duration.ZERO)) {
+    try (Connection connection = roster.connect(Duration.ZERO)) {
       for (Optional<String> lack = lack(connection, roster);
           lack.isPresent();
           lack = lack(connection, roster)) {
@@ -117,7 +115,7 @@ public final class LocalCluster {
           notes++;
           progress.accept("Waiting: " + lack.get());
         }
-        Thread.sleep(100 + 20L * urls.size());
+        Thread.sleep(100 + 20L * roster.nodes().size());
       }
     }
   }

@@ -1,5 +1,8 @@
 package depot.cli.local;
 
+import java.time.Duration;
+import depot.client.tls.Trust;
+import depot.client.Connection;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -41,6 +44,29 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
     Entry withPid(long pid) {
       return new Entry(id, url, raftPort, pid, dir, log, command);
     }
+  }
+
+  public boolean hasTls() {
+    return hasTls(shared);
+  }
+
+  static boolean hasTls(List<String> arguments) {
+    return arguments.contains("--tls-cert-file");
+  }
+
+  /// A client of all the nodes, with their own secret and CA if they have any.
+  public Connection connect(Duration patience) throws IOException {
+    Optional<Path> secret = sharedFile("--secret-file");
+    Optional<Path> authorities = sharedFile("--tls-ca-file");
+    return new Connection(
+        nodes.stream().map(node -> URI.create(node.url())).toList(),
+        secret.isEmpty() ? Optional.empty() : Optional.of(Files.readString(secret.get()).strip()),
+        authorities.isEmpty() ? Optional.empty() : Optional.of(Trust.in(authorities.get())),
+        patience);
+  }
+
+  private Optional<Path> sharedFile(String option) {
+    return shared.stream().dropWhile(word -> !word.equals(option)).skip(1).findFirst().map(Path::of);
   }
 
   public static Path file(Path directory) {

@@ -1,5 +1,6 @@
 package depot.cli.local;
 
+import java.util.stream.Stream;
 import depot.cluster.catalog.Charter;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -43,6 +44,11 @@ public record Shape(
     }
     var _ = new Charter(space, partitions, singleCopy ? 1 : 3, nodes);
     nodeOptions = List.copyOf(nodeOptions);
+  }
+
+  public Shape withNodeOptions(List<String> more) {
+    List<String> all = Stream.concat(nodeOptions.stream(), more.stream()).toList();
+    return new Shape(nodes, partitions, space, singleCopy, firstPort, all);
   }
 
   Shape onAnyPorts() {
@@ -93,7 +99,7 @@ public record Shape(
               "--raft-port",
               "" + (port + 1));
       entries.add(
-          new Roster.Entry(node.id(), url(port), port + 1, 0, node.dir(), node.log(), command));
+          new Roster.Entry(node.id(), url(port, command), port + 1, 0, node.dir(), node.log(), command));
       port += 2;
     }
     return new Roster(
@@ -106,8 +112,8 @@ public record Shape(
     return changed;
   }
 
-  private static String url(int port) {
-    return "http://%s:%s".formatted(HOST, port);
+  private static String url(int port, List<String> command) {
+    return "%s://%s:%s".formatted(Roster.hasTls(command) ? "https" : "http", HOST, port);
   }
 
   /// An existing cluster, with data nodes added if this shape has more.
@@ -153,7 +159,7 @@ public record Shape(
     command.addAll(List.of("--roles", planner ? "data,planner" : "data,catalog"));
     command.addAll(shared);
     String log = directory.resolve(id + ".log").toString();
-    return new Roster.Entry(id, url(port), port + 1, 0, dir, log, command);
+    return new Roster.Entry(id, url(port, command), port + 1, 0, dir, log, command);
   }
 
   /// From the files that the `depot` launcher also gives to a node.

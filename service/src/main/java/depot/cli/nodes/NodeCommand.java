@@ -65,7 +65,7 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Where to listen (default: the advertised name).")
   private @Nullable String bind;
 
-  @Option(names = "--port", description = "For HTTP (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--port", description = "For the API (default: ${DEFAULT-VALUE}).")
   private int port = USUAL_PORT;
 
   @Option(names = "--raft-port", description = "For replication (default: the next port).")
@@ -133,6 +133,7 @@ public final class NodeCommand implements Callable<Integer> {
   private int repairSeconds = 30;
 
   @Mixin private CredentialOptions credentials;
+  @Mixin private TlsOptions tls;
   @Mixin private NightlyOptions nightly;
 
   @Override
@@ -167,6 +168,7 @@ public final class NodeCommand implements Callable<Integer> {
         seeds.stream().map(NodeCommand::seed).distinct().toList(),
         charter(),
         credentials.read(),
+        tls.read(),
         Duration.ofSeconds(repairSeconds),
         nightly.read(Space.named(space)));
   }

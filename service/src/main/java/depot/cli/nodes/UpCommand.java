@@ -1,5 +1,6 @@
 package depot.cli.nodes;
 
+import depot.cli.local.Secrets;
 import depot.cli.local.LocalCluster;
 import depot.cli.local.Roster;
 import depot.cli.local.Shape;
@@ -50,6 +51,11 @@ public final class UpCommand implements Callable<Integer> {
   private boolean singleCopy;
 
   @Option(
+      names = "--secure",
+      description = "For a new cluster: TLS and tokens, which it makes in DIR/secrets.")
+  private boolean secure;
+
+  @Option(
       names = "--port",
       description =
           "The first port, if it and the next are free; 0 for any (default: ${DEFAULT-VALUE}).")
@@ -65,16 +71,26 @@ public final class UpCommand implements Callable<Integer> {
     Shape shape =
         Files.exists(Roster.file(directory)) ? shapeOf(Roster.read(directory)) : newShape();
     Roster roster = LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
+    if (secure) {
+      spec.commandLine()
+          .getErr()
+          .printf("Clients need --ca-file %1$s/ca.crt and --token-file %1$s/plan-token, or another%n", Secrets.directory(directory));
+    }
     spec.commandLine().getOut().println(roster.nodes().getFirst().url());
     return 0;
   }
 
-  private Shape newShape() {
+  private Shape newShape() throws IOException {
     int count = Objects.requireNonNullElse(nodes, 3);
-    return shape(count, count, "geo", singleCopy);
+    Shape shape = shape(count, count, "geo", singleCopy);
+    return secure ? shape.withNodeOptions(Secrets.provide(directory)) : shape;
   }
 
   private Shape shapeOf(Roster existing) {
+    if (secure && !existing.hasTls()) {
+      throw new IllegalArgumentException(
+          "the cluster in %s has no TLS, and --secure is only for a new one".formatted(directory));
+    }
     boolean single = existing.shared().contains("--single-copy");
     return shape(existing.nodes().size(), existing.partitions(), existing.space(), single);
   }

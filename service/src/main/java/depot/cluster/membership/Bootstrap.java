@@ -109,7 +109,7 @@ public final class Bootstrap {
     if (twin.isPresent()) {
       throw new IllegalArgumentException(
           "a node named %s is already running at %s"
-              .formatted(self.id(), twin.get().endpoint().url()));
+              .formatted(self.id(), wire.url(twin.get().endpoint())));
     }
   }
 
@@ -137,7 +137,7 @@ public final class Bootstrap {
     }
     return silent.isEmpty()
         ? found(hellos)
-        : "waiting for the seeds %s to answer, with the same cluster name and secret"
+        : "waiting for the seeds %s to answer, with the same cluster name, secret and TLS"
             .formatted(silent);
   }
 

@@ -1,5 +1,7 @@
 package depot.cluster.membership;
 
+import depot.cluster.wire.Endpoint;
+import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.client.Connection;
 import depot.cluster.catalog.Assignment;
@@ -83,12 +85,12 @@ public record ClusterStatus(
     return JsonMapper.shared().treeToValue(cluster.getJson("/v1/status"), ClusterStatus.class);
   }
 
-  static ClusterStatus of(Atlas map, Map<String, NodeReport> reports) {
+  static ClusterStatus of(Atlas map, Map<String, NodeReport> reports, Function<Endpoint, String> urls) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, reports)).toList();
     List<Node> nodes =
         map.enrolments().stream()
             .filter(record -> record.standing().member())
-            .map(record -> node(record, Optional.ofNullable(reports.get(record.member().id()))))
+            .map(record -> node(record, Optional.ofNullable(reports.get(record.member().id())), urls))
             .toList();
     return new ClusterStatus(
         state(map, nodes, groups),
@@ -118,7 +120,7 @@ public record ClusterStatus(
     return sound ? HEALTHY : DEGRADED;
   }
 
-  private static Node node(Enrolment record, Optional<NodeReport> report) {
+  private static Node node(Enrolment record, Optional<NodeReport> report, Function<Endpoint, String> urls) {
     Member member = record.member();
     List<Held> held =
         report.map(NodeReport::replicas).orElse(List.of()).stream()
@@ -128,7 +130,7 @@ public record ClusterStatus(
         report.map(it -> it.problem().isEmpty() ? "ready" : "unready").orElse("unreachable");
     return new Node(
         member.id(),
-        member.endpoint().url(),
+        urls.apply(member.endpoint()),
         member.machine(),
         member.roles().stream().map(ClusterStatus::word).toList(),
         member.homes(),

@@ -105,7 +105,7 @@ public final class Reports {
       String id = members.get(i).id();
       answers.get(i).ifPresent(report -> reports.put(id, report));
     }
-    return ClusterStatus.of(map, reports);
+    return ClusterStatus.of(map, reports, wire::url);
   }
 
   Optional<NodeReport> of(Member node) {

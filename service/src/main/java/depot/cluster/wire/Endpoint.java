@@ -12,8 +12,8 @@ public record Endpoint(String node, String host, int port) {
     }
   }
 
-  /// The base of the node's HTTP API, without a final slash.
-  public String url() {
-    return "http://%s:%s".formatted(host.contains(":") ? "[" + host + "]" : host, port);
+  /// As a URL has it.
+  public String address() {
+    return "%s:%s".formatted(host.contains(":") ? "[" + host + "]" : host, port);
   }
 }

@@ -1,5 +1,7 @@
 package depot.cluster.wire;
 
+import depot.client.tls.TlsTrouble;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.wire.WireException.Kind;
@@ -36,6 +38,9 @@ public final class HttpWire implements Wire, AutoCloseable {
   /// The status for a node, cluster or method that is not here.
   public static final int MISDIRECTED = 421;
 
+  /// The statuses for a caller without TLS, the secret or a certificate.
+  private static final Set<Integer> SHUT_OUT = Set.of(400, 401, 403);
+
   static {
     // A node may meet thousands of others. Idle connections close before the server's 30 s.
     System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "256");
@@ -51,12 +56,15 @@ public final class HttpWire implements Wire, AutoCloseable {
 
   private final String cluster;
   private final String self;
+  private final String scheme;
+  private final Misfits misfits = new Misfits();
   private final Optional<String> secret;
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpClient client;
 
-  public HttpWire(String cluster, String self, Optional<String> secret) {
+  public HttpWire(String cluster, String self, Optional<String> secret, Optional<SSLContext> tls) {
+    this.scheme = tls.isPresent() ? "https://" : "http://";
     this.cluster = cluster;
     this.self = self;
     this.secret = secret;
@@ -65,10 +73,15 @@ public final class HttpWire implements Wire, AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(Duration.ofSeconds(3))
-            .sslContext(new NoTls())
+            .sslContext(tls.orElseGet(NoTls::new))
             .sslParameters(new SSLParameters())
             .executor(threads)
             .build();
+  }
+
+  @Override
+  public String url(Endpoint node) {
+    return scheme + node.address();
   }
 
   @Override
@@ -88,7 +101,7 @@ public final class HttpWire implements Wire, AutoCloseable {
   @Override
   public byte[] call(Endpoint node, String method, byte[] request, Duration timeout)
       throws WireException {
-    String call = "%s on %s at %s".formatted(method, node.node(), node.url());
+    String call = "%s on %s at %s".formatted(method, node.node(), url(node));
     if (request.length > LARGEST_MESSAGE_BYTES) {
       throw new WireException(Kind.FAILED, "%s: %s bytes".formatted(call, request.length));
     }
@@ -106,12 +119,25 @@ public final class HttpWire implements Wire, AutoCloseable {
 
   private HttpResponse<byte[]> send(Endpoint node, String method, byte[] body)
       throws IOException, InterruptedException {
-    URI uri = URI.create("%s/wire/%s/%s".formatted(node.url(), node.node(), method));
+    URI uri = URI.create("%s/wire/%s/%s".formatted(url(node), node.node(), method));
     var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
     secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
     request.header(CLUSTER_HEADER, cluster);
-    return client.send(
+    try {
+      HttpResponse<byte[]> response = client.send(
         request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), LARGEST_MESSAGE_BYTES));
+      if (SHUT_OUT.contains(response.statusCode())) {
+        misfits.note(node, "it answers " + reason(response));
+      }
+      return response;
+    } catch (IOException e) {
+      TlsTrouble.explain(e).ifPresent(trouble -> misfits.note(node, trouble));
+      throw e;
+    }
+  }
+
+  private static String reason(HttpResponse<byte[]> response) {
+    return new String(response.body(), 0, Math.min(response.body().length, 500), UTF_8);
   }
 
   private static byte[] bodyOf(String call, HttpResponse<byte[]> response) throws WireException {
@@ -124,8 +150,7 @@ public final class HttpWire implements Wire, AutoCloseable {
           case 429 -> Kind.OVERLOADED;
           default -> Kind.FAILED;
         };
-    String reason = new String(response.body(), 0, Math.min(response.body().length, 500), UTF_8);
-    throw new WireException(kind, "%s: %s %s".formatted(call, response.statusCode(), reason));
+    throw new WireException(kind, "%s: %s %s".formatted(call, response.statusCode(), reason(response)));
   }
 
   /// A local handler is left to finish, as a remote one would be: an interrupt would close any file

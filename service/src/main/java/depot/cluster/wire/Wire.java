@@ -13,6 +13,11 @@ public interface Wire {
   /// @throws WireException if no reply came in time; the handler may or may not have run
   byte[] call(Endpoint node, String method, byte[] request, Duration timeout) throws WireException;
 
+  /// The base of a node's API, without a final slash. Every node has TLS, or none has.
+  default String url(Endpoint node) {
+    return "http://" + node.address();
+  }
+
   /// Serves a method, named like `partition.pin`, from now on.
   void handle(String method, Handler handler);
 

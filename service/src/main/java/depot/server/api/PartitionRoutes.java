@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import depot.cluster.wire.Endpoint;
+import java.util.function.Function;
 import depot.client.PartitionClient;
 import depot.client.Saved;
 import depot.cluster.catalog.Topology;
@@ -36,8 +38,10 @@ public final class PartitionRoutes {
   private final Topology topology;
   private final PartitionHost host;
   private final Exports exports;
+  private final Function<Endpoint, String> urls;
 
-  public PartitionRoutes(Topology topology, PartitionHost host, Exports exports) {
+  public PartitionRoutes(Topology topology, PartitionHost host, Exports exports, Function<Endpoint, String> urls) {
+    this.urls = urls;
     this.topology = topology;
     this.host = host;
     this.exports = exports;
@@ -89,7 +93,7 @@ public final class PartitionRoutes {
     return answer
         .leader()
         .flatMap(topology.map()::member)
-        .map(leader -> reply.withHeader(PartitionClient.LEADER_HEADER, leader.endpoint().url()))
+        .map(leader -> reply.withHeader(PartitionClient.LEADER_HEADER, urls.apply(leader.endpoint())))
         .orElse(reply);
   }
 

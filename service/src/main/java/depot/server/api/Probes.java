@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.cluster.tls.NodeTls;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.NodeReport;
 import depot.cluster.membership.Reports;
@@ -73,6 +74,12 @@ public final class Probes {
         "depot_nightly_overdue_seconds",
         "Since an unanswered nightly question fell due",
         nightly::overdueSeconds);
+  }
+
+  public void measure(NodeTls tls) {
+    gauge("depot_tls_expiry_timestamp_seconds", "When the certificate in use expires", () -> (double) tls.expiry().getEpochSecond());
+    gauge("depot_tls_ca_expiry_timestamp_seconds", "When its CA, or an intermediate, expires", () -> (double) tls.issuersExpiry().getEpochSecond());
+    gauge("depot_tls_files_ok", "0 if the TLS files on disk are unfit or have expired", () -> tls.problem().isEmpty() ? 1 : 0);
   }
 
   private static long greatestLag(NodeReport report) {

@@ -20,6 +20,7 @@ final class Dispatcher extends Handler.Abstract {
 
   private final Router router;
   private final Credentials credentials;
+  private final boolean tls;
 
   /// Apart, so that a flood from clients leaves room for the calls that would clear it.
   private final BodyBudget clientBudget = new BodyBudget(BUDGET_BYTES);
@@ -28,9 +29,10 @@ final class Dispatcher extends Handler.Abstract {
   private final Counter requests;
   private final Histogram seconds;
 
-  Dispatcher(Router router, Credentials credentials, PrometheusRegistry metrics) {
+  Dispatcher(Router router, Credentials credentials, boolean tls, PrometheusRegistry metrics) {
     this.router = router;
     this.credentials = credentials;
+    this.tls = tls;
     requests =
         Counter.builder()
             .name("depot_http_requests_total")
@@ -57,11 +59,11 @@ final class Dispatcher extends Handler.Abstract {
     String encoded = request.getHttpURI().getPath().replace(";", "%3B");
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = router.find(request.getMethod(), path);
-    BodyBudget budget = match.pattern().startsWith("/wire/") ? wireBudget : clientBudget;
+    BodyBudget budget = betweenNodes(match) ? wireBudget : clientBudget;
     var call = new JettyCall(request, match.values(), budget);
     Reply reply;
     try (call) {
-      reply = answer(match, call);
+      reply = answer(match, request, call);
     }
     requests.labelValues(match.pattern(), Integer.toString(reply.status())).inc();
     seconds.labelValues(match.pattern()).observe((System.nanoTime() - start) / 1e9);
@@ -69,8 +71,15 @@ final class Dispatcher extends Handler.Abstract {
     return true;
   }
 
-  private Reply answer(Router.Match match, Call call) {
+  private static boolean betweenNodes(Router.Match match) {
+    return match.pattern().startsWith("/wire/");
+  }
+
+  private Reply answer(Router.Match match, Request request, Call call) {
     try {
+      if (tls) {
+        Https.check(request, betweenNodes(match));
+      }
       credentials.check(match.pattern(), call.header("Authorization"));
       return match.route().answer(call);
     } catch (ProblemException e) {

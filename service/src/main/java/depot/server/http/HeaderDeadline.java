@@ -1,5 +1,6 @@
 package depot.server.http;
 
+import org.eclipse.jetty.io.ssl.SslConnection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -23,10 +24,26 @@ final class HeaderDeadline {
 
   /// Goes on until the connector stops.
   static void enforceOn(ServerConnector connector) {
-    connector.getConnectedEndPoints().stream()
-        .filter(HeaderDeadline::overdue)
-        .forEach(HeaderDeadline::sendAway);
+    connector.getConnectedEndPoints().forEach(HeaderDeadline::inspect);
     connector.getScheduler().schedule(() -> enforceOn(connector), BETWEEN_SWEEPS);
+  }
+
+  private static void inspect(EndPoint client) {
+    if (client.getConnection() instanceof SslConnection tls) {
+      inspect(tls.getSslEndPoint());
+      if (neverAsked(tls)) {
+        client.close();
+      }
+    } else if (overdue(client)) {
+      sendAway(client);
+    }
+  }
+
+  /// A handshake can be trickled too, and the parser sees nothing of it.
+  private static boolean neverAsked(SslConnection tls) {
+    return tls.getSslEndPoint().getConnection() instanceof HttpConnection http
+        && http.getMessagesIn() == 0
+        && System.currentTimeMillis() - tls.getCreatedTimeStamp() > PATIENCE.toMillis();
   }
 
   private static boolean overdue(EndPoint client) {

@@ -1,5 +1,8 @@
 package depot.server.http;
 
+import org.eclipse.jetty.server.ConnectionFactory;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,7 +31,7 @@ public final class HttpServer implements AutoCloseable {
   ///
   /// @throws IllegalArgumentException if the address is beyond loopback and there is no secret
   public HttpServer(
-      InetSocketAddress address, Credentials credentials, Router router, PrometheusRegistry metrics)
+      InetSocketAddress address, Credentials credentials, Optional<SSLContext> tls, Router router, PrometheusRegistry metrics)
       throws IOException {
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("cannot resolve " + address.getHostString());
@@ -42,12 +45,12 @@ public final class HttpServer implements AutoCloseable {
     threads.setName("http");
     threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server = new Server(threads);
-    connector = connector(server, address);
+    connector = connector(server, address, tls);
     server.addConnector(connector);
     var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
     limit.setEndPointIdleTimeout(IDLE_MILLIS / 10);
     server.addBean(limit);
-    server.setHandler(new Dispatcher(router, credentials, metrics));
+    server.setHandler(new Dispatcher(router, credentials, tls.isPresent(), metrics));
     server.setErrorHandler(HttpServer::refuseMalformed);
     try {
       server.start();
@@ -58,7 +61,7 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private static ServerConnector connector(Server server, InetSocketAddress address) {
+  private static ServerConnector connector(Server server, InetSocketAddress address, Optional<SSLContext> tls) {
     var http = new HttpConfiguration();
     http.setSendServerVersion(false);
     // A batch id may hold any character. Paths name no files, and are split before they are
@@ -73,7 +76,8 @@ public final class HttpServer implements AutoCloseable {
     http.setHeaderCacheCaseSensitive(true);
     var factory = new HttpConnectionFactory(http);
     factory.setInputBufferSize(32 << 10);
-    var connector = new ServerConnector(server, 1, 1, factory);
+    ConnectionFactory[] protocols = tls.isPresent() ? Https.around(factory, tls.get()) : new ConnectionFactory[] {factory};
+    var connector = new ServerConnector(server, 1, 1, protocols);
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_MILLIS);

@@ -29,8 +29,8 @@ class HttpWireTest {
   private static final Optional<String> SECRET = Optional.of("the-secret-of-the-cluster");
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  private final HttpWire callee = new HttpWire("cluster", "callee", SECRET);
-  private final HttpWire caller = new HttpWire("cluster", "caller", SECRET);
+  private final HttpWire callee = new HttpWire("cluster", "callee", SECRET, Optional.empty());
+  private final HttpWire caller = new HttpWire("cluster", "caller", SECRET, Optional.empty());
   private final CountDownLatch finished = new CountDownLatch(1);
   private final HttpServer server;
   private final Endpoint endpoint;
@@ -41,7 +41,7 @@ class HttpWireTest {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new HttpServer(
-            loopback, new Credentials(SECRET, Map.of()), router, new PrometheusRegistry());
+            loopback, new Credentials(SECRET, Map.of()), Optional.empty(), router, new PrometheusRegistry());
     endpoint = new Endpoint("callee", loopback.getAddress().getHostAddress(), server.port());
     callee.handle("echo", request -> request);
     callee.handle(
@@ -91,8 +91,8 @@ class HttpWireTest {
   void aCallMeantForAnotherNodeOrClusterIsNotAnswered() {
     var formerOwner = new Endpoint("other", endpoint.host(), endpoint.port());
     assertThat(failure(caller, formerOwner, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
-    try (var foreign = new HttpWire("another", "caller", SECRET);
-        var stranger = new HttpWire("cluster", "caller", Optional.empty())) {
+    try (var foreign = new HttpWire("another", "caller", SECRET, Optional.empty());
+        var stranger = new HttpWire("cluster", "caller", Optional.empty(), Optional.empty())) {
       assertThat(failure(foreign, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
       assertThat(failure(stranger, endpoint, "echo", PATIENCE)).hasMessageContaining("401");
     }

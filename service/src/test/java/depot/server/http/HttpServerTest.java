@@ -47,7 +47,7 @@ class HttpServerTest {
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            credentials,
+            credentials, Optional.empty(),
             router,
             new PrometheusRegistry());
   }
@@ -97,7 +97,7 @@ class HttpServerTest {
     assertThatThrownBy(() ->
             new HttpServer(
                 new InetSocketAddress(0),
-                new Credentials(Optional.empty(), Map.of()),
+                new Credentials(Optional.empty(), Map.of()), Optional.empty(),
                 router,
                 new PrometheusRegistry()))
         .hasMessageContaining("without a cluster secret");

@@ -1,0 +1,102 @@
+package depot.cluster.tls;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A node's certificate and whom it trusts, for both its ports and both directions. It follows its
+/// files, so a renewal needs no restart. Files that do not fit, as when only one of two has been
+/// replaced yet, leave the last good ones in use. See journal/tls.md.
+public final class NodeTls implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(NodeTls.class);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
+
+  private record Loaded(Identity identity, SSLContext context) {}
+
+  private final TlsFiles files;
+  private final String host;
+  private final InstantSource clock;
+  private final Thread watcher = Thread.ofVirtual().name("tls").unstarted(this::watch);
+  private volatile Loaded loaded;
+  private volatile Optional<String> problem = Optional.empty();
+
+  /// @param host the name that peers dial
+  /// @throws IllegalArgumentException if the files would not do
+  public NodeTls(TlsFiles files, String host, InstantSource clock) throws IOException {
+    this.files = files;
+    this.host = host;
+    this.clock = clock;
+    Identity identity = Identity.read(files);
+    loaded = new Loaded(identity, identity.contextFor(host));
+    watcher.start();
+  }
+
+  public SSLContext context() {
+    return new LatestContext(() -> loaded.context());
+  }
+
+  /// Of the certificate in use.
+  public Instant expiry() {
+    return loaded.identity().expiry();
+  }
+
+  /// When the first of the certificates that vouch for it expires.
+  public Instant issuersExpiry() {
+    return loaded.identity().issuersExpiry();
+  }
+
+  /// What an operator has to put right, as of the last look.
+  public Optional<String> problem() {
+    return problem;
+  }
+
+  private void watch() {
+    try {
+      while (true) {
+        Thread.sleep(BETWEEN_LOOKS);
+        look();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  synchronized void look() {
+    Optional<String> found = reload().or(this::expired);
+    if (!found.equals(problem)) {
+      found.ifPresent(log::error);
+    }
+    problem = found;
+  }
+
+  private Optional<String> reload() {
+    try {
+      Identity identity = Identity.read(files);
+      if (!identity.equals(loaded.identity())) {
+        loaded = new Loaded(identity, identity.contextFor(host));
+        log.info("Took up new TLS files; {} is valid until {}", files.certificate(), expiry());
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of("keeping the old TLS files: " + e);
+    } catch (IllegalArgumentException e) {
+      return Optional.of("keeping the old TLS files: " + e.getMessage());
+    }
+  }
+
+  private Optional<String> expired() {
+    return Optional.of(expiry())
+        .filter(clock.instant()::isAfter)
+        .map(end -> "%s expired at %s, so new connections fail: renew it".formatted(files.certificate(), end));
+  }
+
+  @Override
+  public void close() {
+    watcher.interrupt();
+  }
+}
