@@ -1,10 +1,8 @@
 package depot.client;
 
-import depot.client.tls.TlsTrouble;
-import depot.client.tls.Trust;
-import javax.net.ssl.SSLContext;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.client.tls.TlsTrouble;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -20,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -51,7 +50,8 @@ public final class Connection implements AutoCloseable {
   /// @param urls any nodes of the cluster, such as `http://127.0.0.1:7400`
   /// @param tls whom to believe over `https`, as from [Trust#in]
   /// @param patience how long to keep retrying one request
-  public Connection(List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration patience) {
+  public Connection(
+      List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration patience) {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("the URL of at least one node is needed");
     }
@@ -68,11 +68,13 @@ public final class Connection implements AutoCloseable {
     this.nodes = new Nodes(urls, System::nanoTime, new SplittableRandom());
     this.token = token;
     this.patience = patience;
-    HttpClient.Builder builder = HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          // Nothing that it runs blocks, and handing each step to a pool costs more than the step.
-          .executor(Runnable::run)
-          .connectTimeout(Duration.ofSeconds(3));
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            // Nothing that it runs blocks, and handing each step to a pool costs more than the
+            // step.
+            .executor(Runnable::run)
+            .connectTimeout(Duration.ofSeconds(3));
     tls.ifPresent(builder::sslContext);
     this.http = builder.build();
   }

@@ -1,6 +1,5 @@
 package depot.cli;
 
-import depot.cli.nodes.CertsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.Exit;
@@ -9,6 +8,7 @@ import depot.cli.drops.GenerateCommand;
 import depot.cli.drops.IngestCommand;
 import depot.cli.drops.RestoreCommand;
 import depot.cli.nodes.AdminCommand;
+import depot.cli.nodes.CertsCommand;
 import depot.cli.nodes.DownCommand;
 import depot.cli.nodes.NodeCommand;
 import depot.cli.nodes.StatusCommand;

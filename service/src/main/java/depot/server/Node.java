@@ -1,8 +1,5 @@
 package depot.server;
 
-import java.time.InstantSource;
-import depot.cluster.tls.NodeTls;
-import javax.net.ssl.SSLContext;
 import depot.cluster.catalog.Assignment;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
@@ -14,6 +11,7 @@ import depot.cluster.membership.LocalReplicas;
 import depot.cluster.membership.Membership;
 import depot.cluster.membership.Relocations;
 import depot.cluster.replication.Replication;
+import depot.cluster.tls.NodeTls;
 import depot.cluster.wire.HttpWire;
 import depot.server.api.ClusterRoutes;
 import depot.server.api.Probes;
@@ -23,10 +21,12 @@ import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,12 +90,14 @@ public final class Node implements AutoCloseable {
     if (settings.tls().isEmpty()) {
       return Optional.empty();
     }
-    NodeTls tls = open(new NodeTls(settings.tls().get(), settings.self().host(), InstantSource.system()));
+    NodeTls tls =
+        open(new NodeTls(settings.tls().get(), settings.self().host(), InstantSource.system()));
     probes.measure(tls);
     return Optional.of(tls.context());
   }
 
-  private Membership.Parts findCluster(HttpWire wire, Optional<SSLContext> tls) throws IOException, InterruptedException {
+  private Membership.Parts findCluster(HttpWire wire, Optional<SSLContext> tls)
+      throws IOException, InterruptedException {
     var replicas = new LocalReplicas(open(replication(tls)));
     var cache = new MapCache(settings.self(), wire, settings.directory().resolve("map"));
     var state = new CatalogState(Services.LEDGERS, cache::adopt);
@@ -119,7 +121,8 @@ public final class Node implements AutoCloseable {
             LocalReplicas.peer(settings.self()),
             address(settings.self().replicationPort()),
             settings.directory().resolve("groups"),
-            Optional.of(settings.cluster() + ":" + settings.credentials().secret().orElse("")), tls));
+            Optional.of(settings.cluster() + ":" + settings.credentials().secret().orElse("")),
+            tls));
   }
 
   private InetSocketAddress address(int port) {

@@ -1,9 +1,9 @@
 package depot.server;
 
-import depot.cluster.tls.TlsFiles;
 import depot.cluster.catalog.Charter;
 import depot.cluster.catalog.Member;
 import depot.cluster.planning.Schedule;
+import depot.cluster.tls.TlsFiles;
 import depot.cluster.wire.Endpoint;
 import depot.server.http.Credentials;
 import java.nio.file.Path;

@@ -40,7 +40,8 @@ final class Services implements Tenant, AutoCloseable {
     partitions =
         new PartitionHost(topology, wire, directory.resolve("partitions"), InstantSource.system());
     partitionRoutes =
-        new PartitionRoutes(topology, partitions, new Exports(topology, wire, partitions), wire::url);
+        new PartitionRoutes(
+            topology, partitions, new Exports(topology, wire, partitions), wire::url);
     planning =
         new Planning(
             topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);

@@ -20,7 +20,9 @@ public final class TlsTrouble {
   /// A sentence about the peer; empty if the connection merely broke.
   public static Optional<String> explain(Throwable failure) {
     List<Throwable> causes =
-        Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(DEEPEST_CAUSE).toList();
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .limit(DEEPEST_CAUSE)
+            .toList();
     return causes.reversed().stream().flatMap(cause -> words(cause).stream()).findFirst();
   }
 

@@ -1,8 +1,7 @@
 package depot.cli.common;
 
-import depot.client.tls.Trust;
-import javax.net.ssl.SSLContext;
 import depot.client.Connection;
+import depot.client.tls.Trust;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

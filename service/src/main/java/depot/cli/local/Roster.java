@@ -1,13 +1,13 @@
 package depot.cli.local;
 
-import java.time.Duration;
-import depot.client.tls.Trust;
 import depot.client.Connection;
+import depot.client.tls.Trust;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
@@ -66,7 +66,11 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
   }
 
   private Optional<Path> sharedFile(String option) {
-    return shared.stream().dropWhile(word -> !word.equals(option)).skip(1).findFirst().map(Path::of);
+    return shared.stream()
+        .dropWhile(word -> !word.equals(option))
+        .skip(1)
+        .findFirst()
+        .map(Path::of);
   }
 
   public static Path file(Path directory) {

@@ -1,6 +1,5 @@
 package depot.cli.local;
 
-import java.util.stream.Stream;
 import depot.cluster.catalog.Charter;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// What a local cluster should be, and from that each node's command.
 ///
@@ -99,7 +99,8 @@ public record Shape(
               "--raft-port",
               "" + (port + 1));
       entries.add(
-          new Roster.Entry(node.id(), url(port, command), port + 1, 0, node.dir(), node.log(), command));
+          new Roster.Entry(
+              node.id(), url(port, command), port + 1, 0, node.dir(), node.log(), command));
       port += 2;
     }
     return new Roster(

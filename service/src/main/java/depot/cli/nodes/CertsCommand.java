@@ -39,7 +39,8 @@ public final class CertsCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "HOST[,ALIAS...]",
-      description = "A machine's advertised name, and any other names or addresses that are dialled.")
+      description =
+          "A machine's advertised name, and any other names or addresses that are dialled.")
   private List<String> arguments;
 
   @Option(names = "--days", description = "How long they last (default: ${DEFAULT-VALUE}).")

@@ -1,8 +1,8 @@
 package depot.cli.nodes;
 
-import depot.cli.local.Secrets;
 import depot.cli.local.LocalCluster;
 import depot.cli.local.Roster;
+import depot.cli.local.Secrets;
 import depot.cli.local.Shape;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -74,7 +74,9 @@ public final class UpCommand implements Callable<Integer> {
     if (secure) {
       spec.commandLine()
           .getErr()
-          .printf("Clients need --ca-file %1$s/ca.crt and --token-file %1$s/plan-token, or another%n", Secrets.directory(directory));
+          .printf(
+              "Clients need --ca-file %1$s/ca.crt and --token-file %1$s/plan-token, or another%n",
+              Secrets.directory(directory));
     }
     spec.commandLine().getOut().println(roster.nodes().getFirst().url());
     return 0;

@@ -1,7 +1,5 @@
 package depot.cluster.membership;
 
-import depot.cluster.wire.Endpoint;
-import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.client.Connection;
 import depot.cluster.catalog.Assignment;
@@ -12,12 +10,14 @@ import depot.cluster.membership.NodeReport.Held;
 import depot.cluster.membership.Tenant.Contents;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.wire.Endpoint;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The body of `GET /v1/status`: the map, beside what each node says of itself. For people and
@@ -85,12 +85,14 @@ public record ClusterStatus(
     return JsonMapper.shared().treeToValue(cluster.getJson("/v1/status"), ClusterStatus.class);
   }
 
-  static ClusterStatus of(Atlas map, Map<String, NodeReport> reports, Function<Endpoint, String> urls) {
+  static ClusterStatus of(
+      Atlas map, Map<String, NodeReport> reports, Function<Endpoint, String> urls) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, reports)).toList();
     List<Node> nodes =
         map.enrolments().stream()
             .filter(record -> record.standing().member())
-            .map(record -> node(record, Optional.ofNullable(reports.get(record.member().id())), urls))
+            .map(record ->
+                node(record, Optional.ofNullable(reports.get(record.member().id())), urls))
             .toList();
     return new ClusterStatus(
         state(map, nodes, groups),
@@ -120,7 +122,8 @@ public record ClusterStatus(
     return sound ? HEALTHY : DEGRADED;
   }
 
-  private static Node node(Enrolment record, Optional<NodeReport> report, Function<Endpoint, String> urls) {
+  private static Node node(
+      Enrolment record, Optional<NodeReport> report, Function<Endpoint, String> urls) {
     Member member = record.member();
     List<Held> held =
         report.map(NodeReport::replicas).orElse(List.of()).stream()

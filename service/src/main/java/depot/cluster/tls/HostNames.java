@@ -10,14 +10,16 @@ import java.util.regex.Pattern;
 public record HostNames(List<String> names) {
   private static final String LABEL = "[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?";
   private static final Pattern DNS_NAME = Pattern.compile("(%1$s\\.){0,30}%1$s".formatted(LABEL));
-  private static final Pattern ADDRESS = Pattern.compile("\\d+(\\.\\d+){3}|[0-9A-Fa-f.]*:[0-9A-Fa-f:.]*");
+  private static final Pattern ADDRESS =
+      Pattern.compile("\\d+(\\.\\d+){3}|[0-9A-Fa-f.]*:[0-9A-Fa-f:.]*");
   private static final int LONGEST_COMMON_NAME = 64;
 
   public HostNames {
     names = List.copyOf(names);
     for (String name : names) {
       if (!isAddress(name) && (name.matches("[\\d.]*") || !DNS_NAME.matcher(name).matches())) {
-        throw new IllegalArgumentException("'%s' is not a host's name or IP address".formatted(name));
+        throw new IllegalArgumentException(
+            "'%s' is not a host's name or IP address".formatted(name));
       }
     }
   }

@@ -46,7 +46,8 @@ record Identity(Pem certificate, Pem key, Pem authorities) {
       }
       throw new IllegalArgumentException(
           "nodes that trust %s would refuse %s with %s: %s"
-              .formatted(authorities, host, certificate, TlsTrouble.explain(e).orElse(e.getMessage())),
+              .formatted(
+                  authorities, host, certificate, TlsTrouble.explain(e).orElse(e.getMessage())),
           e);
     }
   }
@@ -60,7 +61,8 @@ record Identity(Pem certificate, Pem key, Pem authorities) {
     List<X509Certificate> chain = certificate.certificates();
     Stream<Instant> root =
         authorities.certificates().stream()
-            .filter(it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+            .filter(
+                it -> it.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
             .map(Identity::expiry)
             .max(Comparator.naturalOrder())
             .stream();
@@ -82,7 +84,8 @@ record Identity(Pem certificate, Pem key, Pem authorities) {
       managers.init(store, new char[0]);
       return managers.getKeyManagers();
     } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException("%s is unfit: %s".formatted(certificate, e.getMessage()), e);
+      throw new IllegalArgumentException(
+          "%s is unfit: %s".formatted(certificate, e.getMessage()), e);
     }
   }
 

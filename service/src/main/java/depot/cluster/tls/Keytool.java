@@ -68,7 +68,8 @@ final class Keytool {
     command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1"));
     command.addAll(List.of("-keystore", file.toString(), "-storepass:env", PASSWORD_VARIABLE));
     command.addAll(List.of("-alias", MADE, "-dname", "CN=" + order.commonName() + ",O=depot"));
-    command.addAll(List.of("-startdate", START.format(order.start()), "-validity", "" + order.days()));
+    command.addAll(
+        List.of("-startdate", START.format(order.start()), "-validity", "" + order.days()));
     order.extensions().forEach(extension -> command.addAll(List.of("-ext", extension)));
     return command;
   }

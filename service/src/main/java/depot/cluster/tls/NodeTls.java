@@ -92,7 +92,9 @@ public final class NodeTls implements AutoCloseable {
   private Optional<String> expired() {
     return Optional.of(expiry())
         .filter(clock.instant()::isAfter)
-        .map(end -> "%s expired at %s, so new connections fail: renew it".formatted(files.certificate(), end));
+        .map(end ->
+            "%s expired at %s, so new connections fail: renew it"
+                .formatted(files.certificate(), end));
   }
 
   @Override

@@ -1,9 +1,8 @@
 package depot.cluster.wire;
 
-import depot.client.tls.TlsTrouble;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.client.tls.TlsTrouble;
 import depot.cluster.wire.WireException.Kind;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -17,6 +16,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -124,8 +124,10 @@ public final class HttpWire implements Wire, AutoCloseable {
     secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
     request.header(CLUSTER_HEADER, cluster);
     try {
-      HttpResponse<byte[]> response = client.send(
-        request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), LARGEST_MESSAGE_BYTES));
+      HttpResponse<byte[]> response =
+          client.send(
+              request.build(),
+              BodyHandlers.limiting(BodyHandlers.ofByteArray(), LARGEST_MESSAGE_BYTES));
       if (SHUT_OUT.contains(response.statusCode())) {
         misfits.note(node, "it answers " + reason(response));
       }
@@ -150,7 +152,8 @@ public final class HttpWire implements Wire, AutoCloseable {
           case 429 -> Kind.OVERLOADED;
           default -> Kind.FAILED;
         };
-    throw new WireException(kind, "%s: %s %s".formatted(call, response.statusCode(), reason(response)));
+    throw new WireException(
+        kind, "%s: %s %s".formatted(call, response.statusCode(), reason(response)));
   }
 
   /// A local handler is left to finish, as a remote one would be: an interrupt would close any file

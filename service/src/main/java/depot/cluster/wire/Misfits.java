@@ -5,9 +5,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Logs peers whose TLS or secret does not fit this node's. Callers take such a peer for one that is
-/// down, and keep trying in silence, but only an operator can put it right. There may be thousands,
-/// so there is one line now and then.
+/// Logs peers whose TLS or secret does not fit this node's. Callers take such a peer for one that
+/// is down, and keep trying in silence, but only an operator can put it right. There may be
+/// thousands, so there is one line now and then.
 final class Misfits {
   private static final Logger log = LoggerFactory.getLogger(Misfits.class);
   private static final long QUIET_NANOS = Duration.ofSeconds(30).toNanos();

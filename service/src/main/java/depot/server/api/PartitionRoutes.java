@@ -1,7 +1,5 @@
 package depot.server.api;
 
-import depot.cluster.wire.Endpoint;
-import java.util.function.Function;
 import depot.client.PartitionClient;
 import depot.client.Saved;
 import depot.cluster.catalog.Topology;
@@ -9,6 +7,7 @@ import depot.cluster.partition.Answer;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.Exports;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.wire.Endpoint;
 import depot.index.Segment;
 import depot.server.http.Call;
 import depot.server.http.ProblemException;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
@@ -40,7 +40,8 @@ public final class PartitionRoutes {
   private final Exports exports;
   private final Function<Endpoint, String> urls;
 
-  public PartitionRoutes(Topology topology, PartitionHost host, Exports exports, Function<Endpoint, String> urls) {
+  public PartitionRoutes(
+      Topology topology, PartitionHost host, Exports exports, Function<Endpoint, String> urls) {
     this.urls = urls;
     this.topology = topology;
     this.host = host;
@@ -93,7 +94,8 @@ public final class PartitionRoutes {
     return answer
         .leader()
         .flatMap(topology.map()::member)
-        .map(leader -> reply.withHeader(PartitionClient.LEADER_HEADER, urls.apply(leader.endpoint())))
+        .map(leader ->
+            reply.withHeader(PartitionClient.LEADER_HEADER, urls.apply(leader.endpoint())))
         .orElse(reply);
   }
 

@@ -1,10 +1,10 @@
 package depot.server.api;
 
-import depot.cluster.tls.NodeTls;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.NodeReport;
 import depot.cluster.membership.Reports;
 import depot.cluster.planning.Nightly;
+import depot.cluster.tls.NodeTls;
 import depot.server.http.ProblemException;
 import depot.server.http.Reply;
 import depot.server.http.Router;
@@ -77,9 +77,18 @@ public final class Probes {
   }
 
   public void measure(NodeTls tls) {
-    gauge("depot_tls_expiry_timestamp_seconds", "When the certificate in use expires", () -> (double) tls.expiry().getEpochSecond());
-    gauge("depot_tls_ca_expiry_timestamp_seconds", "When its CA, or an intermediate, expires", () -> (double) tls.issuersExpiry().getEpochSecond());
-    gauge("depot_tls_files_ok", "0 if the TLS files on disk are unfit or have expired", () -> tls.problem().isEmpty() ? 1 : 0);
+    gauge(
+        "depot_tls_expiry_timestamp_seconds",
+        "When the certificate in use expires",
+        () -> (double) tls.expiry().getEpochSecond());
+    gauge(
+        "depot_tls_ca_expiry_timestamp_seconds",
+        "When its CA, or an intermediate, expires",
+        () -> (double) tls.issuersExpiry().getEpochSecond());
+    gauge(
+        "depot_tls_files_ok",
+        "0 if the TLS files on disk are unfit or have expired",
+        () -> tls.problem().isEmpty() ? 1 : 0);
   }
 
   private static long greatestLag(NodeReport report) {

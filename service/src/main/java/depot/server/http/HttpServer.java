@@ -1,13 +1,13 @@
 package depot.server.http;
 
-import org.eclipse.jetty.server.ConnectionFactory;
-import java.util.Optional;
-import javax.net.ssl.SSLContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -31,7 +31,11 @@ public final class HttpServer implements AutoCloseable {
   ///
   /// @throws IllegalArgumentException if the address is beyond loopback and there is no secret
   public HttpServer(
-      InetSocketAddress address, Credentials credentials, Optional<SSLContext> tls, Router router, PrometheusRegistry metrics)
+      InetSocketAddress address,
+      Credentials credentials,
+      Optional<SSLContext> tls,
+      Router router,
+      PrometheusRegistry metrics)
       throws IOException {
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("cannot resolve " + address.getHostString());
@@ -61,7 +65,8 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private static ServerConnector connector(Server server, InetSocketAddress address, Optional<SSLContext> tls) {
+  private static ServerConnector connector(
+      Server server, InetSocketAddress address, Optional<SSLContext> tls) {
     var http = new HttpConfiguration();
     http.setSendServerVersion(false);
     // A batch id may hold any character. Paths name no files, and are split before they are
@@ -76,7 +81,8 @@ public final class HttpServer implements AutoCloseable {
     http.setHeaderCacheCaseSensitive(true);
     var factory = new HttpConnectionFactory(http);
     factory.setInputBufferSize(32 << 10);
-    ConnectionFactory[] protocols = tls.isPresent() ? Https.around(factory, tls.get()) : new ConnectionFactory[] {factory};
+    ConnectionFactory[] protocols =
+        tls.isPresent() ? Https.around(factory, tls.get()) : new ConnectionFactory[] {factory};
     var connector = new ServerConnector(server, 1, 1, protocols);
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());

@@ -41,7 +41,11 @@ class HttpWireTest {
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new HttpServer(
-            loopback, new Credentials(SECRET, Map.of()), Optional.empty(), router, new PrometheusRegistry());
+            loopback,
+            new Credentials(SECRET, Map.of()),
+            Optional.empty(),
+            router,
+            new PrometheusRegistry());
     endpoint = new Endpoint("callee", loopback.getAddress().getHostAddress(), server.port());
     callee.handle("echo", request -> request);
     callee.handle(

@@ -47,7 +47,8 @@ class HttpServerTest {
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            credentials, Optional.empty(),
+            credentials,
+            Optional.empty(),
             router,
             new PrometheusRegistry());
   }
@@ -97,7 +98,8 @@ class HttpServerTest {
     assertThatThrownBy(() ->
             new HttpServer(
                 new InetSocketAddress(0),
-                new Credentials(Optional.empty(), Map.of()), Optional.empty(),
+                new Credentials(Optional.empty(), Map.of()),
+                Optional.empty(),
                 router,
                 new PrometheusRegistry()))
         .hasMessageContaining("without a cluster secret");
