@@ -24,6 +24,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One command that founds, joins and rejoins](bootstrap-and-identity.md)
 - [Placement and repair without heartbeats](placement-and-repair.md)
 - [A batch counts once, for ever](batch-ids.md)
+- [Hints after batches are lost](lost-batches.md)
 - [Old versions must not hold compaction back](versions-under-compaction.md)
 - [Bytes and nanoseconds a drop](ingestion-cost.md)
 - [A node's footprint](node-footprint.md)

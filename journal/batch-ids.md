@@ -30,11 +30,26 @@ keeps sending until it knows, or answers 503.
 **A paused leader** looks like a slow one. A timeout short enough for the first would double the load on the second. So the
 forwarder waits, asks the other replicas every 300 ms whether one of them now leads, and moves only then.
 
-**Ids for files.** `depot ingest` names a batch by its file's name, its place in the file and its first 16 drops. Tomorrow's `17.csv` is then new, and
+**Ids for files.** `depot ingest` once named a batch by its file's name, its place in the file and its first 16 drops. Tomorrow's `17.csv` is then new, and
 today's again is not. We first named it by all its drops, and a file that had been appended to then had its last batch counted again in silence; now that
 is a conflict, unless the batch had fewer than 16 rows. Correcting a bad row would shift every later batch, so all files are checked before any is sent.
 
 `--rejects` changed that again. Someone who corrects a rejected row in place shifts every later batch; each then began with other drops, so got a new id
-and was counted twice. A partition column also makes batches of one or two drops, which two nights could share. So a batch is now named by the
+and was counted twice. A partition column also makes batches of one or two drops, which two nights could share. So a batch was then named by the
 *file's* first 16 drops and its number in the file, and every shifted batch conflicts (`FormatsIT`). An edit that adds a batch at the end can still get that
 one saved before the conflicts stop the command. Pipes are copied to disk, so that they too are checked before anything is sent.
+
+That still counted a file again, in silence, if it was renamed or edited in its first rows. We weighed three cures on paper:
+
+| Option | Why not |
+|---|---|
+| Refuse a known name with new content | Tomorrow's `17.csv` is the usual case |
+| Cut batches where the content says, as backup tools do, and name each by its drops | A day's file is one batch; and around an edit one batch would still count twice |
+| A list of files in the catalog | Ingestion must not need the catalog, and the list has no limit |
+
+**Choice.** Ids come from the file's drops alone. Every batch also carries up to twelve *marks*, kept as receipts without drops, so
+they cost the store no new structure and 48 bytes each, once a file. One names the exact content, one the drops in any order, and the rest
+sample its stretches of 16 places (3 in a tiny file): the first, the last, and the eight of least hash. A file that meets another's mark but
+not its own is refused before anything is saved. Short stretches will not do for all: if a quarter of the addresses are visited each day and
+files are sorted, we reckon that stretches of four would refuse most honest files within a year. `IngestIT` loads 40 such days.
+`restore --resume` asks the same question, and goes on only where version 1 carries this backup's mark.

@@ -3,6 +3,7 @@ package depot.client;
 import depot.geometry.Points;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -36,10 +37,16 @@ public final class Backfill implements AutoCloseable {
   /// @param drops is called on the thread that sends them
   /// @throws IOException if an earlier batch has failed for good
   public void add(int partition, String id, Supplier<Points> drops) throws IOException {
+    add(partition, id, List.of(), drops);
+  }
+
+  /// @param marks as for [PartitionClient#save(int, String, List, Points)]
+  public void add(int partition, String id, List<String> marks, Supplier<Points> drops)
+      throws IOException {
     acquire(1);
     senders.execute(() -> {
       try {
-        onSaved.accept(client.save(partition, id, drops.get()));
+        onSaved.accept(client.save(partition, id, marks, drops.get()));
       } catch (IOException | RuntimeException | Error failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,10 +55,15 @@ public final class PartitionClient {
   /// @throws ClusterException with status 409 if it was
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public Saved save(int partition, String id, Points drops) throws IOException {
+    return save(partition, id, List.of(), drops);
+  }
+
+  /// @param marks up to 16 names without commas, for [#firstMarked]; batches may share them
+  public Saved save(int partition, String id, List<String> marks, Points drops) throws IOException {
     byte[] block = DropBlock.encode(drops);
     String path =
-        "/v1/partitions/%s/batches/%s"
-            .formatted(partition, URLEncoder.encode(id, UTF_8).replace("+", "%20"));
+        "/v1/partitions/%s/batches/%s%s"
+            .formatted(partition, URLEncoder.encode(id, UTF_8).replace("+", "%20"), query(marks));
     Request request =
         Request.of("PUT", path, DropBlock.MEDIA_TYPE, block)
             .withTimeout(
@@ -71,6 +77,18 @@ public final class PartitionClient {
         .ifPresent(url -> leaders.put(partition, URI.create(url)));
     JsonNode saved = JsonMapper.shared().readTree(reply.body());
     return new Saved(partition, saved.path("version").asLong(), saved.path("drops").asLong());
+  }
+
+  /// The first version of a partition whose batch carried any of up to 255 marks, or 0 if none did.
+  public long firstMarked(int partition, List<String> marks) throws IOException {
+    return connection
+        .getJson("/v1/partitions/%s/batches%s".formatted(partition, query(marks)))
+        .path("version")
+        .asLong();
+  }
+
+  private static String query(List<String> marks) {
+    return marks.isEmpty() ? "" : "?marks=" + URLEncoder.encode(String.join(",", marks), UTF_8);
   }
 
   /// Hands over the drops of a partition at a version that a recent plan named, page by page.

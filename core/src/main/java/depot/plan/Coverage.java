@@ -14,7 +14,14 @@ public record Coverage(List<Entry> entries) {
   public static final Coverage NONE = new Coverage(List.of());
 
   /// One partition at one version, and how many drops it then held.
-  public record Entry(int partition, long version, long drops) {
+  ///
+  /// @param digest of the batches up to the version. It tells the version from one of the same
+  ///   number that was made after batches were lost. Always 0 for files, which have no history
+  public record Entry(int partition, long version, long drops, long digest) {
+    public Entry(int partition, long version, long drops) {
+      this(partition, version, drops, 0);
+    }
+
     public Entry {
       if (partition < 0 || version < 0 || drops < 0) {
         throw new IllegalArgumentException(
@@ -63,21 +70,40 @@ public record Coverage(List<Entry> entries) {
         entries.stream().filter(entry -> partitions.contains(entry.partition())).toList());
   }
 
-  /// Whether every drop of `earlier` is a drop of this: partitions only ever grow.
-  public boolean includes(Coverage earlier) {
+  /// Whether no version of `earlier` is above its partition's here. Only the partitions can tell
+  /// that its drops are still there.
+  public boolean isNotBehind(Coverage earlier) {
     return earlier.entries.stream()
         .allMatch(entry -> entry.version() <= versionOf(entry.partition()));
   }
 
   /// 0 for a partition that is not covered, as for an empty one.
   public long versionOf(int partition) {
+    return entryOf(partition).map(Entry::version).orElse(0L);
+  }
+
+  public Optional<Entry> entryOf(int partition) {
     int index =
         Collections.binarySearch(
             entries, new Entry(partition, 0, 0), Comparator.comparingInt(Entry::partition));
-    return index < 0 ? 0 : entries.get(index).version();
+    return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
   }
 
-  /// An entry of this coverage that `other` does not hold with the same version and count.
+  /// The entries that have drops, and that `other` does not have with the same version and digest.
+  public Coverage unlike(Coverage other) {
+    return new Coverage(
+        entries.stream()
+            .filter(entry -> entry.version() > 0)
+            .filter(entry ->
+                other
+                    .entryOf(entry.partition())
+                    .filter(same ->
+                        same.version() == entry.version() && same.digest() == entry.digest())
+                    .isEmpty())
+            .toList());
+  }
+
+  /// An entry of this coverage that `other` does not hold with the same version, count and digest.
   public Optional<Entry> firstNotIn(Coverage other) {
     var held = Set.copyOf(other.entries);
     return entries.stream().filter(entry -> !held.contains(entry)).findFirst();

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /// The batches of one partition, wherever they are: runs, the tail, and parts that wait for the
 /// rest. Not safe for threads; [PartitionStore] guards it.
@@ -24,6 +26,7 @@ final class Contents {
   private final Path directory;
   private final Tuning tuning;
   private Tail tail;
+  private long digest;
 
   /// Links the files that a manifest names from a checkpoint into an empty directory.
   Contents(Space space, Path directory, Tuning tuning, Manifest manifest, Path checkpoint)
@@ -34,6 +37,7 @@ final class Contents {
     this.tuning = tuning;
     this.pins = new Pins(tuning.mostPins(), manifest.pins());
     this.tail = new Tail(space, manifest.version());
+    this.digest = manifest.digest();
     try {
       adoptAll(manifest, checkpoint);
     } catch (IOException | RuntimeException failure) {
@@ -50,6 +54,20 @@ final class Contents {
     return runs.liveDrops() + tail.drops();
   }
 
+  /// Of the current version; see [Receipt#shareOfDigest].
+  long digest() {
+    return digest;
+  }
+
+  Stream<Receipt> tailReceipts() {
+    return tail.receipts();
+  }
+
+  /// Of a batch or of a mark.
+  Optional<Receipt> find(Digest id) {
+    return tail.find(id).or(() -> runs.find(id));
+  }
+
   /// The tail's batches as they are now, for any thread.
   Supplier<Points> tailUpTo(long version) {
     return tail.upTo(version);
@@ -61,14 +79,14 @@ final class Contents {
     return files;
   }
 
-  Saving save(Part part, Points drops) throws IOException {
+  Saving save(Part part, List<Digest> marks, Points drops) throws IOException {
     BatchKey batch = part.batch();
-    Optional<Receipt> earlier = tail.find(batch.id()).or(() -> runs.find(batch.id()));
+    Optional<Receipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
       uploads.forget(batch.id());
       return earlier.get().answer(batch);
     }
-    return part.count() == 1 ? append(batch, drops) : upload(part, drops);
+    return part.count() == 1 ? append(batch, marks, drops) : upload(part, marks, drops);
   }
 
   void checkpoint(Path checkpoint) throws IOException {
@@ -78,7 +96,8 @@ final class Contents {
     }
     List<String> names = runs.all().stream().map(Run::fileName).toList();
     var manifest =
-        new Manifest(partition, version(), drops(), names, uploads.parts(), pins.usedAtMillis());
+        new Manifest(
+            partition, version(), drops(), digest, names, uploads.parts(), pins.usedAtMillis());
     Files.write(checkpoint.resolve(Manifest.FILE_NAME), manifest.encode());
   }
 
@@ -95,19 +114,21 @@ final class Contents {
     }
   }
 
-  private Saving append(BatchKey batch, Points drops) throws IOException {
+  private Saving append(BatchKey batch, List<Digest> marks, Points drops) throws IOException {
     // A large batch gets a run of its own, so that no pin makes us keep it twice, as arrivals.
     if (drops.size() >= tuning.tailDrops()) {
       flush();
     }
-    Receipt receipt = tail.add(batch, drops);
+    var receipt = new Receipt(batch, version() + 1, drops.size());
+    tail.add(drops, withNewMarks(receipt, marks));
+    digest += receipt.shareOfDigest();
     if (tail.drops() >= tuning.tailDrops() || tail.span().batches() >= tuning.tailBatches()) {
       flush();
     }
     return receipt.answer(batch);
   }
 
-  private Saving upload(Part part, Points drops) throws IOException {
+  private Saving upload(Part part, List<Digest> marks, Points drops) throws IOException {
     if (uploads.isCutOtherwise(part)) {
       uploads.forget(part.batch().id());
     }
@@ -127,11 +148,24 @@ final class Contents {
     var receipt = new Receipt(part.batch(), span.to(), total);
     try (RunWriter writer = writer(span + ".flushed")) {
       Segment.merge(space, parts, writer);
-      writer.add(receipt);
+      withNewMarks(receipt, marks).forEach(writer::add);
       extend(writer.finish(span));
     }
+    digest += receipt.shareOfDigest();
     uploads.forget(receipt.id());
     return receipt.answer(part.batch());
+  }
+
+  /// In order of id.
+  private List<Receipt> withNewMarks(Receipt receipt, List<Digest> marks) {
+    Stream<Receipt> unseen =
+        marks.stream()
+            .distinct()
+            .filter(mark -> !mark.equals(receipt.id()) && find(mark).isEmpty())
+            .map(mark -> Receipt.ofMark(mark, receipt.version()));
+    return Stream.concat(Stream.of(receipt), unseen)
+        .sorted(Comparator.comparing(Receipt::id))
+        .toList();
   }
 
   private void flush() throws IOException {

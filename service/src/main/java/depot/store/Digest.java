@@ -21,11 +21,11 @@ public record Digest(long high, long low) implements Comparable<Digest> {
     }
   }
 
-  static Digest read(ByteBuffer bytes) {
+  public static Digest read(ByteBuffer bytes) {
     return new Digest(bytes.getLong(), bytes.getLong());
   }
 
-  void write(ByteBuffer bytes) {
+  public void write(ByteBuffer bytes) {
     bytes.putLong(high).putLong(low);
   }
 

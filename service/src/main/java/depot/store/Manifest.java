@@ -15,7 +15,7 @@ import java.util.TreeMap;
 /// What a checkpoint holds. Big-endian:
 ///
 /// ```
-/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 runs parts pins seal:4
+/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins seal:4
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
@@ -24,14 +24,15 @@ record Manifest(
     int partition,
     long version,
     long drops,
+    long digest,
     List<String> runs,
     List<Part> parts,
     SortedMap<Long, Long> pins) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
-  private static final byte FORMAT = 1;
-  private static final int FIXED_BYTES = 37 + Seal.BYTES;
+  private static final byte FORMAT = 2;
+  private static final int FIXED_BYTES = 45 + Seal.BYTES;
 
   Manifest {
     for (String run : runs) {
@@ -45,7 +46,7 @@ record Manifest(
   static Manifest read(int partition, Path checkpoint) throws IOException {
     try (var files = Files.list(checkpoint)) {
       if (files.findAny().isEmpty()) {
-        return new Manifest(partition, 0, 0, List.of(), List.of(), new TreeMap<>());
+        return new Manifest(partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>());
       }
     }
     Manifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -74,6 +75,7 @@ record Manifest(
     int partition = bytes.getInt();
     long version = bytes.getLong();
     long drops = bytes.getLong();
+    long digest = bytes.getLong();
     var runs = new ArrayList<String>();
     for (int left = bytes.getInt(); left > 0; left--) {
       var name = new byte[Byte.toUnsignedInt(bytes.get())];
@@ -88,7 +90,7 @@ record Manifest(
     for (int left = bytes.getInt(); left > 0; left--) {
       pins.put(bytes.getLong(), bytes.getLong());
     }
-    return new Manifest(partition, version, drops, runs, parts, pins);
+    return new Manifest(partition, version, drops, digest, runs, parts, pins);
   }
 
   byte[] encode() {
@@ -97,7 +99,7 @@ record Manifest(
         ByteBuffer.allocate(
             FIXED_BYTES + runsBytes + parts.size() * Part.BYTES + pins.size() * 2 * Long.BYTES);
     bytes.putInt(MAGIC).put(FORMAT).putInt(partition).putLong(version).putLong(drops);
-    bytes.putInt(runs.size());
+    bytes.putLong(digest).putInt(runs.size());
     runs.forEach(
         name -> bytes.put((byte) name.length()).put(name.getBytes(StandardCharsets.US_ASCII)));
     bytes.putInt(parts.size());

@@ -42,6 +42,7 @@ public final class PartitionStore implements AutoCloseable {
   private final InstantSource clock;
   private final Contents contents;
   private final Compaction compaction;
+  private final History history;
   private volatile @Nullable Young lastYoung;
   private volatile boolean closed;
 
@@ -62,19 +63,36 @@ public final class PartitionStore implements AutoCloseable {
       throw failure;
     }
     this.compaction = new Compaction(contents, tuning, clock);
+    this.history = new History(this, contents);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
-  public synchronized Saving save(Part part, Points drops) throws IOException {
+  public Saving save(Part part, Points drops) throws IOException {
+    return save(part, List.of(), drops);
+  }
+
+  /// @param marks more names for the batch, which any number of batches may share
+  public synchronized Saving save(Part part, List<Digest> marks, Points drops) throws IOException {
     requireOpen();
     notifyAll();
-    return contents.save(part, drops);
+    return contents.save(part, marks, drops);
+  }
+
+  /// The first version whose batch carried any of the marks, or 0.
+  public synchronized long firstMarked(List<Digest> marks) throws IOException {
+    requireOpen();
+    return marks.stream()
+        .flatMap(mark -> contents.find(mark).stream())
+        .mapToLong(Receipt::version)
+        .min()
+        .orElse(0);
   }
 
   /// The current version, which stays readable from now on, within the limits of [Tuning].
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
-    return new Coverage.Entry(partition, contents.version(), contents.drops());
+    long digest = history.remember(contents.version(), contents.digest());
+    return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
   }
 
   /// Waits until the store has reached a version or is closed, but no longer than `patience`.
@@ -112,7 +130,8 @@ public final class PartitionStore implements AutoCloseable {
       if (cover.reach() < version) {
         layers.add(new Holding.Layer(young(new Span(cover.reach(), version), rest), version));
       }
-      return Optional.of(new Lease(new Holding(partition, version, layers), cover.runs()));
+      return Optional.of(
+          new Lease(new Holding(partition, version, layers, history::digestAt), cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(Run::release);
       throw failure;

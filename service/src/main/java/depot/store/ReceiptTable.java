@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /// Receipts in order of id, off the heap. Each is sealed, because a flipped bit that turned a
 /// search the wrong way would let a batch count twice.
@@ -50,6 +52,10 @@ record ReceiptTable(MemorySegment bytes) {
       }
     }
     return Optional.empty();
+  }
+
+  Stream<Receipt> stream() {
+    return LongStream.range(0, rows()).mapToObj(this::read);
   }
 
   private void offer(long row, PriorityQueue<Head> heads) {

@@ -9,12 +9,13 @@ import java.nio.ByteBuffer;
 /// The layout of a [Run]'s file, big-endian apart from the segment.
 ///
 /// ```
-/// run      = segment receipt* arrivals? footer               a receipt for each batch, by id
+/// run      = segment receipt* arrivals? footer               one for each batch or mark, by id
 /// receipt  = id:16 content:16 version:8 drops:4 seal:4
 /// arrivals = (drops so far:4)* (coordinate:8)*               batch by batch, as they came
 /// footer   = "DRUN" format:1 from:8 to:8 segmentBytes:8 arrivalsBytes:4 bodyChecksum:4 seal:4
 /// ```
-record RunFooter(Span span, long segmentBytes, int arrivalsBytes, int bodyChecksum) {
+record RunFooter(
+    Span span, long segmentBytes, long receiptsBytes, int arrivalsBytes, int bodyChecksum) {
   static final int BYTES = 41;
 
   private static final int MAGIC = 'D' << 24 | 'R' << 16 | 'U' << 8 | 'N';
@@ -36,7 +37,12 @@ record RunFooter(Span span, long segmentBytes, int arrivalsBytes, int bodyChecks
     if (from < 0 || to < from) {
       throw new DamagedSegmentException("a run of versions %s to %s".formatted(from, to));
     }
-    var footer = new RunFooter(new Span(from, to), bytes.getLong(), bytes.getInt(), bytes.getInt());
+    long segmentBytes = bytes.getLong();
+    int arrivalsBytes = bytes.getInt();
+    long receiptsBytes = body - segmentBytes - arrivalsBytes;
+    var footer =
+        new RunFooter(
+            new Span(from, to), segmentBytes, receiptsBytes, arrivalsBytes, bytes.getInt());
     if (!footer.fits(body)) {
       throw new DamagedSegmentException("%s does not fit %s bytes".formatted(footer, body));
     }
@@ -50,20 +56,16 @@ record RunFooter(Span span, long segmentBytes, int arrivalsBytes, int bodyChecks
     return Seal.close(bytes, bodyBytes());
   }
 
-  long receiptsBytes() {
-    return span.batches() * ReceiptTable.ROW_BYTES;
-  }
-
   long bodyBytes() {
-    return segmentBytes + receiptsBytes() + arrivalsBytes;
+    return segmentBytes + receiptsBytes + arrivalsBytes;
   }
 
   private boolean fits(long body) {
     return segmentBytes >= 0
         && segmentBytes <= body
         && arrivalsBytes >= 0
-        && span.batches() <= body
+        && span.batches() <= Math.floorDiv(receiptsBytes, ReceiptTable.ROW_BYTES)
         && (arrivalsBytes == 0 || arrivalsBytes >= span.batches() * Integer.BYTES)
-        && bodyBytes() == body;
+        && receiptsBytes % ReceiptTable.ROW_BYTES == 0;
   }
 }

@@ -32,6 +32,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   private long bodyBytes;
   private long unsyncedBytes;
   private long receipts;
+  private long marks;
   private boolean finished;
 
   /// Once `abandoned`, writing throws [CancellationException].
@@ -55,6 +56,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   }
 
   void add(Receipt receipt) {
+    marks += receipt.isMark() ? 1 : 0;
     append(ReceiptTable.encodeRow(receipt, receipts++), ReceiptTable.ROW_BYTES);
   }
 
@@ -63,13 +65,17 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   }
 
   Run finish(Span span, byte[] arrivals) throws IOException {
-    if (receipts != span.batches()) {
-      throw new IllegalStateException("%s receipts for versions %s".formatted(receipts, span));
+    if (receipts - marks != span.batches()) {
+      throw new IllegalStateException(
+          "%s receipts for versions %s".formatted(receipts - marks, span));
     }
-    long segmentBytes = bodyBytes - receipts * ReceiptTable.ROW_BYTES;
+    long receiptsBytes = receipts * ReceiptTable.ROW_BYTES;
+    long segmentBytes = bodyBytes - receiptsBytes;
     append(arrivals, arrivals.length);
     drain();
-    var footer = new RunFooter(span, segmentBytes, arrivals.length, (int) checksum.getValue());
+    var footer =
+        new RunFooter(
+            span, segmentBytes, receiptsBytes, arrivals.length, (int) checksum.getValue());
     append(footer.encode(), RunFooter.BYTES);
     drain();
     Run run = Run.open(path);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /// The newest batches, on the heap and in order of arrival, until they are enough for a [Run].
 final class Tail {
@@ -38,12 +39,15 @@ final class Tail {
     return Optional.ofNullable(receipts.get(id));
   }
 
-  Receipt add(BatchKey key, Points batch) {
+  /// @param batchReceipts its own, and those of its marks
+  void add(Points batch, List<Receipt> batchReceipts) {
     batches.add(batch);
     drops += batch.size();
-    var receipt = new Receipt(key, span().to(), batch.size());
-    receipts.put(key.id(), receipt);
-    return receipt;
+    batchReceipts.forEach(receipt -> receipts.put(receipt.id(), receipt));
+  }
+
+  Stream<Receipt> receipts() {
+    return receipts.values().stream();
   }
 
   /// The drops up to a version, to be gathered later, on any thread.

@@ -68,10 +68,12 @@ class ApiIT {
 
   private void callDrops() throws IOException {
     get(200, "/v1/partitions");
-    call(200, "PUT", "/v1/partitions/0/batches/a", DROPS, "Content-Type", "text/csv");
+    call(200, "PUT", "/v1/partitions/0/batches/a?marks=x,y", DROPS, "Content-Type", "text/csv");
     call(409, "PUT", "/v1/partitions/0/batches/a", "[[1, 2]]");
     call(400, "PUT", "/v1/partitions/0/batches/b", DROPS + "91,0\n");
     call(404, "PUT", "/v1/partitions/2/batches/a", DROPS);
+    assertThat(get(200, "/v1/partitions/0/batches?marks=a,y").body()).contains("1");
+    assertThat(get(200, "/v1/partitions/0/batches?marks=a").body()).contains("0");
     get(200, "/v1/partitions/0/drops");
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -59,7 +60,9 @@ class PartitionStoreTest {
   private static long pinAndCheck(StoreRig rig) {
     long drops = rig.batches.stream().mapToLong(Points::size).sum();
     assertThat(rig.store.pin())
-        .isEqualTo(new Coverage.Entry(StoreRig.PARTITION, rig.batches.size(), drops));
+        .isEqualTo(
+            new Coverage.Entry(
+                StoreRig.PARTITION, rig.batches.size(), drops, rig.digestAt(rig.batches.size())));
     return rig.batches.size();
   }
 
@@ -226,6 +229,32 @@ class PartitionStoreTest {
     for (int batch = 0; batch < batches; batch++) {
       rig.add(rig.draw(random, 1 + random.nextInt(5)));
       rig.compactFully();
+    }
+  }
+
+  @Test
+  void everyVersionsDigestAndEveryMarkOutliveMergesAndARestart() throws IOException {
+    try (var rig = new StoreRig(Space.EUCLIDEAN_2, StoreRig.TINY)) {
+      for (int batch = 1; batch <= 50; batch++) {
+        Points drops = Points.of(rig.space, batch, 0);
+        var marks = List.of(StoreRig.digest("decade " + batch / 10), StoreRig.digest("all"));
+        rig.store.save(new Part(StoreRig.key("" + batch, drops), 0, 1), marks, drops);
+        rig.batches.add(drops);
+        if (batch == 45) {
+          rig.compactFully();
+          rig.restore(rig.checkpoint());
+        }
+      }
+      try (Lease lease = rig.store.read(50).orElseThrow()) {
+        for (long version = 0; version <= 50; version++) {
+          assertThat(lease.holding().digests().applyAsLong(version))
+              .isEqualTo(rig.digestAt(version));
+        }
+      }
+      assertThat(Stream.of("all", "decade 2", "decade 5", "decade 6"))
+          .map(mark ->
+              rig.store.firstMarked(List.of(StoreRig.digest("none"), StoreRig.digest(mark))))
+          .containsExactly(1L, 20L, 50L, 0L);
     }
   }
 }

@@ -62,6 +62,13 @@ final class StoreRig implements AutoCloseable {
     return store.save(new Part(key(id, drops), 0, 1), drops);
   }
 
+  long digestAt(long version) {
+    return batches.stream()
+        .limit(version)
+        .mapToLong(drops -> key("", drops).content().high())
+        .sum();
+  }
+
   void compactFully() throws IOException {
     while (store.compact(() -> Long.MAX_VALUE, () -> {})) {}
   }
@@ -130,7 +137,7 @@ final class StoreRig implements AutoCloseable {
     return new PartitionStore(PARTITION, space, checkpoint, scratch, tuning, () -> now);
   }
 
-  private static Digest digest(String text) {
+  static Digest digest(String text) {
     return Digest.of(List.of(text.getBytes(UTF_8)));
   }
 }

@@ -19,9 +19,6 @@ public record DropFile(Path path, Path content) {
   private static final Pattern KNOWN = Pattern.compile("(.*)" + EXTENSION);
   private static final Pattern NUMBERED = Pattern.compile("(\\d{1,9})" + EXTENSION);
 
-  /// What shells call a pipe, which may differ from one run to the next.
-  private static final Pattern NAMELESS = Pattern.compile("-|/dev/stdin|/(dev|proc/\\w+)/fd/\\d+");
-
   public static DropFile of(Path path) {
     return new DropFile(path, path);
   }
@@ -30,13 +27,6 @@ public record DropFile(Path path, Path content) {
   public OptionalInt partitionNamed() {
     Matcher name = NUMBERED.matcher(String.valueOf(path.getFileName()));
     return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
-  }
-
-  /// Stays the same when the file is moved or gzipped.
-  public String lastingName() {
-    return NAMELESS.matcher(path.toString()).matches()
-        ? "-"
-        : String.valueOf(path.getFileName()).replaceFirst("\\.(?i:gz)$", "");
   }
 
   /// Whether it can be read only once.

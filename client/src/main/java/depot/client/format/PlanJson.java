@@ -13,6 +13,7 @@ import depot.plan.Scope;
 import depot.plan.Suspect;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -184,6 +185,9 @@ public final class PlanJson {
               .put("partition", entry.partition())
               .put("version", entry.version())
               .put("drops", entry.drops());
+      if (entry.digest() != 0) {
+        partition.put("digest", HexFormat.of().toHexDigits(entry.digest()));
+      }
       if (plan.question().scope().hasArea()) {
         partition.put("leftOut", plan.leftOut().getOrDefault(entry.partition(), 0L));
       }

@@ -9,6 +9,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -137,8 +138,21 @@ record PlanReader(Fields json) {
                 new Coverage.Entry(
                     entry.get("partition").integer(),
                     entry.get("version").count(),
-                    entry.get("drops").count()))
+                    entry.get("drops").count(),
+                    digest(entry)))
             .toList());
+  }
+
+  private static long digest(Fields entry) {
+    return entry.has("digest")
+        ? HexFormat.fromHexDigitsToLong(
+            entry
+                .get("digest")
+                .require(
+                    n -> n.isString() && n.stringValue().matches("[0-9a-f]{16}"),
+                    "16 hexadecimal digits")
+                .stringValue())
+        : 0;
   }
 
   private Plan.Service service(Space space, List<Fields> sites) {

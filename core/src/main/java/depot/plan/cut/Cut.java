@@ -4,6 +4,7 @@ import depot.audit.Audit;
 import depot.audit.Verdict;
 import depot.geometry.Points;
 import depot.plan.Coverage;
+import depot.plan.survey.AncestrySurvey;
 import depot.plan.survey.AuditSurvey;
 import depot.plan.survey.CensusSurvey;
 import depot.plan.survey.Covered;
@@ -11,6 +12,8 @@ import depot.plan.survey.Drops;
 import depot.plan.survey.Survey;
 import depot.search.Auditor;
 import depot.search.Deadline;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SortedSet;
 
@@ -46,6 +49,28 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
       throw new UnreachableException(silent);
     }
     return covered.result();
+  }
+
+  /// Whether every drop of an earlier cut is a drop of this one.
+  public boolean descendsFrom(Coverage earlier) {
+    return !ancestors(List.of(earlier)).isEmpty();
+  }
+
+  /// Those of some earlier cuts whose drops are all in this one. Only the partitions that have
+  /// changed since are asked.
+  List<Coverage> ancestors(List<Coverage> earlier) {
+    List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
+    List<Coverage> doubts = candidates.stream().map(cut -> cut.unlike(coverage)).toList();
+    var changed = new HashSet<Integer>();
+    doubts.forEach(doubt -> changed.addAll(doubt.partitions()));
+    if (changed.isEmpty()) {
+      return candidates;
+    }
+    BitSet broken =
+        new Cut(drops, coverage.restrictedTo(changed), clock, patienceSeconds)
+            .ask(new AncestrySurvey(drops.space(), doubts));
+    broken.flip(0, candidates.size());
+    return broken.stream().mapToObj(candidates::get).toList();
   }
 
   /// The coverage, counting only the drops in the question's area.

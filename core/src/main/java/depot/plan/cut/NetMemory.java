@@ -3,6 +3,7 @@ package depot.plan.cut;
 import depot.plan.Coverage;
 import depot.plan.survey.NetSurvey;
 import depot.summary.Net;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -26,11 +27,26 @@ public final class NetMemory {
   private final NavigableMap<Integer, Known> byLevel = new TreeMap<>();
 
   /// The nets whose drops are all in a cut, and are most of it.
-  synchronized NavigableMap<Integer, Known> within(Coverage cut) {
+  NavigableMap<Integer, Known> within(Cut cut) {
+    NavigableMap<Integer, Known> usable = notAheadOf(cut.coverage());
+    List<Coverage> ancestors =
+        cut.ancestors(usable.values().stream().map(Known::coverage).toList());
+    List<Known> lost =
+        usable.values().stream().filter(known -> !ancestors.contains(known.coverage())).toList();
+    usable.values().removeAll(lost);
+    forget(lost);
+    return usable;
+  }
+
+  private synchronized NavigableMap<Integer, Known> notAheadOf(Coverage cut) {
     byLevel.values().removeIf(known -> MOST_GROWTH * known.coverage().drops() < cut.drops());
     var usable = new TreeMap<>(byLevel);
-    usable.values().removeIf(known -> !cut.includes(known.coverage()));
+    usable.values().removeIf(known -> !cut.isNotBehind(known.coverage()));
     return usable;
+  }
+
+  private synchronized void forget(List<Known> lost) {
+    byLevel.values().removeAll(lost);
   }
 
   synchronized void keep(Known known) {

@@ -55,7 +55,7 @@ public final class Nets implements Sampler {
     this.space = cut.drops().space();
     this.memory = memory;
     this.mostCells = mostCells;
-    this.known = new ConcurrentSkipListMap<>(memory.within(cut.coverage()));
+    this.known = new ConcurrentSkipListMap<>(memory.within(cut));
   }
 
   /// For a search that has no time to wait: what is remembered serves as it is, whatever it lacks.

@@ -106,10 +106,10 @@ record Draft(
     return with(BoundSearch.pack(problem, certificate, drops, effort));
   }
 
-  /// This draft with nothing that the cut cannot vouch for. Versions only grow, so the drops are
-  /// asked only when a partition has gone missing.
+  /// This draft with nothing that the cut cannot vouch for. The roll is called only when a
+  /// partition has gone missing, or has lost batches.
   Draft movedTo(Cut cut, Effort effort) {
-    if (cut.coverage().includes(source)) {
+    if (cut.descendsFrom(source)) {
       return new Draft(problem, sites, certificate, cut.coverage(), seasoned);
     }
     BitSet rows = cut.ask(new RollCallSurvey(certificate.rows()));

@@ -66,9 +66,9 @@ final class Fewest implements Approach {
         .withLeastSites(last.leastSites());
   }
 
-  /// Starts again only if a partition has gone missing.
+  /// Starts again only if a partition has gone missing, or has lost batches.
   private Bracket bracketOn(Cut cut) {
-    if (bracket == null || !cut.coverage().includes(source)) {
+    if (bracket == null || !cut.descendsFrom(source)) {
       var reach = new Reach(question, cut);
       Points net = reach.net(nets(cut));
       Points sites = reach.completed(reach.covering(net));

@@ -12,7 +12,8 @@ public record AreaSurvey<R>(Area area, Survey<R> survey) implements Survey<R> {
         holding.layers().stream()
             .map(layer -> new Holding.Layer(layer.segment().clippedTo(area), layer.version()))
             .toList();
-    return survey.answer(new Holding(holding.partition(), holding.version(), clipped));
+    return survey.answer(
+        new Holding(holding.partition(), holding.version(), clipped, holding.digests()));
   }
 
   @Override

@@ -29,7 +29,8 @@ public record CensusSurvey(Space space) implements Survey<Coverage> {
                     Coverage.Entry::partition,
                     entry -> entry,
                     (a, b) ->
-                        new Coverage.Entry(a.partition(), a.version(), a.drops() + b.drops())));
+                        new Coverage.Entry(
+                            a.partition(), a.version(), a.drops() + b.drops(), a.digest())));
     return new Coverage(sums.values().stream().toList());
   }
 

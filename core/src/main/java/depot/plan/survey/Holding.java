@@ -3,14 +3,22 @@ package depot.plan.survey;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /// All the drops of one partition at one version.
-public record Holding(int partition, long version, List<Layer> layers) {
+///
+/// @param digests gives [Coverage.Entry#digest] for this version and for any before it
+public record Holding(int partition, long version, List<Layer> layers, LongUnaryOperator digests) {
   /// A segment, and the version of the newest batch in it.
   public record Layer(Segment segment, long version) {}
 
   public Holding {
     layers = List.copyOf(layers);
+  }
+
+  /// Drops with no history that could be lost.
+  public Holding(int partition, long version, List<Layer> layers) {
+    this(partition, version, layers, _ -> 0);
   }
 
   /// Segments whose ages are not told apart.
@@ -26,6 +34,9 @@ public record Holding(int partition, long version, List<Layer> layers) {
   /// The count comes from the segments themselves, so a lost or doubled one shows in it.
   public Coverage.Entry entry() {
     return new Coverage.Entry(
-        partition, version, segments().stream().mapToLong(Segment::drops).sum());
+        partition,
+        version,
+        segments().stream().mapToLong(Segment::drops).sum(),
+        digests.applyAsLong(version));
   }
 }

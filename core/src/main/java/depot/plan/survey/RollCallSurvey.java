@@ -20,9 +20,7 @@ public record RollCallSurvey(Points points) implements Survey<BitSet> {
 
   @Override
   public BitSet combine(BitSet left, BitSet right) {
-    var either = (BitSet) left.clone();
-    either.or(right);
-    return either;
+    return Bits.union(left, right);
   }
 
   @Override
@@ -37,12 +35,6 @@ public record RollCallSurvey(Points points) implements Survey<BitSet> {
 
   @Override
   public BitSet decodeResult(ByteBuffer bytes) {
-    BitSet present = BitSet.valueOf(bytes);
-    bytes.position(bytes.limit());
-    if (present.length() > points.size()) {
-      throw new IllegalArgumentException(
-          "%s answers to a roll call of %s".formatted(present.length(), points.size()));
-    }
-    return present;
+    return Bits.decode(bytes, points.size());
   }
 }

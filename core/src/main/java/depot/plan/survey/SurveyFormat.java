@@ -23,8 +23,8 @@ import java.util.function.Function;
 /// The bytes of surveys and their results, little-endian.
 ///
 /// ```
-/// survey   = version:1 kind:1 space:1 (net | audit | rollCall | census | area)
-/// net      = level:4 budget:4 from to (partition:4 version:8 drops:8)*
+/// survey   = version:1 kind:1 space:1 (net | audit | rollCall | census | ancestry | area)
+/// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
 ///   result = level:4 exhaustive:1 segment
 /// density  = side:8 budget:4
@@ -33,7 +33,10 @@ import java.util.function.Function;
 /// rollCall = points
 ///   result = one bit for each point
 /// census   = nothing
-///   result = (partition:4 version:8 drops:8)*
+///   result = entry*
+/// ancestry = (count:4 entry*)*
+///   result = one bit for each list
+/// entry    = partition:4 version:8 drops:8 digest:8
 /// ```
 ///
 /// An area is in the [AreaFormat], and its result is that of the survey inside it.
@@ -45,7 +48,9 @@ final class SurveyFormat {
   private static final byte ROLL_CALL = 3;
   private static final byte CENSUS = 4;
   static final byte AREA = 5;
+  private static final byte ANCESTRY = 6;
   private static final byte DENSITY = 9;
+  private static final int ENTRY_BYTES = 28;
   private static final int FINDING_BYTES = 25;
 
   private SurveyFormat() {}
@@ -54,7 +59,10 @@ final class SurveyFormat {
     List<Coverage.Entry> known = survey.known().entries();
     Slice slice = survey.slice();
     ByteBuffer bytes =
-        header(NET, survey.space(), 10 + size(slice.from()) + size(slice.to()) + 20 * known.size())
+        header(
+                NET,
+                survey.space(),
+                10 + size(slice.from()) + size(slice.to()) + ENTRY_BYTES * known.size())
             .putInt(survey.level())
             .putInt(survey.budget());
     for (Points end : List.of(slice.from(), slice.to())) {
@@ -68,10 +76,22 @@ final class SurveyFormat {
     return header(CENSUS, survey.space(), 0).array();
   }
 
+  static byte[] encode(AncestrySurvey survey) {
+    int length =
+        survey.earlier().stream().mapToInt(cut -> 4 + ENTRY_BYTES * cut.entries().size()).sum();
+    ByteBuffer bytes = header(ANCESTRY, survey.space(), length);
+    survey.earlier().forEach(cut -> bytes.putInt(cut.entries().size()).put(encode(cut)));
+    return bytes.array();
+  }
+
   static byte[] encode(Coverage coverage) {
-    ByteBuffer bytes = allocate(20 * coverage.entries().size());
+    ByteBuffer bytes = allocate(ENTRY_BYTES * coverage.entries().size());
     for (Coverage.Entry entry : coverage.entries()) {
-      bytes.putInt(entry.partition()).putLong(entry.version()).putLong(entry.drops());
+      bytes
+          .putInt(entry.partition())
+          .putLong(entry.version())
+          .putLong(entry.drops())
+          .putLong(entry.digest());
     }
     return bytes.array();
   }
@@ -119,6 +139,7 @@ final class SurveyFormat {
             }
             case ROLL_CALL -> new RollCallSurvey(points(bytes, space, bytes.remaining()));
             case CENSUS -> new CensusSurvey(space);
+            case ANCESTRY -> ancestrySurvey(bytes, space);
             case AREA -> AreaFormat.decode(bytes, space);
             default -> throw new IllegalArgumentException("no survey is of kind " + kind);
           };
@@ -210,11 +231,24 @@ final class SurveyFormat {
   }
 
   private static Coverage coverage(ByteBuffer bytes) {
+    return coverage(bytes, bytes.remaining() / ENTRY_BYTES);
+  }
+
+  private static Coverage coverage(ByteBuffer bytes, int count) {
     var entries = new ArrayList<Coverage.Entry>();
-    while (bytes.hasRemaining()) {
-      entries.add(new Coverage.Entry(bytes.getInt(), bytes.getLong(), bytes.getLong()));
+    while (entries.size() < count) {
+      entries.add(
+          new Coverage.Entry(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong()));
     }
     return new Coverage(entries);
+  }
+
+  private static AncestrySurvey ancestrySurvey(ByteBuffer bytes, Space space) {
+    var earlier = new ArrayList<Coverage>();
+    while (bytes.hasRemaining()) {
+      earlier.add(coverage(bytes, bytes.getInt()));
+    }
+    return new AncestrySurvey(space, earlier);
   }
 
   private static NetSurvey netSurvey(ByteBuffer bytes, Space space) {

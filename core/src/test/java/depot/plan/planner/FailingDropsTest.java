@@ -29,6 +29,8 @@ import depot.verify.Verifier;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,9 +38,11 @@ import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// The planner against drops that grow, vanish and lie, on a clock that moves only while it waits.
@@ -218,6 +222,44 @@ class FailingDropsTest {
     assertExact(later, all());
     unpinned.add(0);
     assertExact(issued(ask(true, null)), batches.get(1).concat(batches.get(2)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 3", "false, 3"})
+  void lostBatchesLeaveNoTraceInALaterPlanThoughTheirVersionsAreMadeAgain(boolean warm, int more) {
+    Plan before = issued(ask(false, null));
+    batches.set(0, cloud(150));
+    batches.addAll(Collections.nCopies(more, Points.of(SPACE, 150, 150)));
+    Plan after = issued(ask(false, warm ? before : null));
+    assertExact(after, all());
+    assertThat(Shapes.radius(after.sites(), all())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void batchesThatAreLostDuringAPlanLeaveNoTraceInIt(int k) {
+    beforePin = pin -> batches.set(0, cloud(pin == 1 ? 0 : 150));
+    Plan plan =
+        issued(
+            ask(
+                new Question(
+                    k,
+                    seconds,
+                    1,
+                    0.1,
+                    Siting.AT_DROPS,
+                    false,
+                    false,
+                    false,
+                    2,
+                    null,
+                    null,
+                    k == 0 ? 12 : 0,
+                    Scope.EVERYTHING),
+                null));
+    var verifier = new Verifier(plan);
+    List.of(0, 1, 2).forEach(batch -> verifier.accept(batch, batches.get(batch)));
+    assertThat(verifier.finish(Set.of(0, 1, 2), 1).faults()).isEmpty();
   }
 
   @Test
@@ -406,7 +448,13 @@ class FailingDropsTest {
       for (int batch = partition; batch < batches.size() && segments.size() < version; batch += 3) {
         segments.add(new Holding.Layer(Segment.of(batches.get(batch)), segments.size() + 1));
       }
-      return new Holding(partition, segments.size(), segments);
+      return new Holding(partition, segments.size(), segments, upTo -> digest(partition, upTo));
+    }
+
+    private long digest(int partition, long version) {
+      return IntStream.range(0, (int) version)
+          .mapToLong(batch -> Arrays.hashCode(batches.get(partition + 3 * batch).coordinates()))
+          .sum();
     }
   }
 }

@@ -33,7 +33,7 @@ public final class PartitionTargets {
             "partition-answer",
             IllegalArgumentException.class,
             input -> Answer.decode(input).encode(),
-            () -> List.of(new Answer(Answer.Kind.DONE, 4, 100, "n1").encode())));
+            () -> List.of(new Answer(Answer.Kind.DONE, 4, 100, 7, "n1").encode())));
   }
 
   /// A log of commands, each after a byte for its length. An entry that threw would stop every
@@ -64,14 +64,21 @@ public final class PartitionTargets {
     var pin = new Command.Pin(0);
     return List.of(
         log(save(1, 0, 1), pin, save(2, 0, 1), save(1, 0, 1)),
-        log(save(3, 0, 2), save(3, 1, 2), save(4, 2, 3)));
+        log(
+            new Command.Find(0, List.of(new Digest(7, 3))),
+            save(3, 0, 2),
+            save(3, 1, 2),
+            save(4, 2, 3)));
   }
 
   private static Command save(int batch, int index, int count) {
     var key = new BatchKey(new Digest(0, batch), new Digest(batch, 0));
     Points drops = batch == 2 ? Samples.extremes(Space.GEO) : Samples.drops(Space.GEO, 2);
     return new Command.Save(
-        0, new Part(key, index, count), ByteBuffer.wrap(DropBlock.encode(drops)));
+        0,
+        new Part(key, index, count),
+        List.of(new Digest(7, batch)),
+        ByteBuffer.wrap(DropBlock.encode(drops)));
   }
 
   private static byte[] log(Command... commands) {

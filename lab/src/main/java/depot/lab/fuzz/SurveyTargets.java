@@ -8,6 +8,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.SegmentTargets;
 import depot.plan.Coverage;
+import depot.plan.survey.AncestrySurvey;
 import depot.plan.survey.AreaSurvey;
 import depot.plan.survey.AuditSurvey;
 import depot.plan.survey.CensusSurvey;
@@ -62,6 +63,7 @@ public final class SurveyTargets {
       surveys.add(
           new NetSurvey(
               space, Grid.FINEST, 9, known, new Slice(points.select(0), points.select(1))));
+      surveys.add(new AncestrySurvey(space, List.of(known, Coverage.NONE)));
       surveys.add(new AuditSurvey(Audit.tally(points)));
       surveys.add(new AuditSurvey(Audit.beyond(points, 0.5)));
       surveys.add(new RollCallSurvey(points.concat(Samples.extremes(space))));

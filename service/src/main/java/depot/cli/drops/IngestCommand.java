@@ -6,7 +6,6 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.Wording;
 import depot.client.Backfill;
-import depot.client.ClusterException;
 import depot.client.Connection;
 import depot.client.PartitionClient;
 import depot.client.format.BadInputException;
@@ -23,8 +22,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,12 +39,11 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Saves the drops of files in a cluster.",
-      "If it is interrupted, run it again: the same file is never counted twice. A file is known by"
-          + " its name and its rows, so don't rename, edit or add to one that has been sent."
+      "If it is interrupted, run it again. A file is known by its drops, not by its name: the same"
+          + " one counts once, and an edited or lengthened one is refused."
     })
 public final class IngestCommand implements Callable<Integer> {
-  /// Batch ids depend on this, and on how [DropFiles] cuts a file. Changing either would double the
-  /// drops of a load that was begun before the change.
+  /// Batch ids depend on this. Changing it would double the drops of a file that is sent again.
   private static final int BATCH_DROPS = 65_536;
 
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -72,6 +70,13 @@ public final class IngestCommand implements Callable<Integer> {
       description = "Batches in flight (default: ${DEFAULT-VALUE}).")
   private int parallel;
 
+  @Option(
+      names = "--label",
+      paramLabel = "NAME",
+      description =
+          "Compare these files only with those sent under the same label, such as a date, so that rows that equal earlier ones count again.")
+  private String label = "";
+
   @Mixin private FileOptions reading;
 
   @Override
@@ -89,47 +94,64 @@ public final class IngestCommand implements Callable<Integer> {
         given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
       }
       DropFiles files = spool.withoutPipes(given);
-      var names = new BatchNames();
-      LongConsumer meter =
-          terminal.meter("Ingesting", check(files, shape, names, terminal), "drops");
-      var saved = new LongAdder();
-      try (var backfill =
-          new Backfill(
-              client, parallel, batch -> meter.andThen(saved::add).accept(batch.drops()))) {
-        reading.readAgain(
-            files,
-            THREADS,
-            chunk ->
-                dealt(files, chunk)
-                    .forEach((partition, drops) ->
-                        send(partition, drops, batch -> names.of(chunk, batch), backfill)));
-        backfill.finish();
-      }
+      var consignments = new ConcurrentHashMap<DropFile, Consignment>();
+      long drops = check(files, shape, consignments, terminal);
+      int sentBefore =
+          Repeats.check(
+              files.byPartition().values().stream()
+                  .filter(consignments::containsKey)
+                  .map(consignments::get)
+                  .toList(),
+              client);
+      sendAll(files, consignments, client, terminal.meter("Ingesting", drops, "drops"));
       terminal.result(
           "Saved %s from %s"
               .formatted(
-                  Wording.count(saved.sum(), "drop"),
-                  Wording.count(files.byPartition().size(), "file")));
+                  Wording.count(drops, "drop"), Wording.count(files.byPartition().size(), "file")));
+      if (sentBefore > 0) {
+        terminal.result(
+            "%s had been sent before, in whole or in part, and no drop counts twice. If these are new deliveries, give --label NAME"
+                .formatted(Wording.count(sentBefore, "file")));
+      }
     } catch (UncheckedIOException failure) {
-      throw explain(failure.getCause());
-    } catch (ClusterException problem) {
-      throw explain(problem);
+      throw Objects.requireNonNull(failure.getCause());
     }
     return Exit.DONE;
   }
 
-  private static IOException explain(@Nullable IOException failure) {
-    return failure instanceof ClusterException problem && problem.status() == 409
-        ? new IOException(
-            "a file has changed since it was ingested, and would count twice: "
-                + problem.getMessage())
-        : Objects.requireNonNull(failure);
+  private void sendAll(
+      DropFiles files,
+      Map<DropFile, Consignment> consignments,
+      PartitionClient client,
+      LongConsumer meter)
+      throws IOException {
+    try (var backfill = new Backfill(client, parallel, batch -> meter.accept(batch.drops()))) {
+      reading.readAgain(
+          files,
+          THREADS,
+          chunk -> {
+            SortedMap<Integer, Points> dealt = dealt(files, chunk);
+            Consignment file = consignmentOf(chunk, consignments);
+            String id = file.idOf(chunk, dealt);
+            List<String> marks = file.marksLeft();
+            dealt.forEach((partition, drops) -> send(partition, drops, id, marks, backfill));
+          });
+      backfill.finish();
+    }
   }
 
-  /// Counts the drops. Correcting a bad row shifts the batches after it, so none may be saved
-  /// before it is found.
+  private Consignment consignmentOf(
+      DropFiles.Chunk chunk, Map<DropFile, Consignment> consignments) {
+    return consignments.computeIfAbsent(chunk.file(), file -> new Consignment(file, label));
+  }
+
+  /// Counts the drops. Correcting a bad row makes a different file, so no batch may be saved before
+  /// it is found.
   private long check(
-      DropFiles files, PartitionClient.Shape shape, BatchNames names, Terminal terminal)
+      DropFiles files,
+      PartitionClient.Shape shape,
+      Map<DropFile, Consignment> consignments,
+      Terminal terminal)
       throws IOException {
     var drops = new LongAdder();
     reading.read(
@@ -144,8 +166,9 @@ public final class IngestCommand implements Callable<Integer> {
                 "it is of space %s, but the cluster is of %s"
                     .formatted(chunk.drops().space(), shape.space()));
           }
-          requireKnown(chunk.file(), dealt(files, chunk).lastKey(), shape);
-          names.note(chunk);
+          SortedMap<Integer, Points> dealt = dealt(files, chunk);
+          requireKnown(chunk.file(), dealt.lastKey(), shape);
+          consignmentOf(chunk, consignments).note(chunk, dealt);
           drops.add(chunk.drops().size());
         });
     return drops.sum();
@@ -158,11 +181,11 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   private static void send(
-      int partition, Points all, IntFunction<String> names, Backfill backfill) {
+      int partition, Points all, String id, List<String> marks, Backfill backfill) {
     for (int first = 0; first < all.size(); first += BATCH_DROPS) {
       Points drops = slice(all, first, BATCH_DROPS);
       try {
-        backfill.add(partition, names.apply(first / BATCH_DROPS), () -> drops);
+        backfill.add(partition, id + "-" + first / BATCH_DROPS, marks, () -> drops);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }

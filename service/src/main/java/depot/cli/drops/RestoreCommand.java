@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -43,10 +45,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "As 'depot backup' wrote it.")
   private Path directory;
 
-  @Option(
-      names = "--resume",
-      description =
-          "Go on with an interrupted restore of this backup, in a cluster that has drops.")
+  @Option(names = "--resume", description = "Go on with an interrupted restore of this backup.")
   private boolean resume;
 
   @Override
@@ -58,9 +57,10 @@ public final class RestoreCommand implements Callable<Integer> {
       PartitionClient.Shape shape = client.shape();
       requireRoom(shape, backup);
       Parallel.forEach(backup.partitions(), PARTITIONS_AT_ONCE, this::requireIntact);
-      if (!resume) {
-        ClusterStatus.fetch(connection).partitions().forEach(RestoreCommand::requireEmpty);
-      }
+      Parallel.forEach(
+          ClusterStatus.fetch(connection).partitions(),
+          PARTITIONS_AT_ONCE,
+          group -> requireNoOtherDrops(client, group, backup));
       LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
       Parallel.forEach(
           backup.partitions(),
@@ -87,17 +87,33 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void requireEmpty(ClusterStatus.Group group) {
+  /// Drops that came any other way may be the very ones that the backup holds.
+  private void requireNoOtherDrops(PartitionClient client, ClusterStatus.Group group, Backup backup)
+      throws IOException {
     int partition = group.partition().orElseThrow();
     if (group.version().isEmpty()) {
       throw new IllegalArgumentException(
           "partition %s is unavailable; wait until the cluster is healthy".formatted(partition));
     }
-    if (group.version().get() > 0) {
+    if (group.version().get() == 0) {
+      return;
+    }
+    if (!resume) {
       throw new IllegalArgumentException(
           "partition %s has drops already; restore into a new cluster, or --resume an interrupted restore"
               .formatted(partition));
     }
+    Optional<Backup.Part> part =
+        backup.partitions().stream().skip(partition).findFirst().filter(held -> held.drops() > 0);
+    if (part.isPresent() && client.firstMarked(partition, List.of(markOf(part.get()))) != 1) {
+      throw new IllegalArgumentException(
+          "partition %s has drops that no restore of this backup put there, so there is nothing to resume; nothing was sent"
+              .formatted(partition));
+    }
+  }
+
+  private static String markOf(Backup.Part part) {
+    return "restore-" + part.sha256();
   }
 
   private void load(PartitionClient client, Space space, Backup.Part part, LongConsumer meter)
@@ -107,7 +123,7 @@ public final class RestoreCommand implements Callable<Integer> {
       var _ = rows.readLine();
       long saved = 0;
       for (Points batch = next(rows, space); !batch.isEmpty(); batch = next(rows, space)) {
-        client.save(part.partition(), "restore-%s-%s".formatted(part.sha256(), saved), batch);
+        client.save(part.partition(), markOf(part) + "-" + saved, List.of(markOf(part)), batch);
         saved += batch.size();
         meter.accept(batch.size());
       }

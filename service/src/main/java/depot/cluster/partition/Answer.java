@@ -8,10 +8,11 @@ import java.util.Optional;
 /// How a command to a partition ended.
 ///
 /// @param drops those of the batch that was saved, or of the whole partition for a pin
+/// @param digest of the version, for a pin
 /// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
 ///   [Kind#ELSEWHERE], and otherwise the reason; empty if unknown
-public record Answer(Kind kind, long version, long drops, String text) {
-  private static final int FIXED_BYTES = 1 + 2 * Long.BYTES;
+public record Answer(Kind kind, long version, long drops, long digest, String text) {
+  private static final int FIXED_BYTES = 1 + 3 * Long.BYTES;
 
   /// New kinds go last: the order is the encoding.
   public enum Kind {
@@ -31,7 +32,7 @@ public record Answer(Kind kind, long version, long drops, String text) {
   }
 
   static Answer of(Kind kind, String text) {
-    return new Answer(kind, 0, 0, text);
+    return new Answer(kind, 0, 0, 0, text);
   }
 
   static Answer decode(byte[] answer) {
@@ -43,6 +44,7 @@ public record Answer(Kind kind, long version, long drops, String text) {
         Kind.values()[bytes.get()],
         bytes.getLong(),
         bytes.getLong(),
+        bytes.getLong(),
         new String(answer, FIXED_BYTES, answer.length - FIXED_BYTES, UTF_8));
   }
 
@@ -52,12 +54,18 @@ public record Answer(Kind kind, long version, long drops, String text) {
   }
 
   Answer from(String leader) {
-    return text.isEmpty() ? new Answer(kind, version, drops, leader) : this;
+    return text.isEmpty() ? new Answer(kind, version, drops, digest, leader) : this;
   }
 
   byte[] encode() {
     byte[] words = text.getBytes(UTF_8);
     var bytes = ByteBuffer.allocate(FIXED_BYTES + words.length);
-    return bytes.put((byte) kind.ordinal()).putLong(version).putLong(drops).put(words).array();
+    return bytes
+        .put((byte) kind.ordinal())
+        .putLong(version)
+        .putLong(drops)
+        .putLong(digest)
+        .put(words)
+        .array();
   }
 }

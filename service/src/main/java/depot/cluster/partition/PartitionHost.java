@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -106,10 +107,18 @@ public final class PartitionHost implements Partitions, AutoCloseable {
     Answer answer = Answer.of(Kind.INCOMPLETE, "it has no drops");
     for (int index = 0; index < count && answer.kind() == Kind.INCOMPLETE; index++) {
       var part = new Part(batch.key(), index, count);
-      var command = new Command.Save(partition, part, ByteBuffer.wrap(batch.blocks().get(index)));
+      var command =
+          new Command.Save(
+              partition, part, batch.marks(), ByteBuffer.wrap(batch.blocks().get(index)));
       answer = leaders.submit(command, after(patience));
     }
     return answer;
+  }
+
+  /// Asks the partition's leader for the first version whose batch carried any of up to 255 marks.
+  public Answer firstMarked(int partition, List<String> marks, Duration patience)
+      throws InterruptedException {
+    return leaders.submit(new Command.Find(partition, Batch.marksOf(marks)), after(patience));
   }
 
   @Override
@@ -123,7 +132,8 @@ public final class PartitionHost implements Partitions, AutoCloseable {
         answer = leaders.submit(new Command.Pin(partition), deadline);
       }
       return answer.kind() == Kind.DONE
-          ? Optional.of(new Coverage.Entry(partition, answer.version(), answer.drops()))
+          ? Optional.of(
+              new Coverage.Entry(partition, answer.version(), answer.drops(), answer.digest()))
           : Optional.empty();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();

@@ -119,22 +119,24 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
     }
     return switch (command) {
       case Command.Pin _ -> current -> Optional.of(answer(current.pin()));
-      case Command.Save(int _, Part part, var encoded) -> {
+      case Command.Find(int _, var marks) ->
+          current -> Optional.of(new Answer(Kind.DONE, current.firstMarked(marks), 0, 0, ""));
+      case Command.Save(int _, Part part, var marks, var encoded) -> {
         var block = DropBlock.open(space, encoded);
         Points drops = block.drops(0, block.size());
-        yield current -> Optional.of(answer(current.save(part, drops)));
+        yield current -> Optional.of(answer(current.save(part, marks, drops)));
       }
     };
   }
 
   private static Answer answer(Coverage.Entry pinned) {
-    return new Answer(Kind.DONE, pinned.version(), pinned.drops(), "");
+    return new Answer(Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "");
   }
 
   private static Answer answer(Saving saving) {
     return switch (saving) {
-      case Saving.Saved(long version, int drops) -> new Answer(Kind.DONE, version, drops, "");
-      case Saving.Conflict(long version) -> new Answer(Kind.CONFLICT, version, 0, "");
+      case Saving.Saved(long version, int drops) -> new Answer(Kind.DONE, version, drops, 0, "");
+      case Saving.Conflict(long version) -> new Answer(Kind.CONFLICT, version, 0, 0, "");
       case Saving.Incomplete() -> Answer.of(Kind.INCOMPLETE, "some of its parts were crowded out");
     };
   }

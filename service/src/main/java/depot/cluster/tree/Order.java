@@ -15,13 +15,13 @@ import java.util.List;
 ///
 /// ```
 /// format u8 | depth u8 | seconds f64 | tasks i32 | task... | the errand, to the end
-/// task: partition i32 | version i64 | drops i64 | nodes u8 | node UTF...
+/// task: partition i32 | version i64 | drops i64 | digest i64 | nodes u8 | node UTF...
 /// ```
 ///
 /// @param depth of the node that receives it; the root is at 0
 /// @param seconds how long that node has
 record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /// Every level takes its own tasks out, so the descent ends; no real tree comes near this.
   private static final int DEEPEST = 32;
@@ -86,9 +86,10 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
     out.writeInt(entry.partition());
     out.writeLong(entry.version());
     out.writeLong(entry.drops());
+    out.writeLong(entry.digest());
   }
 
   static Coverage.Entry readEntry(DataInput in) throws IOException {
-    return new Coverage.Entry(in.readInt(), in.readLong(), in.readLong());
+    return new Coverage.Entry(in.readInt(), in.readLong(), in.readLong(), in.readLong());
   }
 }

@@ -14,12 +14,14 @@ import depot.server.http.ProblemException;
 import depot.server.http.Reply;
 import depot.server.http.Router;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
@@ -27,6 +29,8 @@ public final class PartitionRoutes {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private static final int LONGEST_ID = 256;
+  private static final int MOST_MARKS_CARRIED = 16;
+  private static final int MOST_MARKS_SOUGHT = 255;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   /// A page is up to 7 MB, and is held until its client has read it, however slowly.
@@ -52,6 +56,7 @@ public final class PartitionRoutes {
     router
         .get("/v1/partitions", _ -> shape())
         .put("/v1/partitions/{p}/batches/{id}", this::save)
+        .get("/v1/partitions/{p}/batches", this::firstMarked)
         .get("/v1/partitions/{p}/drops", this::export);
   }
 
@@ -69,13 +74,14 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "a batch id has at most %s characters, not %s".formatted(LONGEST_ID, id.length()));
     }
+    List<String> marks = marks(call, MOST_MARKS_CARRIED);
     Batch batch =
         BatchBody.parse(
             topology.map().space(),
             id,
             call.header("Content-Type").orElse(""),
             call.body(BatchBody.LARGEST_BYTES));
-    Answer answer = host.save(partition, batch, PATIENCE);
+    Answer answer = host.save(partition, batch.marked(marks), PATIENCE);
     return switch (answer.kind()) {
       case DONE -> acknowledge(partition, answer);
       case CONFLICT ->
@@ -87,6 +93,33 @@ public final class PartitionRoutes {
       case BUSY, INCOMPLETE -> throw tryAgain(429, partition, answer);
       case REFUSED, UNKNOWN, ELSEWHERE -> throw tryAgain(503, partition, answer);
     };
+  }
+
+  private Reply firstMarked(Call call) throws InterruptedException {
+    int partition = partition(call);
+    List<String> marks = marks(call, MOST_MARKS_SOUGHT);
+    if (marks.isEmpty()) {
+      throw new ProblemException(400, "batches are found by their marks: add ?marks=A,B");
+    }
+    Answer answer = host.firstMarked(partition, marks, PATIENCE);
+    if (answer.kind() != Answer.Kind.DONE) {
+      throw new ProblemException(
+          503, "partition %s is unavailable: %s".formatted(partition, answer.text()));
+    }
+    return Reply.json(200, Map.of("version", answer.version()));
+  }
+
+  private static List<String> marks(Call call, int most) {
+    List<String> marks =
+        call.query("marks").stream()
+            .flatMap(list -> Stream.of(list.split(",", -1)))
+            .filter(mark -> !mark.isEmpty())
+            .toList();
+    if (marks.size() > most) {
+      throw new ProblemException(
+          400, "give at most %s marks, not %s".formatted(most, marks.size()));
+    }
+    return marks;
   }
 
   private Reply acknowledge(int partition, Answer answer) {

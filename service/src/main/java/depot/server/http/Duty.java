@@ -25,7 +25,7 @@ public enum Duty {
     if (pattern.startsWith("/v1/admin/")) {
       return EnumSet.of(ADMIN);
     }
-    if (pattern.startsWith("/v1/partitions/{p}/batches/")) {
+    if (pattern.startsWith("/v1/partitions/{p}/batches")) {
       return EnumSet.of(INGEST);
     }
     return COMMON.contains(pattern) ? EnumSet.allOf(Duty.class) : EnumSet.of(PLAN);

@@ -42,6 +42,10 @@ class BackupIT {
       Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
       Run.depot("backup", "--url", old.url(), "--out", backup).complains("not empty");
       Run.depot("restore", backup, "--url", old.url()).complains("has drops already");
+      Run.depot("restore", backup, "--url", old.url(), "--resume").complains("nothing to resume");
+      assertThat(old.status().partitions())
+          .map(group -> group.version().orElseThrow())
+          .containsExactly(1L, 0L, 2L);
     }
     assertThat(Backup.read(backup).partitions())
         .extracting(Backup.Part::version)

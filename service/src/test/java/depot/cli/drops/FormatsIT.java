@@ -76,13 +76,14 @@ class FormatsIT {
       // The longer row moves every later one into another batch.
       Files.write(csv, rows("40.000000000000000000000000000000000000000000000000001"));
       assertThat(Run.depot("ingest", csv, dealt, url).exits(Exit.FAILED).err())
-          .contains("a file has changed");
+          .contains("repeats rows of a different file");
       for (int run = 0; run < 2; run++) {
         piped(
                 Files.readAllBytes(FIXTURES.resolve("geo-wkb.parquet")),
                 "ingest",
                 "-",
                 "--partition=2",
+                "--label=the same drops again",
                 url)
             .exits(0);
       }

@@ -64,8 +64,9 @@ class RollingRestartIT {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         acknowledged[partition] = writers.get(partition).task.get();
       }
-      assertThat(new Plans(connection).plan(Question.of(1, 0)).coverage())
-          .isEqualTo(Coverage.of(acknowledged));
+      assertThat(new Plans(connection).plan(Question.of(1, 0)).coverage().entries())
+          .map(entry -> new Coverage.Entry(entry.partition(), entry.version(), entry.drops()))
+          .containsExactly(acknowledged);
     }
   }
 

@@ -71,9 +71,11 @@ class PartitionHostTest {
     network.dead.add("n0");
     group.leader = "n2";
     group.mishaps.addAll(List.of(new Reply.Unavailable("lost"), new Reply.Unavailable("lost")));
-    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, "n2"));
-    assertThat(save("a", 6)).isEqualTo(new Answer(Kind.CONFLICT, 1, 0, "n2"));
-    assertThat(outsider().pin(0, PATIENCE)).contains(new Coverage.Entry(0, 1, 5));
+    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n2"));
+    assertThat(save("a", 6)).isEqualTo(new Answer(Kind.CONFLICT, 1, 0, 0, "n2"));
+    assertThat(outsider().pin(0, PATIENCE).orElseThrow())
+        .returns(1L, Coverage.Entry::version)
+        .returns(5L, Coverage.Entry::drops);
   }
 
   @Test
@@ -84,7 +86,7 @@ class PartitionHostTest {
     await().until(() -> sent(Leaders.WHO_LEADS) >= 4);
     assertThat(sent(Leaders.SUBMIT)).isEqualTo(1);
     group.leader = "n1";
-    assertThat(saving.get()).isEqualTo(new Answer(Kind.DONE, 1, 5, "n1"));
+    assertThat(saving.get()).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n1"));
   }
 
   @Test
@@ -114,22 +116,25 @@ class PartitionHostTest {
   @Test
   void aBatchThatMayHaveBeenSavedIsNeverCalledRefused() throws Exception {
     group.mishaps.addAll(List.of(new Reply.NotLeader(Optional.empty()), new Reply.Overloaded()));
-    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, "n0"));
+    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n0"));
   }
 
   @Test
   void aBatchLargerThanAnEntryIsOneVersion() throws Exception {
-    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, "n0"));
-    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, "n0"));
+    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0"));
+    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0"));
     assertThat(save("large", 200_001).kind()).isEqualTo(Kind.CONFLICT);
-    assertThat(hosts.get(2).read(0, 1, Holding::entry)).contains(new Coverage.Entry(0, 1, 200_000));
+    assertThat(hosts.get(2).read(0, 1, Holding::entry).orElseThrow())
+        .isEqualTo(outsider().pin(0, PATIENCE).orElseThrow())
+        .returns(1L, Coverage.Entry::version)
+        .returns(200_000L, Coverage.Entry::drops);
     assertThat(outsider().read(0, 1, Holding::entry)).isEmpty();
   }
 
   @Test
   void aMalformedCommandIsRefusedAndStopsNoReplica() throws Exception {
     var part = new Part(batch("a", 5).key(), 0, 1);
-    byte[] command = new Command.Save(0, part, ByteBuffer.allocate(30)).encode();
+    byte[] command = new Command.Save(0, part, List.of(), ByteBuffer.allocate(30)).encode();
     var leader = network.replicas(0).getFirst().endpoint();
     byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, command, PATIENCE);
     assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.REFUSED);

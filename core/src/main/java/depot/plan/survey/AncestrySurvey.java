@@ -1,0 +1,62 @@
+package depot.plan.survey;
+
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/// Asks which of some earlier cuts name batches that a partition no longer has. Only a loss beyond
+/// the fault model brings that about, and the versions are then made again from other batches.
+///
+/// @param earlier none is ahead of the cut that is asked
+public record AncestrySurvey(Space space, List<Coverage> earlier) implements Survey<BitSet> {
+  public AncestrySurvey {
+    earlier = List.copyOf(earlier);
+  }
+
+  @Override
+  public BitSet answer(Holding holding) {
+    var broken = new BitSet();
+    for (int cut = 0; cut < earlier.size(); cut++) {
+      broken.set(
+          cut,
+          earlier
+              .get(cut)
+              .entryOf(holding.partition())
+              .filter(entry -> !hadOnce(holding, entry))
+              .isPresent());
+    }
+    return broken;
+  }
+
+  private static boolean hadOnce(Holding holding, Coverage.Entry entry) {
+    return entry.version() <= holding.version()
+        && holding.digests().applyAsLong(entry.version()) == entry.digest();
+  }
+
+  @Override
+  public BitSet nothing() {
+    return new BitSet();
+  }
+
+  @Override
+  public BitSet combine(BitSet left, BitSet right) {
+    return Bits.union(left, right);
+  }
+
+  @Override
+  public byte[] encode() {
+    return SurveyFormat.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(BitSet result) {
+    return result.toByteArray();
+  }
+
+  @Override
+  public BitSet decodeResult(ByteBuffer bytes) {
+    return Bits.decode(bytes, earlier.size());
+  }
+}

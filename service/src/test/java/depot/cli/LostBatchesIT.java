@@ -1,0 +1,72 @@
+package depot.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.Connection;
+import depot.client.PartitionClient;
+import depot.cluster.TestCluster;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/// Beyond the fault model batches are lost, but what is published afterwards is still true.
+@Execution(ExecutionMode.CONCURRENT)
+class LostBatchesIT {
+  @TempDir private Path root;
+
+  @Test
+  void aPlanOwesNothingToALostBatchWhoseVersionWasMadeAgain() throws IOException {
+    try (var cluster = TestCluster.up(root.resolve("cluster"), 5, 1)) {
+      List<String> replicas = cluster.replicas(0);
+      save(cluster, "kept", 0);
+      cluster.awaitHealthy();
+      cluster.kill(replicas.get(0));
+      save(cluster, "lost", 40);
+      plan(cluster);
+
+      cluster.kill(replicas.get(1), replicas.get(2));
+      cluster.wipe(replicas.get(1));
+      cluster.start(replicas.get(0), replicas.get(1));
+      cluster.awaitStatus(status ->
+          assertThat(status.partitions().getFirst().replicas())
+              .filteredOn(copy -> copy.detail().orElse("").contains(replicas.get(2)))
+              .hasSize(2));
+      Run.depot("admin", "lost", replicas.get(2), "--accept-risk", "--url", cluster.url()).exits(0);
+
+      assertThat(save(cluster, "other", 1)).isEqualTo(2);
+      Run.depot("verify", plan(cluster), "--url", cluster.url()).exits(0);
+    }
+  }
+
+  private static long save(TestCluster cluster, String id, int corner) throws IOException {
+    double[] degrees = new SplittableRandom(corner).doubles(200, corner, corner + 1).toArray();
+    try (Connection connection = cluster.connect()) {
+      return new PartitionClient(connection).save(0, id, new Points(Space.GEO, degrees)).version();
+    }
+  }
+
+  private Path plan(TestCluster cluster) {
+    Path out = root.resolve("plan");
+    Run.depot(
+            "plan",
+            "-k",
+            4,
+            "--seconds",
+            0,
+            "--sites",
+            "drops",
+            "--out",
+            out,
+            "--url",
+            cluster.url())
+        .exits(0);
+    return out;
+  }
+}
