@@ -3,7 +3,7 @@ package depot.bound;
 import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Effort;
-import depot.search.Turns;
+import depot.search.SharedLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +71,7 @@ record Workers(int threads, Deadline deadline, SplittableRandom random) {
 
   /// Does the tasks numbered below `count`, and returns the state that each thread worked with.
   <S> List<S> forEach(int count, Supplier<S> newState, ObjIntConsumer<S> task) {
-    var turns = new Turns(count, threads * BATCHES_FOR_A_THREAD);
+    var loop = new SharedLoop(count, threads * BATCHES_FOR_A_THREAD);
     var states = new ArrayList<S>();
     var loops = new ArrayList<ForkJoinTask<?>>();
     for (int thread = 0; thread < Math.min(threads, count); thread++) {
@@ -82,7 +82,7 @@ record Workers(int threads, Deadline deadline, SplittableRandom random) {
             checkTime();
             task.accept(state, index);
           };
-      loops.add(ForkJoinTask.adapt(() -> turns.take(turn)));
+      loops.add(ForkJoinTask.adapt(() -> loop.take(turn)));
     }
     ForkJoinTask.invokeAll(loops);
     return states;

@@ -1,6 +1,6 @@
 package depot.solver;
 
-import depot.search.Turns;
+import depot.search.SharedLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,12 +36,12 @@ final class Crew implements AutoCloseable {
   /// Runs the task for every index below `count`, and returns when all have ended. Throws what the
   /// first task to fail threw.
   void forEach(int count, IntConsumer task) {
-    var turns = new Turns(count, size * BATCHES_FOR_A_THREAD);
+    var loop = new SharedLoop(count, size * BATCHES_FOR_A_THREAD);
     var shares = new ArrayList<CompletableFuture<Void>>();
     for (int thread = 1; thread < Math.min(size, count); thread++) {
-      shares.add(CompletableFuture.runAsync(() -> take(turns, task), others));
+      shares.add(CompletableFuture.runAsync(() -> take(loop, task), others));
     }
-    take(turns, task);
+    take(loop, task);
     shares.forEach(CompletableFuture::join);
     if (failure.get() instanceof Error error) {
       throw error;
@@ -51,9 +51,9 @@ final class Crew implements AutoCloseable {
     }
   }
 
-  private void take(Turns turns, IntConsumer task) {
+  private void take(SharedLoop loop, IntConsumer task) {
     try {
-      turns.take(task);
+      loop.take(task);
     } catch (RuntimeException | Error thrown) {
       failure.compareAndSet(null, thrown);
     }

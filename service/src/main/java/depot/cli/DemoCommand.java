@@ -11,7 +11,7 @@ import depot.cli.plans.PlanCommand;
 import depot.cli.plans.VerifyCommand;
 import depot.client.Connection;
 import depot.plan.Question;
-import depot.store.Directories;
+import depot.store.Disk;
 import depot.web.MapPage;
 import depot.workload.Workload;
 import java.io.IOException;
@@ -95,6 +95,6 @@ final class DemoCommand implements Callable<Integer> {
     if (Files.exists(Roster.file(directory))) {
       LocalCluster.down(directory);
     }
-    Directories.delete(directory);
+    Disk.deleteTree(directory);
   }
 }

@@ -2,28 +2,20 @@ package depot.server;
 
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
-import depot.cluster.archive.Publication;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Partitions;
 import depot.cluster.planning.Capacity;
+import depot.cluster.planning.Clerk;
 import depot.cluster.planning.Desk;
 import depot.cluster.planning.Nightly;
-import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
 import depot.cluster.planning.Schedule;
 import depot.cluster.tree.Suspects;
 import depot.cluster.tree.Tree;
 import depot.cluster.wire.Wire;
-import depot.plan.Outcome;
-import depot.plan.Plan;
-import depot.plan.Progress;
-import depot.plan.Question;
-import depot.plan.cut.NetMemory;
-import depot.plan.planner.Planner;
 import depot.plan.survey.Drops;
-import depot.search.Deadline;
 import depot.server.api.MapRoutes;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
@@ -39,7 +31,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +41,6 @@ final class Planning implements AutoCloseable {
   private static final int MOST_QUEUED_SURVEYS = 1_024;
   private static final long TENDING_GAP_SECONDS = 5;
 
-  private final NetMemory nets = new NetMemory();
   private final ThreadPoolExecutor surveyors;
   private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
@@ -78,7 +68,8 @@ final class Planning implements AutoCloseable {
         new Requests(topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
     if (topology.self().has(Role.PLANNER)) {
       var capacity = new Capacity(runtime.availableProcessors(), runtime.maxMemory());
-      desk = new Desk(topology.self().id(), capacity, this::answer, System::nanoTime);
+      var clerk = new Clerk(tree, archive, InstantSource.system());
+      desk = new Desk(topology.self().id(), capacity, clerk, System::nanoTime);
       desk.serve(wire);
     }
     var _ =
@@ -141,31 +132,6 @@ final class Planning implements AutoCloseable {
     nights.shutdownNow();
     tending.shutdown();
     surveyors.shutdown();
-  }
-
-  private RequestState answer(
-      String request,
-      Question question,
-      Deadline deadline,
-      long heapBytes,
-      Consumer<Progress> progress) {
-    Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
-    Publication publication = archive.publisherFor(Nightly.publishedAs(request));
-    var planner =
-        new Planner(
-            tree.drops(), publication, nets, heapBytes, InstantSource.system(), request.hashCode());
-    Outcome outcome = planner.answer(question, deadline, earlier, progress);
-    if (outcome instanceof Outcome.Issued(Plan plan)) {
-      log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
-    } else {
-      log.warn("Refused {}: {}", question, outcome);
-    }
-    return switch (outcome) {
-      case Outcome.Issued _ -> new RequestState.Published(publication.listing().orElseThrow());
-      case Outcome.Unavailable(String reason, List<Integer> missing) ->
-          new RequestState.Unavailable(reason, missing);
-      case Outcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);
-    };
   }
 
   private void tend() {

@@ -12,12 +12,16 @@ public record Digest(long high, long low) implements Comparable<Digest> {
 
   /// The digest of the pieces, one after another.
   public static Digest of(List<byte[]> pieces) {
+    MessageDigest sha = sha256();
+    pieces.forEach(sha::update);
+    return read(ByteBuffer.wrap(sha.digest()));
+  }
+
+  public static MessageDigest sha256() {
     try {
-      var sha = MessageDigest.getInstance("SHA-256");
-      pieces.forEach(sha::update);
-      return read(ByteBuffer.wrap(sha.digest()));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
+      throw new AssertionError("every Java platform has SHA-256", e);
     }
   }
 

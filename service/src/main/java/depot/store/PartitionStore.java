@@ -59,7 +59,7 @@ public final class PartitionStore implements AutoCloseable {
     try {
       this.contents = new Contents(space, directory, tuning, manifest, checkpoint);
     } catch (IOException | RuntimeException failure) {
-      Directories.delete(directory);
+      Disk.deleteTree(directory);
       throw failure;
     }
     this.compaction = new Compaction(contents, tuning, clock);
@@ -212,7 +212,7 @@ public final class PartitionStore implements AutoCloseable {
       notifyAll();
       contents.files().forEach(Run::release);
       if (!compaction.isUnderWay()) {
-        Directories.delete(directory);
+        Disk.deleteTree(directory);
       }
     }
   }
@@ -244,7 +244,7 @@ public final class PartitionStore implements AutoCloseable {
     synchronized (this) {
       compaction.end();
       if (closed) {
-        Directories.delete(directory);
+        Disk.deleteTree(directory);
       }
     }
   }

@@ -8,7 +8,7 @@ import depot.cli.local.Processes;
 import depot.cli.local.Roster;
 import depot.client.Connection;
 import depot.cluster.membership.ClusterStatus;
-import depot.store.Directories;
+import depot.store.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -192,7 +192,7 @@ public final class TestCluster implements AutoCloseable {
 
   /// Empties the directory of a node that is not running.
   public void wipe(String id) throws IOException {
-    Directories.delete(Path.of(node(id).dir()));
+    Disk.deleteTree(Path.of(node(id).dir()));
   }
 
   /// Runs the nodes' commands from `cluster.json`, and does not wait for them to be ready.

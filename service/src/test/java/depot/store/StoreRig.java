@@ -130,7 +130,7 @@ final class StoreRig implements AutoCloseable {
   @Override
   public void close() throws IOException {
     store.close();
-    Directories.delete(root);
+    Disk.deleteTree(root);
   }
 
   private PartitionStore open(Path checkpoint) throws IOException {

@@ -53,6 +53,7 @@ public final class PlanFiles {
       }
       Files.deleteIfExists(directory.resolve(PLAN));
       Files.deleteIfExists(directory.resolve(GEOJSON));
+      Files.deleteIfExists(directory.resolve(CANDIDATES));
       for (String name : files.keySet()) {
         Files.move(draft(directory, name), directory.resolve(name), ATOMIC_MOVE);
       }

@@ -14,7 +14,7 @@ import depot.lab.Depot;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.search.Siting;
-import depot.store.Directories;
+import depot.store.Disk;
 import depot.verify.Verdict;
 import depot.verify.Verifier;
 import depot.workload.Traffic;
@@ -228,7 +228,7 @@ final class Bench implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     for (Roster.Entry node : roster.nodes()) {
-      Directories.delete(Path.of(node.dir()));
+      Disk.deleteTree(Path.of(node.dir()));
     }
   }
 

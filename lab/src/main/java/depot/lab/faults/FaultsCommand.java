@@ -5,7 +5,7 @@ import depot.lab.faults.load.Pace;
 import depot.lab.faults.nemesis.Schedule;
 import depot.lab.faults.sabotage.Sabotage;
 import depot.lab.faults.sabotage.Variant;
-import depot.store.Directories;
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,13 +84,13 @@ public final class FaultsCommand implements Callable<Integer> {
   private boolean runTrials() throws IOException, InterruptedException {
     for (Optional<Trial> next = nextTrial(); next.isPresent(); next = nextTrial()) {
       Path home = directory.resolve("seed-" + next.get().seed());
-      Directories.delete(home);
+      Disk.deleteTree(home);
       Findings found = next.get().run(home);
       System.out.printf("%n%s%n%s%n", next.get(), found);
       if (found.violations().isEmpty()) {
         Path log = home.resolveSibling(home.getFileName() + ".log");
         Files.move(home.resolve("faults.log"), log, StandardCopyOption.REPLACE_EXISTING);
-        Directories.delete(home);
+        Disk.deleteTree(home);
       } else {
         Files.write(
             home.resolve("violations.txt"),

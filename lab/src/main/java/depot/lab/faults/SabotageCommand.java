@@ -5,7 +5,7 @@ import depot.lab.faults.history.Violation;
 import depot.lab.faults.load.Pace;
 import depot.lab.faults.sabotage.Sabotage;
 import depot.lab.faults.sabotage.Variant;
-import depot.store.Directories;
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -47,7 +47,7 @@ public final class SabotageCommand implements Callable<Integer> {
 
   private boolean isFound(Sabotage bug) throws IOException, InterruptedException {
     Path home = directory.resolve(bug.toString());
-    Directories.delete(home);
+    Disk.deleteTree(home);
     Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors());
     var variant = new Variant(true, Optional.of(bug));
     Findings found =
@@ -61,7 +61,7 @@ public final class SabotageCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%s: found, %d times, as in%n  %s%n", bug, telling.size(), telling.getFirst());
-    Directories.delete(home);
+    Disk.deleteTree(home);
     return true;
   }
 }

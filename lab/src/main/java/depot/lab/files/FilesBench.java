@@ -2,11 +2,11 @@ package depot.lab.files;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -64,9 +64,7 @@ public final class FilesBench implements Callable<Integer> {
             directory.resolve("plan"));
       }
     } finally {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
-      }
+      Disk.deleteTree(directory);
     }
     return 0;
   }

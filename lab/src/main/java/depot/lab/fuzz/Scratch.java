@@ -1,9 +1,9 @@
 package depot.lab.fuzz;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /// A directory for a parser that reads files, gone when it is closed.
 public record Scratch(Path root) implements AutoCloseable {
@@ -21,10 +21,6 @@ public record Scratch(Path root) implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (Stream<Path> tree = Files.walk(root)) {
-      for (Path path : tree.toList().reversed()) {
-        Files.delete(path);
-      }
-    }
+    Disk.deleteTree(root);
   }
 }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.geometry.Points;
 import depot.store.BatchKey;
 import depot.store.Digest;
-import depot.store.Directories;
+import depot.store.Disk;
 import depot.store.Lease;
 import depot.store.Part;
 import depot.store.PartitionStore;
@@ -74,7 +74,7 @@ public final class StoreBench implements Callable<Integer> {
       compact(store);
       report("quiet", store);
     } finally {
-      Directories.delete(empty);
+      Disk.deleteTree(empty);
     }
     return 0;
   }

@@ -1,19 +1,17 @@
 package depot.cli.drops;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.READ;
 
 import depot.geometry.Space;
+import depot.store.Digest;
+import depot.store.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -61,14 +59,12 @@ record Backup(String space, List<Part> partitions) {
 
   /// Returns once it and the partitions' files are synced.
   void write(Path directory) throws IOException {
-    Path draft = directory.resolve(NAME + ".tmp");
-    Files.writeString(draft, JsonMapper.shared().valueToTree(this).toPrettyString(), US_ASCII);
     for (Part part : partitions) {
-      sync(fileOf(directory, part.partition()));
+      Disk.sync(fileOf(directory, part.partition()));
     }
-    sync(draft);
-    Files.move(draft, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-    sync(directory);
+    String json = JsonMapper.shared().valueToTree(this).toPrettyString();
+    Disk.replace(directory.resolve(NAME), json.getBytes(US_ASCII));
+    Disk.sync(directory);
   }
 
   long drops() {
@@ -77,17 +73,9 @@ record Backup(String space, List<Part> partitions) {
 
   static String sha256(Path file) throws IOException {
     try (InputStream bytes = Files.newInputStream(file)) {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      MessageDigest digest = Digest.sha256();
       new DigestInputStream(bytes, digest).transferTo(OutputStream.nullOutputStream());
       return HexFormat.of().formatHex(digest.digest());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
     }
   }
 }

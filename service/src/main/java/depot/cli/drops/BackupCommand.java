@@ -1,6 +1,7 @@
 package depot.cli.drops;
 
 import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
 import depot.cli.common.Parallel;
 import depot.cli.common.Terminal;
 import depot.client.Connection;
@@ -64,7 +65,7 @@ public final class BackupCommand implements Callable<Integer> {
       backup.write(directory);
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
     }
-    return 0;
+    return Exit.DONE;
   }
 
   private Backup.Part copy(PartitionClient client, Space space, int partition) throws IOException {

@@ -1,6 +1,7 @@
 package depot.cli.drops;
 
 import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
 import depot.cli.common.Parallel;
 import depot.cli.common.Terminal;
 import depot.client.Connection;
@@ -68,7 +69,7 @@ public final class RestoreCommand implements Callable<Integer> {
           part -> load(client, shape.space(), part, meter));
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
-    return 0;
+    return Exit.DONE;
   }
 
   private static void requireRoom(PartitionClient.Shape shape, Backup backup) {

@@ -2,7 +2,7 @@ package depot.cli.local;
 
 import depot.client.Connection;
 import depot.cluster.membership.ClusterStatus;
-import depot.store.Directories;
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -158,7 +158,7 @@ public final class LocalCluster {
 
   private static void erase(Path home, Roster roster) throws IOException {
     for (Roster.Entry node : roster.nodes()) {
-      Directories.delete(Path.of(node.dir()));
+      Disk.deleteTree(Path.of(node.dir()));
     }
     Files.delete(Roster.file(home));
   }

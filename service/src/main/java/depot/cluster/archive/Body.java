@@ -6,9 +6,8 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.search.Siting;
+import depot.store.Digest;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -143,12 +142,8 @@ record Body(byte[] bytes) {
   }
 
   private String digest(int from, int to) {
-    try {
-      var sha = MessageDigest.getInstance("SHA-256");
-      sha.update(bytes, from, to - from);
-      return HexFormat.of().formatHex(sha.digest(), 0, DIGEST_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform has SHA-256", e);
-    }
+    var sha = Digest.sha256();
+    sha.update(bytes, from, to - from);
+    return HexFormat.of().formatHex(sha.digest(), 0, DIGEST_BYTES);
   }
 }

@@ -1,9 +1,9 @@
 package depot.cluster.archive;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +36,7 @@ final class Shelf {
 
   Shelf(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory.toAbsolutePath());
-    sync(this.directory.resolve(".."));
+    Disk.sync(this.directory.resolve(".."));
     for (String name : names()) {
       if (!Body.isKey(name)) {
         Files.delete(directory.resolve(name));
@@ -61,7 +60,7 @@ final class Shelf {
         Files.move(draft, directory.resolve(key), ATOMIC_MOVE);
         unlistedSince.remove(key);
       }
-      sync(directory);
+      Disk.sync(directory);
       return key;
     } finally {
       Files.deleteIfExists(draft);
@@ -111,14 +110,6 @@ final class Shelf {
   }
 
   private List<String> names() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.map(file -> file.getFileName().toString()).toList();
-    }
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (var channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
+    return Disk.list(directory).stream().map(Disk::name).toList();
   }
 }

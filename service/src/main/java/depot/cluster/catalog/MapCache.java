@@ -3,12 +3,11 @@ package depot.cluster.catalog;
 import depot.cluster.wire.Endpoint;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -65,14 +64,7 @@ public final class MapCache implements Topology {
   public synchronized void save() throws IOException {
     Atlas current = map.get();
     if (current != null && current.epoch() > savedEpoch) {
-      Path draft = file.resolveSibling(file.getFileName() + ".new");
-      Files.write(
-          draft,
-          Codec.encodeChecked(current.since(0)),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      Disk.replace(file, Codec.encodeChecked(current.since(0)));
       savedEpoch = current.epoch();
     }
   }

@@ -8,7 +8,7 @@ import depot.cluster.wire.Wire;
 import depot.plan.Coverage;
 import depot.plan.survey.Holding;
 import depot.search.Deadline;
-import depot.store.Directories;
+import depot.store.Disk;
 import depot.store.Part;
 import depot.store.PartitionStore;
 import depot.store.Tuning;
@@ -168,7 +168,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   }
 
   private static Path emptied(Path directory) throws IOException {
-    Directories.delete(directory);
+    Disk.deleteTree(directory);
     return Files.createDirectories(directory);
   }
 }

@@ -56,7 +56,7 @@ public final class Nightly {
 
   /// The id under which a request's plan is published. A planner remembers a refusal, so each of a
   /// day's attempts is a request of its own, but they share one place in the chain.
-  public static String publishedAs(String request) {
+  static String publishedAs(String request) {
     int mark = request.indexOf(ATTEMPT_MARK);
     return mark < 0 ? request : request.substring(0, mark);
   }

@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

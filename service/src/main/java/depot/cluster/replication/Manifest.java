@@ -3,13 +3,14 @@ package depot.cluster.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import depot.store.Digest;
+import depot.store.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,7 +33,7 @@ record Manifest(int format, Position position, Membership members, List<Item> it
     }
 
     static Item describe(Path file) throws IOException {
-      MessageDigest digest = sha256();
+      MessageDigest digest = Digest.sha256();
       var buffer = new byte[64 << 10];
       long bytes = 0;
       try (InputStream in = Files.newInputStream(file)) {
@@ -76,14 +77,6 @@ record Manifest(int format, Position position, Membership members, List<Item> it
 
   /// The SHA-256 of `content`, in hexadecimal digits.
   static byte[] digestOf(byte[] content) {
-    return HexFormat.of().formatHex(sha256().digest(content)).getBytes(UTF_8);
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform has SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Digest.sha256().digest(content)).getBytes(UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;

@@ -71,11 +71,6 @@ public final class Router {
     return add("DELETE", pattern, route);
   }
 
-  /// Every route, as `GET /v1/status`, to hold against the API's description.
-  public List<String> routes() {
-    return entries.stream().map(entry -> entry.method() + " " + entry.pattern()).toList();
-  }
-
   private Router add(String method, String pattern, Route route) {
     entries.add(new Entry(method, pattern, segments(pattern), route));
     return this;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.cli.local.Processes;
 import depot.cli.local.Roster;
 import depot.cluster.TestCluster;
-import depot.store.Directories;
+import depot.store.Disk;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -63,7 +63,7 @@ class ComingBackIT {
 
       // A partition that has lost every disk must stay missing, and not begin again as empty.
       for (String node : cluster.nodes()) {
-        Directories.delete(directory.resolve(node).resolve("groups/partition-1"));
+        Disk.deleteTree(directory.resolve(node).resolve("groups/partition-1"));
       }
       cluster.start("node-00", "node-01", "node-02");
       cluster.awaitStatus(

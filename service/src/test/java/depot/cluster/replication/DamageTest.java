@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Trial.Node;
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package depot.cluster.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package depot.cluster.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package depot.lab.faults.rig;
 
-import depot.store.Directories;
+import depot.store.Disk;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +15,7 @@ final class FileTrees {
   private FileTrees() {}
 
   static void empty(Path directory) throws IOException {
-    Directories.delete(directory);
+    Disk.deleteTree(directory);
     Files.createDirectories(directory);
   }
 

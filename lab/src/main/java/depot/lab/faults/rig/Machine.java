@@ -18,7 +18,7 @@ public final class Machine {
   private final Roster.Entry node;
   private final ProcessBuilder launcher;
   private final Dials dials;
-  private final Disk disk;
+  private final NodeDisk disk;
   private final Network network;
   private @Nullable Process process;
   private volatile boolean switchedOn;
@@ -29,7 +29,7 @@ public final class Machine {
     this.network = network;
     Path hardware = Path.of(node.dir() + ".hardware");
     dials = new Dials(Files.createDirectories(hardware).resolve("dials"));
-    disk = new Disk(Path.of(node.dir()), hardware);
+    disk = new NodeDisk(Path.of(node.dir()), hardware);
     launcher =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -53,7 +53,7 @@ public final class Machine {
     return dials;
   }
 
-  public Disk disk() {
+  public NodeDisk disk() {
     return disk;
   }
 

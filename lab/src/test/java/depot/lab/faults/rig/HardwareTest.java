@@ -23,13 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 class HardwareTest {
   @TempDir Path hardware;
   private Path root;
-  private Disk disk;
+  private NodeDisk disk;
   private Dials dials;
 
   @BeforeEach
   void build() throws IOException {
     root = Files.createDirectory(hardware.resolve("disk"));
-    disk = new Disk(root, hardware);
+    disk = new NodeDisk(root, hardware);
     dials = new Dials(hardware.resolve("dials"));
   }
 

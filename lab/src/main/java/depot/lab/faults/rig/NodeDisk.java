@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /// A machine's disk, and the harm that can come to it. All but [#copy] need the machine stopped.
-public final class Disk {
+public final class NodeDisk {
   /// One damaged byte. The damage is over once the file is gone or holds something else there.
   private record Flip(Path file, long offset, int value) {
     boolean remains() {
@@ -30,7 +30,7 @@ public final class Disk {
   private final List<Flip> flips = new ArrayList<>();
   private List<Flip> flipsInBackup = List.of();
 
-  Disk(Path root, Path hardware) throws IOException {
+  NodeDisk(Path root, Path hardware) throws IOException {
     this.root = root;
     this.backup = hardware.resolve("backup");
     this.unsynced = new Unsynced(hardware.resolve("unsynced"), root);

@@ -4,13 +4,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
 /// The turns of one loop, which threads take in batches until none is left.
-public final class Turns {
+public final class SharedLoop {
   private final AtomicInteger next = new AtomicInteger();
   private final int count;
   private final int batch;
 
   /// @param batches more of them even out turns of unequal cost, and fewer contend less
-  public Turns(int count, int batches) {
+  public SharedLoop(int count, int batches) {
     this.count = count;
     this.batch = Math.max(1, count / batches);
   }

@@ -1,10 +1,11 @@
-package depot.cluster.replication;
+package depot.store;
 
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,16 +13,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /// File operations that survive a power cut. A new name is safe only once its directory is synced.
-final class Disk {
+public final class Disk {
   private Disk() {}
 
-  static void sync(Path fileOrDirectory) throws IOException {
+  public static void sync(Path fileOrDirectory) throws IOException {
     try (var channel = FileChannel.open(fileOrDirectory, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }
 
-  static void createDirectories(Path directory) throws IOException {
+  public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(parent(directory));
       Files.createDirectories(directory);
@@ -30,7 +31,7 @@ final class Disk {
   }
 
   /// Leaves either the old content or the new. The caller syncs the directory.
-  static void replace(Path file, byte[] content) throws IOException {
+  public static void replace(Path file, byte[] content) throws IOException {
     Path draft = file.resolveSibling("draft");
     Files.write(draft, content);
     sync(draft);
@@ -38,7 +39,7 @@ final class Disk {
   }
 
   /// Sorted by name; empty if there is no such directory.
-  static List<Path> list(Path directory) throws IOException {
+  public static List<Path> list(Path directory) throws IOException {
     try (var entries = Files.list(directory)) {
       return entries.sorted().toList();
     } catch (NoSuchFileException e) {
@@ -46,8 +47,9 @@ final class Disk {
     }
   }
 
-  static void deleteTree(Path root) throws IOException {
-    if (Files.isDirectory(root)) {
+  /// Deletes a file, or a directory with all that it holds, if it exists. Follows no link.
+  public static void deleteTree(Path root) throws IOException {
+    if (Files.isDirectory(root, LinkOption.NOFOLLOW_LINKS)) {
       for (Path entry : list(root)) {
         deleteTree(entry);
       }
@@ -55,7 +57,7 @@ final class Disk {
     Files.deleteIfExists(root);
   }
 
-  static String name(Path path) {
+  public static String name(Path path) {
     return String.valueOf(path.getFileName());
   }
 

@@ -1,0 +1,2 @@
+/// Spaces and their distances, points, the nested grid, and the rounding of bounds.
+package depot.geometry;

@@ -1,0 +1,2 @@
+/// The anytime search for sites; start at [RadiusSearch]. It knows no partitions.
+package depot.solver;

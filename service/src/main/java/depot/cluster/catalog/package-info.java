@@ -1,0 +1,2 @@
+/// The replicated map of nodes and replicas, the placement that changes it, and each node's copy.
+package depot.cluster.catalog;

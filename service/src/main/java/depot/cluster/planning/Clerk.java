@@ -1,0 +1,59 @@
+package depot.cluster.planning;
+
+import depot.cluster.archive.Archive;
+import depot.cluster.archive.Publication;
+import depot.cluster.tree.Tree;
+import depot.plan.Outcome;
+import depot.plan.Plan;
+import depot.plan.Progress;
+import depot.plan.Question;
+import depot.plan.cut.NetMemory;
+import depot.plan.planner.Planner;
+import depot.search.Deadline;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Does the work that a [Desk] takes: runs a [Planner] on the tree's drops, from the archive's
+/// earlier plan, and has it publish there.
+public final class Clerk implements Desk.Work {
+  private static final Logger log = LoggerFactory.getLogger(Clerk.class);
+
+  private final NetMemory nets = new NetMemory();
+  private final Tree tree;
+  private final Archive archive;
+  private final InstantSource calendar;
+
+  public Clerk(Tree tree, Archive archive, InstantSource calendar) {
+    this.tree = tree;
+    this.archive = archive;
+    this.calendar = calendar;
+  }
+
+  @Override
+  public RequestState answer(
+      String request,
+      Question question,
+      Deadline deadline,
+      long heapBytes,
+      Consumer<Progress> progress) {
+    Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
+    Publication publication = archive.publisherFor(Nightly.publishedAs(request));
+    var planner =
+        new Planner(tree.drops(), publication, nets, heapBytes, calendar, request.hashCode());
+    Outcome outcome = planner.answer(question, deadline, earlier, progress);
+    if (outcome instanceof Outcome.Issued(Plan plan)) {
+      log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
+    } else {
+      log.warn("Refused {}: {}", question, outcome);
+    }
+    return switch (outcome) {
+      case Outcome.Issued _ -> new RequestState.Published(publication.listing().orElseThrow());
+      case Outcome.Unavailable(String reason, List<Integer> missing) ->
+          new RequestState.Unavailable(reason, missing);
+      case Outcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);
+    };
+  }
+}
