@@ -1,47 +1,55 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+One entry for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
+Options that were weighed on paper and never built are marked so, and have no numbers. An entry's figures are of its own day;
+[docs/performance.md](../docs/performance.md) has the latest.
 
 ## Plans
 
-- [Which summary](summaries.md)
-- [One round or several](rounds.md)
-- [One structure for storage, index and net](segments.md)
-- [How sites are searched for](search-method.md)
-- [From the net's radius to the true one](settling.md)
-- [Warm plans on a cluster](warm-plans.md)
-- [Raising the lower bound](lower-bounds.md)
-- [How the verifier checks a certificate](verifying-certificates.md)
-- [The fewest sites for a radius](fewest-sites.md)
-- [Areas, and questions of many megabytes](scopes-and-large-questions.md)
-- [From CSV to a first plan](parsing-csv.md)
+| Entry | What we chose |
+|---|---|
+| [Which summary](summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
+| [One round or several](rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
+| [One structure for storage, index and net](segments.md) | Drops in Z-order under the grid's own tree |
+| [How sites are searched for](search-method.md) | A cover search, after a relaxation in volumes; a penalty search lost |
+| [From the net's radius to the true one](settling.md) | Settle now and then, and concede nothing until time runs short |
+| [Warm plans on a cluster](warm-plans.md) | Nets as they are remembered, and moves that must pay |
+| [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved by one shave |
+| [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |
+| [The fewest sites for a radius](fewest-sites.md) | A search over k, from below |
+| [Areas, and questions of many megabytes](scopes-and-large-questions.md) | Clip the index under the walks; send a large question once |
+| [From CSV to a first plan](parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
+| [Reading Parquet, gzip and dirty files](reading-other-formats.md) | One seam, and no trust in a library's checks |
 
 ## The cluster
 
-- [Ratis: transport, settings and footprint](ratis-settings.md)
-- [The restart gate](restart-gate.md)
-- [Catching up before voting](catching-up.md)
-- [One command that founds, joins and rejoins](bootstrap-and-identity.md)
-- [Placement and repair without heartbeats](placement-and-repair.md)
-- [A batch counts once, for ever](batch-ids.md)
-- [Hints after batches are lost](lost-batches.md)
-- [Old versions must not hold compaction back](versions-under-compaction.md)
-- [Bytes and nanoseconds a drop](ingestion-cost.md)
-- [A node's footprint](node-footprint.md)
-- [A tree against a flat merge](tree-against-flat-merge.md)
-- [Hedged reads against plain ones](hedged-reads.md)
-- [The order of publication](publication-order.md)
-- [The wait for the first plan](first-plan.md)
-- [Sharing a planner](sharing-a-planner.md)
-- [A nightly plan that runs once](nightly-schedule.md)
+| Entry | What we chose |
+|---|---|
+| [Ratis: transport, settings and footprint](ratis-settings.md) | Our own transport, with a stream for each follower |
+| [The restart gate](restart-gate.md) | A replica hears from all its peers before Ratis runs it |
+| [Catching up before voting](catching-up.md) | Copy from a peer's files, with no leader |
+| [One command that founds, joins and rejoins](bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
+| [Placement and repair without heartbeats](placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
+| [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |
+| [Hints after batches are lost](lost-batches.md) | A digest of its batches beside each version |
+| [Old versions must not hold compaction back](versions-under-compaction.md) | Merges ignore pins, and one file serves many |
+| [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |
+| [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
+| [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, for the sake of the question going down |
+| [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
+| [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
+| [The wait for the first plan](first-plan.md) | One pin, and code that is compiled beforehand |
+| [Sharing a planner](sharing-a-planner.md) | Seats with a fixed share of the heap |
+| [A nightly plan that runs once](nightly-schedule.md) | Every planner asks, under one id |
+| [The map is one document](map-page.md) | Vendored libraries, and no Node in the build |
 
 ## Measuring and breaking it
 
-- [The baseline](baseline.md)
-- [The fault suite](fault-suite.md)
-- [Fuzzing the parsers](fuzzing.md)
-- [An independent check](independent-check.md)
-- [The compiler lost an object](jit-miscompilation.md)
-- [The map is one document](map-page.md)
-- [What plans reach on a cluster](reach.md)
-- [Reading Parquet, gzip and dirty files](reading-other-formats.md)
+| Entry | What it holds |
+|---|---|
+| [The baseline](baseline.md) | The commit and the figures that later work is measured against |
+| [What plans reach on a cluster](reach.md) | Every target for the factor, met or missed |
+| [The fault suite](fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
+| [An independent check](independent-check.md) | The same, for a check written from the documents alone |
+| [Fuzzing the parsers](fuzzing.md) | Every target, and what it found |
+| [The compiler lost an object](jit-miscompilation.md) | Why every JVM runs with one optimisation off |

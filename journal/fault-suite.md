@@ -1,6 +1,7 @@
 # The fault suite
 
-[docs/fault-suite.md](../docs/fault-suite.md) says what it does. This is why, and what it found.
+**Problem.** The promises are about failures, and a test that stops a node politely loses no unsynced write and delays no reply. The worst bug
+below passed such a test ([restart-gate.md](restart-gate.md)). [docs/fault-suite.md](../docs/fault-suite.md) says what the suite does. This is why, and what it found.
 
 ## Mechanisms
 

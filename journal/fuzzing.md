@@ -1,12 +1,15 @@
 # Fuzzing the parsers
 
+**Problem.** Bytes come from clients, from peers and from disks that may be damaged, and tests written by hand cover only the mistakes that their
+author foresaw.
+
 **The contract.** A parser of outside or stored bytes accepts them, or throws the one exception that it documents. Any other exception, 20 s on one input,
 or 64 MB allocated for an input of at most 16 KB is a bug. What it accepts is then *used* as the service would use it: most bugs were there, not in the parsing.
 A state machine may not throw at all, as an entry that did would stop every replica at every start.
 
 `lab/run fuzz` runs Jazzer on every target, each in a JVM of its own, 500,000 inputs each. Seeds come from the real encoders at each run, so they follow the
 formats. Checksums are made good before the parser sees an input. `./check` replays the seeds, which must be accepted, and the past findings in `lab/findings`, in about 4 s.
-We chose a lab command over Jazzer's JUnit runner so that the checks run with no instrumentation.
+**Choice.** A lab command, rather than Jazzer's JUnit runner, so that the checks run with no instrumentation.
 
 ## The clean runs
 

@@ -1,5 +1,6 @@
 # An independent check
 
+**Problem.** Those who wrote the code also wrote its tests, and would read a promise the same wrong way in both. So
 `independent-check/` was written from the documents and a running cluster, without reading the code or its tests.
 [PROMISES.md](../independent-check/PROMISES.md) lists what it checks, and what it does not.
 

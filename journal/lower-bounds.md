@@ -1,6 +1,6 @@
 # Raising the lower bound
 
-Farthest-first proves 23.9 km on courier, where the best radius found is about 36. The most that any certificate of our form
+**Problem.** Farthest-first proves 23.9 km on courier, where the best radius found is about 36. The most that any certificate of our form
 can prove is the optimum of a linear programme: put the greatest weight on drops, with at most 1 in any ball, and find the
 largest radius at which the total is above k. On courier that seems to be about 33.3 km. **So a factor of 1.05 is out of reach
 of the bound**: it would take a radius under 35 km. What can be won is getting near 33.3 soon, on any data.
@@ -17,7 +17,7 @@ Eight threads, with the nets fetched on the same cores. `depot verify`'s check c
 |---|---|---|---|---|---|---|---|
 | courier, 100 million, km | 23.86 | 28.52 | 31.25 to 31.75 | 32.64 | 33.01 to 33.02 | 33.228 | 1.7 s |
 | The same, nets at hand | | 28.58 | 31.7 to 32.1 | 32.72 | 33.03 to 33.08 | | |
-| The notes' C++, checks not counted | 24.50 | 29.60 | 32.38 | 32.85 | 33.10 | 33.226 | |
+| An earlier prototype in C++, checks not counted | 24.50 | 29.60 | 32.38 | 32.85 | 33.10 | 33.226 | |
 | uniform-2d, 10 million | 0.00977 | 0.01083 | | 0.01223 | 0.01244 to 0.01249 | 0.01261 | 1.8 s |
 | uniform-3d | 0.0341 | 0.0378 | | | 0.0473 to 0.0478 | 0.0486 | 8 s |
 | uniform-4d | 0.0690 | 0.0738 | | | 0.0923 to 0.0937 | 0.0980 | 18 s |
@@ -50,7 +50,7 @@ balls come and go, and the radius is steered), *settles* (radius and rows fixed,
 Weights only fall, so one parallel pass with no locks leaves no ball overloaded. There is no second pass to check the first, and
 a bug anywhere else in the search can only cost quality. In a volume, branch and bound over boxes does the same.
 
-**The programme is solved by iterative scaling**, which takes one ball at a time and needs no transposed matrix. The notes'
+**The programme is solved by iterative scaling**, which takes one ball at a time and needs no transposed matrix. That prototype's
 primal-dual method was not rebuilt, so the two have not been raced on one machine.
 
 ## What mattered on a surface
@@ -66,7 +66,7 @@ worth 0.1 km.
 | Pace 3 / 1 / 0.3, for 74 rounds with 15% of the rows swept | 1,868 / 1,923 / 1,935 |
 | Balls in a fixed / a fresh random order | 1,917 / 1,923 |
 
-- I expected the solver of the programme to be the bottleneck. It is the finding of overloaded balls: given the chance, the
+- We expected the solver of the programme to be the bottleneck. It is the finding of overloaded balls: given the chance, the
   weights fit the known balls and overload the rest. A slow pace beats a fast one, and the sweep takes half the time.
 - Rows matter more than rounds, down to some 25 rounds. So the clock sets the number of rows, and no length is a constant.
 - **Moving the radius while the weights settle fails, either way.** Lowering it takes rows out of the known balls, the weights

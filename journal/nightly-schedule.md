@@ -1,6 +1,6 @@
 # A nightly plan that runs once
 
-The schedule must outlive any node and publish one plan a day. Nothing here was measured; the choice is about failures.
+**Problem.** The schedule must outlive any node and publish one plan a day. Nothing here was measured; the choice is about failures.
 
 **An elected scheduler** (the catalog's leader asks, and records the date) needs a new record in the catalog, and still has a gap
 between recording and planning in which a crash either loses the night or doubles it.
@@ -10,6 +10,6 @@ they know. So each planner asks under the id `nightly-DATE`, and there is no new
 id, as it is for a client's `Idempotency-Key`, or changing it during a rolling restart would plan the night twice. It must have a
 name, since the chain forgets a request when its plan expires.
 
-The catch: a planner remembers its refusal of a request, so one missing partition at 02:00 would have refused that id all night.
+**The catch:** a planner remembers its refusal of a request, so one missing partition at 02:00 would have refused that id all night.
 Fresh ids for retries would have lost the guarantee. So attempts are `nightly-DATE#N` to the planners, and are published as
 `nightly-DATE`. Two nodes that count attempts differently may keep two planners busy for one plan; that costs time only.

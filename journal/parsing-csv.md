@@ -1,6 +1,6 @@
 # From CSV to a first plan
 
-**The goal:** 100 million courier drops in 600 files (2.2 GB) to a first plan in 20 s on 16 threads, in 512 MiB plus 24
+**Problem.** The goal is 100 million courier drops in 600 files (2.2 GB) to a first plan in 20 s on 16 threads, in 512 MiB plus 24
 bytes a drop, which is 2,801 MiB. One huge file should not be much worse.
 
 `lab/run files` times the real launcher and reads the peak resident memory. All figures are from 16 cores of a busy

@@ -1,5 +1,8 @@
 # Ratis: transport, settings and footprint
 
+**Problem.** A node may host 150 groups, must need a secret on every port, must elect a new leader within 4 s, and should idle under 150 MiB.
+Our first version on Ratis idled at 192 MiB with three groups and peaked at 1,292.
+
 Figures are from `lab/run replication`: three processes of replication alone, on 16 cores of a shared 32-core machine at a
 load of 14 to 120, with one disk. Rates swing severalfold with that load, so they show no more than an order of magnitude.
 

@@ -3,7 +3,7 @@
 **Problem.** Planners' drops come from warehouses as Parquet or gzip, under their own column names, with bad rows. The CSV reader is the fast
 path and must stay so, and `ingest` must still cut a file into the same batches on every run.
 
-**One seam.** A `Feed` hands out numbered pieces of a file; everything after it is shared. A piece of CSV is a block of 4 MB, parsed outside the
+**Choice: one seam.** A `Feed` hands out numbered pieces of a file; everything after it is shared. A piece of CSV is a block of 4 MB, parsed outside the
 file's lock. A piece of Parquet is 131,072 rows. The format is told by the first bytes, so a pipe needs no option.
 
 10 million courier drops, the best of five reads with one reading thread, in CPU-seconds of the whole process on a busy 32-core machine:

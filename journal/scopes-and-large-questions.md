@@ -2,7 +2,7 @@
 
 ## Leaving drops out without a scan
 
-`--within` must hold for nets, audits, roll calls and counts alike, must not slow the main job, and must not make an audit read
+**Problem.** `--within` must hold for nets, audits, roll calls and counts alike, must not slow the main job, and must not make an audit read
 every drop. We weighed three places for the test, and built only the last:
 
 - *At the planner.* A net's point may be outside while its cell has drops inside, and counts would be wrong.
@@ -28,7 +28,7 @@ keep an area by its hash.
 
 ## A million candidates
 
-They are 16 to 32 MB. A question used to be at most 64 KiB, was written to the catalog's log, went to the planner four times a
+**Problem.** They are 16 to 32 MB. A question used to be at most 64 KiB, was written to the catalog's log, went to the planner four times a
 second, and was part of every `plan.json`.
 
 - They are parsed as a stream, never as a tree, and travel packed.

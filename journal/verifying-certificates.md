@@ -1,6 +1,6 @@
 # How the verifier checks a certificate
 
-A certificate says that every open ball of radius L, centred *anywhere*, holds less than W/k. The planner checks that before
+**Problem.** A certificate says that every open ball of radius L, centred *anywhere*, holds less than W/k. The planner checks that before
 it publishes. The verifier must check it again by other means, on the sphere and in two to four dimensions, and be simple enough to trust.
 
 ## The method

@@ -36,7 +36,7 @@ the replica that it was reading loses that partition until its final cut, which 
 **Leases.** A run is unmapped when its last holder lets go, so a reader outlives a merge, a repair and even the store. Leaving
 that to the garbage collector would be simpler, but an old generation that is rarely collected would hold deleted files' disk.
 
-**Repair.** We designed an exchange of single runs between replicas, and dropped it unbuilt. Replicas merge at different
+**A wrong guess: repair by runs.** We designed an exchange of single runs between replicas, and dropped it unbuilt. Replicas merge at different
 moments, so their files cover different versions, and a damaged table of ids stops the very thread that would have to catch up.
 A replica that finds damage, on a read, a merge or the scrub, instead takes a peer's checkpoint, as one with an empty disk does.
 Files that happen to be equal are not fetched; at worst it copies the whole partition.

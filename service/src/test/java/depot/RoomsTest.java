@@ -61,6 +61,17 @@ class RoomsTest {
   void theRoomsWithinARoomDependOneWay() {
     oneWay("cli", "plans", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
+    oneWay(
+        "cluster",
+        "planning",
+        "archive",
+        "tree",
+        "partition",
+        "membership",
+        "catalog",
+        "wire",
+        "replication",
+        "tls");
     oneWay("plan", "planner", "cut", "survey");
     noClasses()
         .that()

@@ -1,0 +1,105 @@
+package depot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/// What the documents point at exists.
+class DocumentsTest {
+  private static final Path ROOT = Path.of(System.getProperty("depot.root")).toAbsolutePath();
+  private static final List<String> MODULES = List.of("core", "client", "service", "lab");
+
+  @Test
+  void everyPromiseNamesATest() throws IOException {
+    List<String> promises = matches(ROOT.resolve("docs/guarantees.md"), "(?m)^(\\| .*)$");
+
+    assertThat(promises.subList(1, promises.size()))
+        .isNotEmpty()
+        .allMatch(row -> row.matches(".*`\\w+(Test|IT)\\.\\w+`.*"));
+  }
+
+  @Test
+  void everyTestThatADocumentNamesExists() throws IOException {
+    var tests = new ArrayList<String>();
+    for (Path source : sources("test")) {
+      String test = "(?s)@(?:Test|ParameterizedTest|Property)\\b.*?void (\\w+)\\(";
+      matches(source, test).forEach(method -> tests.add(stem(source) + "." + method));
+    }
+
+    for (Path document : documents()) {
+      assertThat(matches(document, "`(\\w+(?:Test|IT)\\.\\w+)`"))
+          .filteredOn(named -> !tests.contains(named))
+          .as("tests that %s names, and that do not exist", document)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void everyLinkLeadsToAFile() throws IOException {
+    for (Path document : documents()) {
+      assertThat(matches(document, "]\\(([^)#:\\s]+)[)#]"))
+          .as("the links of %s", document)
+          .allMatch(link -> Files.exists(document.resolveSibling(link)));
+    }
+  }
+
+  @Test
+  void theArchitectureNamesOnlyClassesThatExist() throws IOException {
+    var classes = new ArrayList<>(sources("main"));
+    classes.addAll(sources("test"));
+
+    assertThat(matches(ROOT.resolve("ARCHITECTURE.md"), "`([A-Z][a-z]\\w*)`"))
+        .filteredOn(named -> classes.stream().noneMatch(source -> stem(source).equals(named)))
+        .isEmpty();
+  }
+
+  @Test
+  void theJournalsIndexListsEveryEntry() throws IOException {
+    Path index = ROOT.resolve("journal/README.md");
+    List<Path> listed = matches(index, "]\\((.+?)\\)").stream().map(index::resolveSibling).toList();
+
+    assertThat(files(ROOT.resolve("journal"), ".md"))
+        .filteredOn(entry -> !entry.equals(index) && !listed.contains(entry))
+        .as("entries that %s lacks", index)
+        .isEmpty();
+  }
+
+  private static List<Path> documents() throws IOException {
+    var documents =
+        new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("ARCHITECTURE.md")));
+    for (String directory : List.of("docs", "journal", "independent-check")) {
+      documents.addAll(files(ROOT.resolve(directory), ".md"));
+    }
+    return documents;
+  }
+
+  private static List<Path> sources(String kind) throws IOException {
+    var sources = new ArrayList<Path>();
+    for (String module : MODULES) {
+      sources.addAll(files(ROOT.resolve(module, "src", kind), ".java"));
+    }
+    return sources;
+  }
+
+  private static List<Path> files(Path directory, String suffix) throws IOException {
+    try (Stream<Path> tree = Files.walk(directory)) {
+      return tree.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+
+  private static List<String> matches(Path file, String pattern) throws IOException {
+    var found = Pattern.compile(pattern).matcher(Files.readString(file));
+    return found.results().map(match -> match.group(1)).toList();
+  }
+
+  private static String stem(Path source) {
+    return String.valueOf(source.getFileName()).replace(".java", "");
+  }
+}
