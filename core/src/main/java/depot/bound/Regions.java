@@ -1,7 +1,11 @@
 package depot.bound;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /// Divides the places where a ball may be centred into boxes of about its size.
 ///
@@ -17,9 +21,11 @@ final class Regions {
   /// No region is split just to make up the number if it is narrower than this.
   private static final double NARROWEST = 0.25;
 
+  private static final int RUN = 8;
+
   private Regions() {}
 
-  /// Boxes such that any rows which fit in a closed ball also fit in one centred in some box.
+  /// Boxes that hold the centre of the smallest ball around any rows, if it is within the radius.
   static List<Box> of(Tiling rows, double radius, Workers workers) {
     var regions = new ArrayList<Box>();
     List<Box> pending = List.of(rows.box());
@@ -37,6 +43,14 @@ final class Regions {
       }
     }
     return regions;
+  }
+
+  /// In an order of which any stretch is a sample. Neighbours stay together in runs: they share
+  /// overloads, and if they were sampled apart, each would count them.
+  static List<Box> shuffled(List<Box> regions, SplittableRandom random) {
+    var runs = new ArrayList<>(regions.stream().gather(Gatherers.windowFixed(RUN)).toList());
+    Collections.shuffle(runs, random);
+    return runs.stream().flatMap(List::stream).collect(Collectors.toCollection(ArrayList::new));
   }
 
   private static boolean split(Box box, double side, double radius, List<Box> halves) {

@@ -23,6 +23,6 @@ sealed interface Tactics permits ExactTactics, VolumeTactics {
   /// @param progress from 0 as the weights begin to settle, to 1 when they are to be proved
   Inspection inspect(double radius, double progress);
 
-  /// Checks every ball.
+  /// Checks every ball. To end in time it may raise the [#inflation], so that is read afterwards.
   Shaved shave(double radius);
 }

@@ -46,10 +46,11 @@ final class VolumeTactics implements Tactics {
   private static final double FASTEST_GROWTH = 8;
   private static final int POOL_FOR_A_ROW = 40;
 
-  /// An inspection covers at least this many regions, in runs of neighbours.
+  /// An inspection covers at least this many regions.
   private static final int FEWEST_REGIONS = 64;
 
-  private static final int RUN = 8;
+  /// Sampled regions each count the overloads that they share with others.
+  private static final double RISK_FOR_A_LOSS = 0.7;
 
   private final Problem problem;
   private final Programme programme;
@@ -117,7 +118,7 @@ final class VolumeTactics implements Tactics {
     Points rows = Lattice.thin(supply.pool(), spacing * radius, workers);
     programme.restartEvenly(rows, radius);
     supply.request((double) POOL_FOR_A_ROW * rows.size(), radius);
-    regions = shuffledInRuns(Regions.of(programme.rows().tiling(), radius, workers));
+    regions = oracle.regions(programme.rows(), radius);
     laidOut = rows.size();
     roundSeconds = 0;
     proofSeconds = 0;
@@ -164,30 +165,21 @@ final class VolumeTactics implements Tactics {
                 share * regions.size(), Math.min(FEWEST_REGIONS, regions.size()), regions.size());
     Collections.rotate(regions, count);
     Inspection found =
-        oracle.inspect(
-            programme.rows(),
+        oracle.shave(
+            programme.rows().rounded(),
             radius / inflation(),
-            finest(radius),
-            regions.subList(0, count),
-            (double) count / regions.size());
-    proofSeconds = blend(proofSeconds, found.proofSeconds());
-    return new Inspection(found.balls(), found.risk(), proofSeconds);
+            PacedProof.finest(radius, room),
+            regions.subList(0, count));
+    double scale = (double) regions.size() / count;
+    proofSeconds = blend(proofSeconds, scale * found.proofSeconds());
+    return new Inspection(found.balls(), RISK_FOR_A_LOSS * scale * found.risk(), proofSeconds);
   }
 
   @Override
   public Shaved shave(double radius) {
-    return oracle.shave(programme.rows(), radius / inflation(), finest(radius));
-  }
-
-  /// Neighbouring regions share overloads. If they were sampled apart, each would count them.
-  private List<Box> shuffledInRuns(List<Box> all) {
-    var runs = new ArrayList<>(all.stream().gather(Gatherers.windowFixed(RUN)).toList());
-    Collections.shuffle(runs, workers.random());
-    return runs.stream().flatMap(List::stream).collect(Collectors.toCollection(ArrayList::new));
-  }
-
-  private double finest(double radius) {
-    return 0.1 * room * radius;
+    var proved = new PacedProof(oracle, problem.k()).shave(programme.rows(), radius, room);
+    room = proved.room();
+    return proved.shaved();
   }
 
   private static double blend(double earlier, double latest) {

@@ -49,7 +49,13 @@ class OracleTest {
       Workers workers = Efforts.tireless(1);
       return drops.space().axes() == 2
           ? new SweepOracle(drops.space(), workers).shave(rows, radius).rows()
-          : new BoxOracle(drops.space(), workers).shave(rows, radius, radius / 500).rows();
+          : shavedByBoxes(new BoxOracle(drops.space(), workers), radius);
+    }
+
+    private Weighted shavedByBoxes(BoxOracle oracle, double radius) {
+      Weighted shaved = rows.rounded();
+      var _ = oracle.shave(shaved, radius, radius / 500, oracle.regions(rows, radius));
+      return shaved;
     }
   }
 

@@ -108,8 +108,10 @@ final class Inquiry implements Approach {
   @Override
   public Assessment assess(Cut cut) {
     Draft last = draftOn(cut);
+    Deadline forMending = deadline.fromNow(MOST_MENDING_SECONDS / 2);
     Verdict tally = cut.tally(last.network());
-    if (tally.radius() > WORTH_MENDING * searchedRadius) {
+    // After a slow tally no audit would end in time, and the next tally would queue behind it.
+    if (tally.radius() > WORTH_MENDING * searchedRadius && !forMending.passed()) {
       var mending = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
       mending.shrinkRadius(
           effort(Math.min(MOST_MENDING_SECONDS, MENDING_SHARE * question.seconds())));
