@@ -5,27 +5,51 @@ import static depot.bound.Neighbours.square;
 import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 
 /// Thins drops to the one nearest each node of a body-centred cubic lattice. Balls then hold nearly
 /// equal numbers of them wherever the drops are dense, which a random choice is far from doing.
-final class Lattice {
+record Lattice(Pool pool, Workers workers) {
+  private static final int BISECTIONS = 8;
+
+  /// Nodes are counted from one in so many.
+  private static final int COUNTED = 16;
+
   private record Nearest(int slot, double squaredOffset) {
     Nearest nearer(Nearest other) {
       return squaredOffset <= other.squaredOffset ? this : other;
     }
   }
 
-  private Lattice() {}
-
   /// @param spacing the side of the lattice's cubes
-  static Points thin(Pool pool, double spacing, Workers workers) {
-    Tiling tiling = pool.tiling();
-    double[] values = tiling.vectors().values();
-    int axes = tiling.vectors().components();
-    List<Tile> tiles = tiling.tiles();
-    var byNode = new ConcurrentHashMap<Long, Nearest>(1 << 18);
+  Points thin(double spacing) {
+    int[] slots = nearestToNodes(spacing, 1).stream().mapToInt(Nearest::slot).sorted().toArray();
+    int[] sources = pool.tiling().sources();
+    return pool.drops().select(Arrays.stream(slots).map(slot -> sources[slot]).toArray());
+  }
+
+  /// The finest spacing in a range that leaves about so many drops, or the coarsest if none does.
+  /// No power law would tell: drops may lie on a sheet or in clumps, and the pool may run out.
+  double spacingFor(double drops, double finest, double coarsest) {
+    for (int step = 0; step < BISECTIONS; step++) {
+      double spacing = Math.sqrt(finest * coarsest);
+      if (COUNTED * nearestToNodes(spacing, COUNTED).size() > drops) {
+        finest = spacing;
+      } else {
+        coarsest = spacing;
+      }
+    }
+    return coarsest;
+  }
+
+  /// @param oneIn a power of two: only one node in so many is looked at
+  private Collection<Nearest> nearestToNodes(double spacing, int oneIn) {
+    double[] values = pool.tiling().vectors().values();
+    int axes = pool.tiling().vectors().components();
+    List<Tile> tiles = pool.tiling().tiles();
+    var byNode = new ConcurrentHashMap<Long, Nearest>((1 << 18) / oneIn);
     workers.forEach(
         tiles.size(),
         index -> {
@@ -41,12 +65,13 @@ final class Lattice {
               cornerNode = mix(cornerNode, Math.rint(at));
               middleNode = mix(middleNode, Math.floor(at));
             }
-            var found = new Nearest(slot, Math.min(corner, middle));
-            byNode.merge(corner < middle ? cornerNode : middleNode, found, Nearest::nearer);
+            long node = corner < middle ? cornerNode : middleNode;
+            if ((node >>> 56 & (oneIn - 1)) == 0) {
+              byNode.merge(node, new Nearest(slot, Math.min(corner, middle)), Nearest::nearer);
+            }
           }
         });
-    int[] slots = byNode.values().stream().mapToInt(Nearest::slot).sorted().toArray();
-    return pool.drops().select(Arrays.stream(slots).map(slot -> tiling.sources()[slot]).toArray());
+    return byNode.values();
   }
 
   /// Nodes are known by a hash alone: a collision would cost one row.

@@ -42,6 +42,14 @@ final class Supply {
     return workers.await(next.isDone() ? next : current);
   }
 
+  /// The same, after some patience if the net at hand has fewer drops than are needed.
+  Pool pool(double needed, double patienceSeconds) {
+    if (pool().drops().size() < needed) {
+      var _ = next.await(workers.deadline().fromNow(patienceSeconds));
+    }
+    return pool();
+  }
+
   private Background<Pool> fetch(double wanted, double radius) {
     int cells = (int) Math.clamp(wanted, FEWEST, MOST);
     budget = cells;

@@ -4,11 +4,8 @@ import depot.geometry.Points;
 import depot.geometry.Vectors;
 import depot.search.Deadline;
 import depot.search.Problem;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 
 /// In three and four dimensions: each stage takes its rows from a finer [Lattice], and the balls
 /// come from the [BoxOracle].
@@ -44,7 +41,13 @@ final class VolumeTactics implements Tactics {
   private static final int MOST_ROWS_IN_ALL = 600_000;
   private static final double SLOWEST_GROWTH = 1.3;
   private static final double FASTEST_GROWTH = 8;
+
+  /// The drops to choose a row from: so many are asked for, and with fewer than the least, a stage
+  /// waits for them for a part of its time.
   private static final int POOL_FOR_A_ROW = 40;
+
+  private static final int LEAST_POOL_FOR_A_ROW = 2;
+  private static final double WAITING = 0.2;
 
   /// An inspection covers at least this many regions.
   private static final int FEWEST_REGIONS = 64;
@@ -57,7 +60,6 @@ final class VolumeTactics implements Tactics {
   private final Supply supply;
   private final Workers workers;
   private final BoxOracle oracle;
-  private double spacing = COARSEST;
   private double room = FIRST_ROOM;
 
   /// Falls by stages, as the steering's steps do: a ball with no room loses rows at every step
@@ -65,10 +67,6 @@ final class VolumeTactics implements Tactics {
   private double leastRoom = 0.04;
 
   private int laidOut;
-
-  /// How the number of rows follows the spacing: drops may lie on a sheet rather than fill the
-  /// space.
-  private double dimension;
 
   private double secondsForAProof;
   private double roundSeconds;
@@ -80,7 +78,6 @@ final class VolumeTactics implements Tactics {
     this.programme = programme;
     this.supply = supply;
     this.workers = workers;
-    this.dimension = problem.space().axes();
     this.oracle = new BoxOracle(problem.space(), workers);
   }
 
@@ -95,27 +92,22 @@ final class VolumeTactics implements Tactics {
     leastRoom = Math.max(LEAST_ROOM, 0.8 * leastRoom);
     secondsForAProof = PROOF_SHARE * seconds;
     if (regions.isEmpty()) {
-      layOut(radius);
+      layOut(new Lattice(supply.pool(), workers).thin(COARSEST * radius), radius);
       return;
     }
     double most = Math.min(MOST_ROWS_IN_ALL, (double) MOST_ROWS * problem.k());
     double affordable = Math.pow(seconds / (ROUNDS * roundSeconds), 0.85);
     double growth = Math.min(Math.min(affordable, FASTEST_GROWTH), most / laidOut);
-    if (growth > SLOWEST_GROWTH && spacing > FINEST) {
-      double refinement = Math.pow(growth, 1 / dimension);
-      spacing /= refinement;
-      int fewer = laidOut;
-      layOut(radius);
-      double measured = Math.log((double) laidOut / fewer) / Math.log(refinement);
-      dimension = Math.clamp(measured, 2, problem.space().axes());
-    } else if (affordable > FASTEST_GROWTH) {
-      // Rows that were let go at one radius may be needed at another, and there is time to spare.
-      layOut(radius);
+    // With time to spare, the rows that were let go at one radius come back for another.
+    if (growth > SLOWEST_GROWTH || affordable > FASTEST_GROWTH) {
+      double wanted = Math.max(1, growth) * laidOut;
+      var lattice =
+          new Lattice(supply.pool(LEAST_POOL_FOR_A_ROW * wanted, WAITING * seconds), workers);
+      layOut(lattice.thin(lattice.spacingFor(wanted, FINEST * radius, COARSEST * radius)), radius);
     }
   }
 
-  private void layOut(double radius) {
-    Points rows = Lattice.thin(supply.pool(), spacing * radius, workers);
+  private void layOut(Points rows, double radius) {
     programme.restartEvenly(rows, radius);
     supply.request((double) POOL_FOR_A_ROW * rows.size(), radius);
     regions = oracle.regions(programme.rows(), radius);

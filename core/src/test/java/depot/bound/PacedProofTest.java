@@ -16,6 +16,7 @@ class PacedProofTest {
   private static final double RADIUS = 0.1;
   private static final double ROOM = 0.1;
 
+  private final AtomicLong readings = new AtomicLong();
   private final Points drawn =
       new Points(Space.EUCLIDEAN_3, new SplittableRandom(1).doubles(3 * 4_000).toArray());
   private final Weighted rows =
@@ -32,8 +33,7 @@ class PacedProofTest {
     double lossAtLeisure = rows.total() - prove(1, 1e6).shaved().rows().total();
     int k = (int) (rows.total() - lossAtLeisure / 2);
 
-    // The clock is read three times for each of about 2,000 regions.
-    PacedProof.Proved hurried = prove(k, 9_000);
+    PacedProof.Proved hurried = prove(k, 1.4 * readings.get());
 
     Weighted kept = hurried.shaved().rows();
     assertThat(hurried.room()).isGreaterThan(ROOM);
@@ -47,8 +47,7 @@ class PacedProofTest {
   }
 
   private PacedProof.Proved prove(int k, double clockReadings) {
-    var nanos = new AtomicLong();
-    var deadline = Deadline.after(clockReadings, () -> nanos.addAndGet(1_000_000_000));
+    var deadline = Deadline.after(clockReadings, () -> 1_000_000_000 * readings.incrementAndGet());
     var workers = new Workers(1, deadline, new SplittableRandom(3));
     return new PacedProof(new BoxOracle(drawn.space(), workers), k).shave(rows, RADIUS, ROOM);
   }

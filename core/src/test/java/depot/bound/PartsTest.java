@@ -83,7 +83,7 @@ class PartsTest {
     for (int i = 0; i < 9 * 9 * 9; i++) {
       grid.add(new double[] {i % 9, Math.floorDiv(i, 9) % 9, Math.floorDiv(i, 81)}, 0);
     }
-    Points kept = Lattice.thin(Pool.of(grid.build(), 4), 4, Efforts.tireless(1));
+    Points kept = new Lattice(Pool.of(grid.build(), 4), Efforts.tireless(1)).thin(4);
     assertThat(
             IntStream.range(0, kept.size())
                 .filter(drop ->
