@@ -1,6 +1,7 @@
 package depot.bound;
 
 import depot.geometry.Vectors;
+import depot.search.Deadline;
 import java.util.List;
 
 /// The shave of a whole volume, in instalments, at a radius that gives way when time or weight runs
@@ -41,9 +42,10 @@ record PacedProof(BoxOracle oracle, int k) {
       List<Box> part =
           regions.subList(
               (done - 1) * regions.size() / INSTALMENTS, done * regions.size() / INSTALMENTS);
+      Deadline began = oracle.workers().deadline().fromNow(0);
       Inspection found = oracle.shave(shaved, radius / (1 + room), finest(radius, room), part);
       balls = VectorList.concat(balls, found.balls());
-      seconds += (found.proofSeconds() - seconds) / Math.min(done, 4);
+      seconds += (began.secondsElapsed() - seconds) / Math.min(done, 4);
       loss += (found.risk() - loss) / Math.min(done, 4);
       int left = INSTALMENTS - done;
       double strain = strain(left * seconds, left * loss, INSTALMENTS * seconds, shaved);

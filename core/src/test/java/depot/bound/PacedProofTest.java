@@ -33,7 +33,7 @@ class PacedProofTest {
     double lossAtLeisure = rows.total() - prove(1, 1e6).shaved().rows().total();
     int k = (int) (rows.total() - lossAtLeisure / 2);
 
-    PacedProof.Proved hurried = prove(k, 1.4 * readings.get());
+    PacedProof.Proved hurried = prove(k, 1.15 * readings.get());
 
     Weighted kept = hurried.shaved().rows();
     assertThat(hurried.room()).isGreaterThan(ROOM);
@@ -41,7 +41,9 @@ class PacedProofTest {
     var certificate =
         new Certificate(
             drawn.select(kept.tiling().sources()),
-            Arrays.stream(kept.weights()).mapToLong(w -> (long) (w / Weighted.GRAIN)).toArray(),
+            Arrays.stream(kept.weights())
+                .mapToLong(w -> Math.max(1, (long) (w / Weighted.GRAIN)))
+                .toArray(),
             RADIUS / (1 + hurried.room()) * (1 - 1e-4));
     assertThat(CertificateCheck.objection(certificate, k, 1)).isEmpty();
   }
