@@ -49,8 +49,7 @@ public final class Grid {
     int axes = space.axes();
     double diagonal = 0;
     for (int axis = 0; axis < axes; axis++) {
-      int halvings = (level + axes - 1 - axis) / axes;
-      diagonal = Math.hypot(diagonal, Math.scalb(1.0, SIGN_EXPONENT + 1 - halvings));
+      diagonal = Math.hypot(diagonal, side(level, axis, axes));
     }
     return space == Space.GEO ? Math.min(diagonal, 180) * Sphere.METRES_PER_DEGREE : diagonal;
   }
@@ -62,6 +61,27 @@ public final class Grid {
       level++;
     }
     return level;
+  }
+
+  /// The middle of each point's cell, on each axis where the space allows it.
+  public static Points middles(Points points, int level) {
+    Space space = points.space();
+    double[] middles = points.coordinates().clone();
+    for (int axis = 0; axis < space.axes(); axis++) {
+      double side = side(level, axis, space.axes());
+      for (int at = axis; at < middles.length; at += space.axes()) {
+        double size = (Math.floor(Math.abs(middles[at]) / side) + 0.5) * side;
+        if (space.allows(axis, size)) {
+          middles[at] = middles[at] < 0 ? -size : size;
+        }
+      }
+    }
+    return new Points(space, middles);
+  }
+
+  private static double side(int level, int axis, int axes) {
+    int halvings = (level + axes - 1 - axis) / axes;
+    return Math.scalb(1.0, SIGN_EXPONENT + 1 - halvings);
   }
 
   private static int firstDifferingDigit(double x, double y) {

@@ -43,15 +43,29 @@ public final class Recentring {
 
   /// How far the farthest of the points is from the sites, never too little.
   public double radius(Points sites) {
+    double square = Arrays.stream(squares(sites)).max().orElse(0);
+    return space.toDistance(Math.sqrt(square) + 2 * space.embeddingError());
+  }
+
+  /// The points that some sites serve worst, in their order: `count` of them, and any that tie.
+  public Points worstServed(Points sites, int count) {
+    double[] squares = squares(sites);
+    double[] sorted = squares.clone();
+    Arrays.sort(sorted);
+    double least = sorted[Math.max(0, sorted.length - count)];
+    return points.select(
+        IntStream.range(0, squares.length).filter(point -> squares[point] >= least).toArray());
+  }
+
+  private double[] squares(Points sites) {
     int[] nearest = nearest(sites);
     Vectors centres = sites.embed();
-    double square =
-        IntStream.range(0, nearest.length)
-            .mapToDouble(point ->
-                vectors.squaredChord(point, centres.values(), centres.offset(nearest[point])))
-            .max()
-            .orElse(0);
-    return space.toDistance(Math.sqrt(square) + 2 * space.embeddingError());
+    var squares = new double[nearest.length];
+    for (int point = 0; point < squares.length; point++) {
+      squares[point] =
+          vectors.squaredChord(point, centres.values(), centres.offset(nearest[point]));
+    }
+    return squares;
   }
 
   private Points pass(Points sites, int fixed) {

@@ -48,6 +48,7 @@ final class Planning implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("nightly").factory());
   private final Tree tree;
   private final Archive archive;
+  private final Clerk clerk;
   private final Requests requests;
   private @Nullable Desk desk;
 
@@ -64,11 +65,11 @@ final class Planning implements AutoCloseable {
     surveyors = surveyors(runtime.availableProcessors());
     tree = new Tree(topology, wire, suspects, partitions, surveyors, Tree.FAN_IN, System::nanoTime);
     archive = new Archive(topology, wire, catalog, suspects, directory, archiveLimitBytes);
+    clerk = new Clerk(tree, archive, InstantSource.system());
     requests =
         new Requests(topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
     if (topology.self().has(Role.PLANNER)) {
       var capacity = new Capacity(runtime.availableProcessors(), runtime.maxMemory());
-      var clerk = new Clerk(tree, archive, InstantSource.system());
       desk = new Desk(topology.self().id(), capacity, clerk, System::nanoTime);
       desk.serve(wire);
     }
@@ -79,6 +80,10 @@ final class Planning implements AutoCloseable {
 
   Drops drops() {
     return tree.drops();
+  }
+
+  Clerk clerk() {
+    return clerk;
   }
 
   void addTo(Router router) {

@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import depot.cluster.planning.Clerk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +39,13 @@ final class WarmUp implements AutoCloseable {
 
   private final Topology topology;
   private final LongSupplier dropsHeld;
-  private final Supplier<Drops> cluster;
+  private final Clerk clerk;
   private final Thread thread;
 
-  WarmUp(Topology topology, LongSupplier dropsHeld, Supplier<Drops> cluster) {
+  WarmUp(Topology topology, LongSupplier dropsHeld, Clerk clerk) {
     this.topology = topology;
     this.dropsHeld = dropsHeld;
-    this.cluster = cluster;
+    this.clerk = clerk;
     this.thread = Thread.ofPlatform().daemon().name("warm-up").start(this::run);
   }
 
@@ -60,10 +60,14 @@ final class WarmUp implements AutoCloseable {
       if (!planner || Runtime.getRuntime().availableProcessors() < AMPLE_CORES) {
         awaitDrops();
       }
-      rehearse(planner ? SEARCH_SECONDS : 0);
+      var drops = new Rehearsal(topology.map().space());
+      rehearse(drops, SITES, 0);
+      rehearse(drops, SITES, planner ? SEARCH_SECONDS : 0);
       awaitDrops();
       if (isFirstPlanner()) {
-        runDry();
+        present(clerk.runDry(USUAL_SITES, Deadline.after(0, System::nanoTime)));
+        rehearse(drops, USUAL_SITES, 0);
+        rehearse(drops, USUAL_SITES, 0);
       }
       log.info("Warmed up");
     } catch (InterruptedException _) {
@@ -86,23 +90,18 @@ final class WarmUp implements AutoCloseable {
   }
 
   /// Plans for made-up drops, in this process.
-  private void rehearse(double lastSeconds) throws ArchiveUnavailableException {
-    var drops = new Rehearsal(topology.map().space());
-    for (double seconds : new double[] {0, 0, lastSeconds}) {
-      Question question = Question.of(SITES, seconds).withThreads(THREADS);
-      if (answer(drops, question) instanceof Outcome.Issued(Plan plan)) {
-        Desk.rehearse(question, Archive.rehearse(plan));
-      }
+  private static void rehearse(Rehearsal drops, int sites, double seconds)
+      throws ArchiveUnavailableException {
+    Question question = Question.of(sites, seconds).withThreads(THREADS);
+    present(
+        new Planner(drops, Publisher.ALONE, InstantSource.system(), 0)
+            .answer(question, Deadline.after(seconds, System::nanoTime), null, _ -> {}));
+  }
+
+  /// Takes a plan through every format on its way to a client.
+  private static void present(Outcome outcome) throws ArchiveUnavailableException {
+    if (outcome instanceof Outcome.Issued(Plan plan)) {
+      Desk.rehearse(plan.question(), Archive.rehearse(plan));
     }
-  }
-
-  /// Plans for the real drops, which takes every node through its part. Nothing is published.
-  private void runDry() {
-    answer(cluster.get(), Question.of(USUAL_SITES, 0));
-  }
-
-  private static Outcome answer(Drops drops, Question question) {
-    return new Planner(drops, Publisher.ALONE, InstantSource.system(), 0)
-        .answer(question, Deadline.after(question.seconds(), System::nanoTime), null, _ -> {});
   }
 }

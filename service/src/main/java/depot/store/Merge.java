@@ -3,6 +3,7 @@ package depot.store;
 import depot.index.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,8 @@ import java.util.function.LongSupplier;
 record Merge(List<Run> inputs) {
   /// Smaller runs count as this large, so that crumbs do not form tiers of their own.
   private static final long LEAST_WEIGHT_BYTES = 16 << 10;
+
+  private static final int FEW_PART = 8;
 
   /// Size-tiered: starts at the oldest run that the newer ones together outweigh `ratio` times.
   /// When there is none, sizes fall geometrically, so the runs are logarithmic in number.
@@ -30,6 +33,23 @@ record Merge(List<Run> inputs) {
     return first == live.size()
         ? Optional.empty()
         : Optional.of(new Merge(live.subList(first, live.size())));
+  }
+
+  /// Leaves out the few newest runs if a pinned version comes before them. With them, the pin would
+  /// keep all the inputs on disk beside the result: after a backfill, every drop twice.
+  Merge sparing(Collection<Long> pins) {
+    long allBytes = Runs.sizeBytes(inputs);
+    long newerBytes = 0;
+    int kept = inputs.size();
+    for (int run = inputs.size() - 1; run >= 2; run--) {
+      newerBytes += inputs.get(run).sizeBytes();
+      Span span = inputs.get(run).span();
+      if (newerBytes <= allBytes / FEW_PART
+          && pins.stream().anyMatch(pin -> pin >= span.from() && pin < span.to())) {
+        kept = run;
+      }
+    }
+    return new Merge(inputs.subList(0, kept));
   }
 
   Run writeInto(Path directory, BooleanSupplier abandoned) throws IOException {

@@ -3,8 +3,11 @@ package depot.plan.cut;
 import depot.plan.Coverage;
 import depot.plan.survey.NetSurvey;
 import depot.summary.Net;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.TreeMap;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
@@ -24,7 +27,13 @@ public final class NetMemory {
     }
   }
 
+  /// With fewer drops than this in a cell, more drops would still occupy many more cells.
+  private static final int DROPS_THAT_FILL_A_CELL = 8;
+
   private final NavigableMap<Integer, Known> byLevel = new TreeMap<>();
+
+  /// For each level whose cells the last outgrown net had filled, how many they were.
+  private int[] outgrownCells = {};
 
   /// The nets whose drops are all in a cut, and are most of it.
   NavigableMap<Integer, Known> within(Cut cut) {
@@ -39,7 +48,15 @@ public final class NetMemory {
   }
 
   private synchronized NavigableMap<Integer, Known> notAheadOf(Coverage cut) {
-    byLevel.values().removeIf(known -> MOST_GROWTH * known.coverage().drops() < cut.drops());
+    for (Known known : List.copyOf(byLevel.values())) {
+      if (MOST_GROWTH * known.coverage().drops() < cut.drops()) {
+        byLevel.remove(known.net().level());
+        outgrownCells =
+            Arrays.stream(known.cellsByLevel(), 0, known.net().level() + 1)
+                .takeWhile(cells -> cells <= known.coverage().drops() / DROPS_THAT_FILL_A_CELL)
+                .toArray();
+      }
+    }
     var usable = new TreeMap<>(byLevel);
     usable.values().removeIf(known -> !cut.isNotBehind(known.coverage()));
     return usable;
@@ -47,6 +64,14 @@ public final class NetMemory {
 
   private synchronized void forget(List<Known> lost) {
     byLevel.values().removeAll(lost);
+  }
+
+  /// The finest level at which an outgrown net left a third of a budget for cells that have been
+  /// occupied since. More drops seldom change the scale, so this spares the trips that find it.
+  synchronized OptionalInt likelyLevel(int budget) {
+    return IntStream.range(0, outgrownCells.length)
+        .filter(level -> outgrownCells[level] > 1 && outgrownCells[level] <= budget - budget / 3)
+        .max();
   }
 
   synchronized void keep(Known known) {

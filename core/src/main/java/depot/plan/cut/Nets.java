@@ -104,7 +104,7 @@ public final class Nets implements Sampler {
     deepening.lock();
     try {
       if (known.isEmpty()) {
-        fetch(Grid.FINEST, FIRST_CELLS, Points.of(space), 0);
+        fetchFirst(wanted, Math.min(budget, SLICE_CELLS));
       }
       // Growth can stall and then resume, so the longest stride starts short and doubles.
       for (int stride = 12; levelsToGo(wanted, budget) > 0; stride *= 2) {
@@ -119,6 +119,14 @@ public final class Nets implements Sampler {
     } finally {
       deepening.unlock();
     }
+  }
+
+  private void fetchFirst(int wanted, int budget) {
+    memory
+        .likelyLevel(budget)
+        .ifPresentOrElse(
+            level -> fetch(Math.min(level, wanted), budget, Points.of(space), 0),
+            () -> fetch(Grid.FINEST, FIRST_CELLS, Points.of(space), 0));
   }
 
   /// Returns the level that fitted.

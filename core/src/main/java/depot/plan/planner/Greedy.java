@@ -8,12 +8,18 @@ import depot.geometry.Rounding;
 import depot.search.Problem;
 import depot.search.Siting;
 import depot.solver.FarthestFirst;
+import depot.solver.Recentring;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /// What farthest-first gives on some drops: sites that, with the fixed depots, cover them within
 /// twice the certificate's bound, or three times among candidates. See docs/guarantees.md.
 record Greedy(Points sites, Certificate certificate) {
+  private static final int SITES_FOR_EACH_HELD_BACK = 10;
+
+  /// Sites that were held back go to the worst served of this part of the drops.
+  private static final int RIM_PART = 4;
+
   static Greedy on(Points drops, Problem problem) {
     Points picks = FarthestFirst.traverse(drops, problem.fixed(), problem.k() + 1, 0);
     Points first = Draft.firstOf(picks, problem.k());
@@ -25,6 +31,27 @@ record Greedy(Points sites, Certificate certificate) {
     return new Greedy(
         candidatesFor(first, among),
         remote.lowerBound() > witnesses.lowerBound() ? remote : witnesses);
+  }
+
+  /// Better sites for the same drops. Recentring shrinks most sites' reach by far more than the
+  /// worst one's, so the last picks are held back until it has shown where they are needed. Where
+  /// every pick has a cluster to itself that goes badly wrong, and they all stay.
+  Points recentred(Points drops, Problem problem) {
+    var recentring = new Recentring(drops, problem.siting());
+    int heldBack = sites.size() / SITES_FOR_EACH_HELD_BACK;
+    if (heldBack > 0 && !(problem.siting() instanceof Siting.Among)) {
+      Points early =
+          recentring.improve(problem.fixed(), Draft.firstOf(sites, sites.size() - heldBack));
+      Points taken = problem.network(early);
+      Points rim = recentring.worstServed(taken, drops.size() / RIM_PART + heldBack);
+      Points all = early.concat(FarthestFirst.traverse(rim, taken, heldBack, 0));
+      all = recentring.improve(problem.fixed(), all);
+      if (all.size() == sites.size()
+          && recentring.radius(problem.network(all)) < 2 * certificate.lowerBound()) {
+        return all;
+      }
+    }
+    return recentring.improve(problem.fixed(), sites);
   }
 
   /// The nearest candidate to each drop; one that is nearest to several is taken once.

@@ -12,6 +12,7 @@ import depot.search.Auditor.Findings;
 import depot.search.Deadline;
 import depot.search.Effort;
 import depot.search.Problem;
+import depot.search.Sampler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +133,12 @@ final class Inquiry implements Approach {
   }
 
   private Draft draftOn(Cut cut) {
-    if (draft == null) {
+    if (draft == null && question.seconds() == 0) {
+      Sampler.Sample net = Draft.firstNet(problem, nets(cut).asRemembered());
+      stopwatch.charge("summarise");
+      draft = Draft.solveUnsearched(problem, net, cut);
+      stopwatch.charge("solve");
+    } else if (draft == null) {
       Points net = Draft.coarseNet(problem, nets(cut));
       stopwatch.charge("summarise");
       draft = Draft.solve(problem, net, cut);

@@ -6,7 +6,9 @@ import depot.cluster.tree.Tree;
 import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Progress;
+import depot.plan.Publisher;
 import depot.plan.Question;
+import depot.search.Siting;
 import depot.plan.cut.NetMemory;
 import depot.plan.planner.Planner;
 import depot.search.Deadline;
@@ -21,6 +23,11 @@ import org.slf4j.LoggerFactory;
 public final class Clerk implements Desk.Work {
   private static final Logger log = LoggerFactory.getLogger(Clerk.class);
 
+  /// An ε that any first draft keeps.
+  private static final double NO_REPAIRS = 100;
+
+  private static final long DRY_HEAP_BYTES = 128 << 20;
+
   private final NetMemory nets = new NetMemory();
   private final Tree tree;
   private final Archive archive;
@@ -30,6 +37,16 @@ public final class Clerk implements Desk.Work {
     this.tree = tree;
     this.archive = archive;
     this.calendar = calendar;
+  }
+
+  /// Makes a first plan for the real drops and takes a turn, but publishes nothing. That leads every
+  /// node through its part, and leaves the scale of the drops in memory.
+  public Outcome runDry(int k, Deadline now) {
+    archive.publisherFor("dry-run").awaitTurn(now.fromNow(1)).ifPresent(Publisher.Turn::close);
+    var question =
+        new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
+    return new Planner(tree.drops(), Publisher.ALONE, nets, DRY_HEAP_BYTES, calendar, 0)
+        .answer(question, now, null, _ -> {});
   }
 
   @Override
