@@ -22,15 +22,22 @@ public final class Grid {
 
   /// The coarsest level at which two points lie in different cells.
   public static int splitLevel(double[] a, int offsetA, double[] b, int offsetB, int axes) {
-    int level = NEVER;
-    for (int axis = 0; axis < axes; axis++) {
-      double x = a[offsetA + axis];
-      double y = b[offsetB + axis];
-      if (x != y) {
-        level = Math.min(level, (SIGN_EXPONENT - firstDifferingDigit(x, y)) * axes + axis + 1);
+    // Unrolled, as this is the inner loop of every sort and merge.
+    int level =
+        Math.min(
+            splitLevel(a[offsetA], b[offsetB], 0, axes),
+            splitLevel(a[offsetA + 1], b[offsetB + 1], 1, axes));
+    if (axes > 2) {
+      level = Math.min(level, splitLevel(a[offsetA + 2], b[offsetB + 2], 2, axes));
+      if (axes > 3) {
+        level = Math.min(level, splitLevel(a[offsetA + 3], b[offsetB + 3], 3, axes));
       }
     }
-    return level;
+    return Math.min(level, NEVER);
+  }
+
+  private static int splitLevel(double x, double y, int axis, int axes) {
+    return x == y ? NEVER : (SIGN_EXPONENT - firstDifferingDigit(x, y)) * axes + axis + 1;
   }
 
   /// Compares two points in Z-order.

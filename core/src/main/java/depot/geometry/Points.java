@@ -17,6 +17,18 @@ public record Points(Space space, double[] coordinates) {
     return new Points(space, coordinates);
   }
 
+  /// Copies one point, in a fraction of the time that a loop or an array copy takes to start.
+  public static void copy(double[] source, int from, double[] target, int to, int axes) {
+    target[to] = source[from];
+    target[to + 1] = source[from + 1];
+    if (axes > 2) {
+      target[to + 2] = source[from + 2];
+      if (axes > 3) {
+        target[to + 3] = source[from + 3];
+      }
+    }
+  }
+
   public int size() {
     return coordinates.length / space.axes();
   }
@@ -108,9 +120,8 @@ public record Points(Space space, double[] coordinates) {
 
     public Builder add(double[] source, int offset) {
       reserve(space.axes());
-      for (int axis = 0; axis < space.axes(); axis++) {
-        coordinates[length++] = source[offset + axis];
-      }
+      copy(source, offset, coordinates, length, space.axes());
+      length += space.axes();
       return this;
     }
 

@@ -38,42 +38,12 @@ public final class Leaf {
     return counts[place];
   }
 
-  /// One bit for each axis on which the first `places` are all decimal.
-  int decimalAxes(int places) {
-    int decimal = (1 << axes) - 1;
-    for (int place = 0; place < places; place++) {
-      for (int axis = 0; axis < axes; axis++) {
-        double value = coordinates[place * axes + axis];
-        if (Math.abs(value) > 1e8 || value(code(value, true), true) != value) {
-          decimal &= ~(1 << axis);
-        }
-      }
-    }
-    return decimal;
-  }
-
   static int packedBytes(Node leaf) {
     int bitsEach = countWidth(leaf);
     for (int axis = 0; axis < leaf.axes(); axis++) {
       bitsEach += width(leaf, axis);
     }
     return Math.ceilDiv(bitsEach * leaf.places(), Byte.SIZE);
-  }
-
-  void pack(Node leaf) {
-    int bit = 0;
-    for (int axis = 0; axis < axes; axis++) {
-      boolean decimal = isDecimal(leaf, axis);
-      long base = code(leaf.low(axis), decimal);
-      int width = width(leaf, axis);
-      for (int place = 0; place < leaf.places(); place++, bit += width) {
-        put(bit, code(coordinates[place * axes + axis], decimal) - base);
-      }
-    }
-    int width = countWidth(leaf);
-    for (int place = 0; place < leaf.places(); place++, bit += width) {
-      put(bit, counts[place] - 1);
-    }
   }
 
   /// Unpacks the first `places` only.
@@ -96,14 +66,6 @@ public final class Leaf {
     }
   }
 
-  /// Keeps the bits before `bit` and clears some after the value, so values must go in order.
-  private void put(int bit, long value) {
-    int at = bit >>> 3;
-    int shift = bit & 7;
-    Format.LONG.set(bytes, at, (bytes[at] & ((1 << shift) - 1)) | value << shift);
-    bytes[at + Long.BYTES] = (byte) (value >>> 1 >>> (63 - shift));
-  }
-
   private long get(int bit, int width) {
     int at = bit >>> 3;
     int shift = bit & 7;
@@ -114,27 +76,27 @@ public final class Leaf {
     return width == Long.SIZE ? value : value & ((1L << width) - 1);
   }
 
-  private static boolean isDecimal(Node leaf, int axis) {
+  static boolean isDecimal(Node leaf, int axis) {
     return (leaf.decimalAxes() >> axis & 1) == 1;
   }
 
-  private static int width(Node leaf, int axis) {
+  static int width(Node leaf, int axis) {
     boolean decimal = isDecimal(leaf, axis);
     return Long.SIZE
         - Long.numberOfLeadingZeros(code(leaf.high(axis), decimal) - code(leaf.low(axis), decimal));
   }
 
-  private static int countWidth(Node leaf) {
+  static int countWidth(Node leaf) {
     return Long.SIZE - Long.numberOfLeadingZeros(leaf.drops() - leaf.places());
   }
 
-  private static long code(double value, boolean decimal) {
+  static long code(double value, boolean decimal) {
     return decimal
         ? (long) Math.rint(value * DECIMAL_UNITS)
         : ordered(Double.doubleToRawLongBits(value));
   }
 
-  private static double value(long code, boolean decimal) {
+  static double value(long code, boolean decimal) {
     return decimal ? code / DECIMAL_UNITS : Double.longBitsToDouble(ordered(code));
   }
 

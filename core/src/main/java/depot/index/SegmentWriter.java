@@ -1,6 +1,7 @@
 package depot.index;
 
 import depot.geometry.Grid;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.ArrayDeque;
 
@@ -15,6 +16,7 @@ final class SegmentWriter {
   private final Segment.Sink sink;
   private final byte[] record;
   private final Leaf waiting;
+  private final LeafPacker packer;
   private final int[] splitBefore = new int[Leaf.CAPACITY + 1];
   private final ArrayDeque<Subtree> path = new ArrayDeque<>();
   private long written;
@@ -25,6 +27,7 @@ final class SegmentWriter {
     this.sink = sink;
     this.record = new byte[Format.recordBytes(axes)];
     this.waiting = new Leaf(axes);
+    this.packer = new LeafPacker(space, waiting);
   }
 
   void add(double[] coordinates, int offset, long count) {
@@ -40,13 +43,7 @@ final class SegmentWriter {
       waiting.counts[waiting.size - 1] += count;
       return;
     }
-    for (int axis = 0; axis < axes; axis++) {
-      double value = coordinates[offset + axis];
-      if (!space.allows(axis, value)) {
-        throw new IllegalArgumentException(space.objection(axis, value).orElseThrow());
-      }
-      waiting.coordinates[waiting.size * axes + axis] = value + 0.0;
-    }
+    Points.copy(coordinates, offset, waiting.coordinates, waiting.size * axes, axes);
     waiting.counts[waiting.size] = count;
     splitBefore[waiting.size++] = split;
     if (waiting.size > Leaf.CAPACITY) {
@@ -65,8 +62,7 @@ final class SegmentWriter {
   private void writeLeaf() {
     joinFinerThan(splitBefore[0]);
     int places = largestCellThatFits();
-    Node shape = describe(places);
-    waiting.pack(shape);
+    Node shape = packer.pack(places);
     int length = Leaf.packedBytes(shape);
     sink.append(waiting.bytes, length);
     long checksum = Format.checksum(waiting.bytes, 0, length);
@@ -98,33 +94,6 @@ final class SegmentWriter {
       coarsest = splitBefore[place] < splitBefore[coarsest] ? place : coarsest;
     }
     return waiting.size > Leaf.CAPACITY ? coarsest : waiting.size;
-  }
-
-  private Node describe(int places) {
-    var box = new double[2 * axes];
-    for (int axis = 0; axis < axes; axis++) {
-      double low = waiting.coordinates[axis];
-      double high = low;
-      for (int place = 1; place < places; place++) {
-        low = Math.min(low, waiting.coordinates[place * axes + axis]);
-        high = Math.max(high, waiting.coordinates[place * axes + axis]);
-      }
-      box[axis] = low;
-      box[axes + axis] = high;
-    }
-    long drops = 0;
-    for (int place = 0; place < places; place++) {
-      drops += waiting.counts[place];
-    }
-    return new Node(
-        0,
-        0,
-        Grid.splitLevel(box, 0, box, axes, axes),
-        places,
-        waiting.decimalAxes(places),
-        drops,
-        0,
-        box);
   }
 
   private void joinFinerThan(int level) {

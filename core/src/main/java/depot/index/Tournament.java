@@ -1,6 +1,7 @@
 package depot.index;
 
 import depot.geometry.Grid;
+import depot.geometry.Points;
 import java.util.List;
 
 /// Merges cursors in Z-order: a tree of losers with offset-value coding.
@@ -51,9 +52,7 @@ final class Tournament {
   void advance() {
     int cursor = winner & CURSOR_MASK;
     Places places = cursors[cursor];
-    for (int axis = 0; axis < axes; axis++) {
-      passed[axis] = places.coordinates()[places.offset() + axis];
-    }
+    Points.copy(places.coordinates(), places.offset(), passed, 0, axes);
     int level =
         places.next()
             ? Grid.splitLevel(passed, 0, places.coordinates(), places.offset(), axes)

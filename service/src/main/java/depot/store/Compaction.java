@@ -38,7 +38,9 @@ final class Compaction {
     }
     contents.dropCostlyPins(clock.millis());
     double ratio = isQuiet() ? QUIET_RATIO : tuning.busyMergeRatio();
-    Optional<Merge> merge = Merge.choose(contents.runs.live(), ratio, roomBytes).map(chosen -> chosen.sparing(contents.pins.usedAtMillis().keySet()));
+    Optional<Merge> merge =
+        Merge.choose(contents.runs.live(), ratio, roomBytes)
+            .map(chosen -> chosen.sparing(contents.pins.usedAtMillis().keySet()));
     merge.ifPresent(chosen -> chosen.inputs().forEach(Run::hold));
     underWay = merge.isPresent();
     return merge;

@@ -173,6 +173,23 @@ class PartitionStoreTest {
   }
 
   @Test
+  void aPlanAfterABackfillDoesNotDoubleTheDisk() throws IOException {
+    try (var rig = new StoreRig(Space.GEO, TINY)) {
+      for (int batch = 0; batch < 20; batch++) {
+        rig.add(rig.draw(random, 50));
+      }
+      long pinned = rig.store.pin().version();
+      rig.add(rig.draw(random, 50));
+
+      rig.compactFully();
+
+      assertThat(rig.store.statistics().runs()).isEqualTo(2);
+      assertThat(rig.store.statistics().retainedBytes()).isZero();
+      assertThat(rig.read(pinned)).contains(rig.expected(pinned));
+    }
+  }
+
+  @Test
   void aMergeWaitsForRoom() throws IOException {
     try (var rig = new StoreRig(Space.GEO, TINY)) {
       for (int batch = 0; batch < 5; batch++) {

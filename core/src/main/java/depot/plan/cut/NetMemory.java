@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
 /// fetches only what is new. They are hints: losing them costs time alone.

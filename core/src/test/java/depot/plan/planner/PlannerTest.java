@@ -45,6 +45,23 @@ class PlannerTest {
     assertThat(plan.radius()).isBetween(optimum, 2.01 * plan.lowerBound());
   }
 
+  /// Farthest-first alone ends a little above twice its own bound.
+  @Test
+  void aFirstPlanIsBetterThanFarthestFirst() {
+    var courier = Workload.named("courier", 500_000, 1, 1).partition(0);
+    var question = question(300, 0, 100, Siting.ANYWHERE, false);
+
+    assertThat(issued(ask(drops(List.of(courier)), question)).factor()).isLessThan(1.95);
+  }
+
+  @Test
+  void noSiteIsHeldBackFromAClusterOfItsOwn() {
+    var planted = Workload.named("planted-2d", 100_000, 1, 1).partition(0);
+    var question = question(2_000, 0, 100, Siting.ANYWHERE, false);
+
+    assertThat(issued(ask(drops(List.of(planted)), question)).factor()).isLessThan(1.5);
+  }
+
   @Property(seed = "2", tries = 300)
   void awkwardDropsGetAnExactRadiusWithinTheFactor(@ForAll long seed) {
     var random = new SplittableRandom(seed);

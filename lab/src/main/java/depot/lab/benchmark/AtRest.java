@@ -23,7 +23,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class AtRest implements Callable<Integer> {
-  private static final int REPLICAS = 3;
   private static final Duration WATCH = Duration.ofSeconds(10);
 
   @Mixin private Setting setting = new Setting(100_000_000, 16, 96, 463);
@@ -36,12 +35,12 @@ public final class AtRest implements Callable<Integer> {
     try (var bench = new Bench(setting, setting.seed)) {
       print("%s", setting);
       print("drops ingested a second: %.0f", bench.ingest());
-      print("disk bytes a drop on each replica, at once: %.2f", bytesEach(bench));
+      print("disk bytes a drop on each replica, at once: %.2f", bench.diskBytesADrop());
       Thread.sleep(Duration.ofSeconds(restSeconds));
       Duration before = processorTime(bench);
       Thread.sleep(WATCH);
       double cores = processorTime(bench).minus(before).toNanos() / (double) WATCH.toNanos();
-      print("disk bytes a drop on each replica, at rest: %.2f", bytesEach(bench));
+      print("disk bytes a drop on each replica, at rest: %.2f", bench.diskBytesADrop());
       print("share of a core for each node: %.1f%%", 100 * cores / setting.nodes);
       print(
           "MiB resident in each node, files apart: %.0f", residentMebibytes(bench) / setting.nodes);
@@ -54,10 +53,6 @@ public final class AtRest implements Callable<Integer> {
       print("every plan verified");
     }
     return 0;
-  }
-
-  private double bytesEach(Bench bench) throws IOException, InterruptedException {
-    return (double) bench.diskBytes() / REPLICAS / setting.drops;
   }
 
   private static Duration processorTime(Bench bench) throws IOException {

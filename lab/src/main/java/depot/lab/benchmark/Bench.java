@@ -41,6 +41,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// A fresh cluster of the shipped program with new data, used only as its users could.
 final class Bench implements AutoCloseable {
+  private static final int REPLICAS = 3;
   private static final Duration LATEST_PLAN = Duration.ofMinutes(10);
 
   /// @param seconds from the request to the last byte of the answer
@@ -169,15 +170,15 @@ final class Bench implements AutoCloseable {
     return Processes.running(Roster.read(directory)).values();
   }
 
-  /// Of the nodes' directories, with a file of several names counted once.
-  long diskBytes() throws IOException, InterruptedException {
+  /// On each replica: all of the nodes' directories, with a file of several names counted once.
+  double diskBytesADrop() throws IOException, InterruptedException {
     var command = new ArrayList<>(List.of("du", "-skc"));
     roster.nodes().forEach(node -> command.add(node.dir()));
     Process du = new ProcessBuilder(command).redirectError(Redirect.DISCARD).start();
     try (var lines = du.inputReader()) {
       String total = lines.lines().toList().getLast();
       du.waitFor();
-      return 1_024 * Long.parseLong(total.split("\t", -1)[0]);
+      return 1_024.0 * Long.parseLong(total.split("\t", -1)[0]) / REPLICAS / setting.drops;
     }
   }
 

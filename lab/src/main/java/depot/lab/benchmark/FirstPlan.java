@@ -8,100 +8,114 @@ import depot.plan.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
-/// `lab/run first-plan`: whether the wait and the bytes depend on the number of drops.
+/// `lab/run first-plan`: whether the wait and the bytes depend on the number of drops. Its last
+/// line is a row for `docs/performance/runs.csv`.
 @Command(
     name = "first-plan",
     description = {
       "Times first plans: straight after a backfill, again, after one more day of drops,",
-      "and after every node was killed. Also counts their bytes, and those of timed plans."
+      "and after every node was killed. Also counts bytes, and unless --seconds is 0, searches."
     },
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false)
 public final class FirstPlan implements Callable<Integer> {
-  private static final int AGAIN = 3;
-
-  /// @param again the median
-  private record Waits(double cold, double again) {}
+  private static final String COLUMNS =
+      "workload,axes,drops,partitions,nodes,seed,drops_a_second,first_seconds,first_radius,"
+          + "first_factor,again_seconds,searched_factor,restarted_seconds,disk_bytes_a_drop";
 
   @Mixin private Setting setting = new Setting(100_000_000, 16, 96, 463);
 
-  @Option(names = "--then", description = "Repeats it all on this many drops, and compares.")
-  private long laterDrops;
+  private final List<Timed> unverified = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Waits first = measure();
-    if (laterDrops > 0) {
-      setting.drops = laterDrops;
-      Waits later = measure();
-      print(
-          "the later waits over the earlier: %.2f cold, %.2f again",
-          later.cold / first.cold, later.again / first.again);
+    try (var bench = new Bench(setting, setting.seed)) {
+      print("%s", setting);
+      double dropsPerSecond = bench.ingest();
+      try (LiveTraffic traffic = bench.startTraffic()) {
+        Timed cold = take("straight after the backfill", bench.plan(0));
+        // The very same sites would let nodes recall their tallies.
+        setting.k++;
+        Timed again = take("again", bench.plan(0));
+        setting.k--;
+        OptionalDouble factor = compareBytes(bench, cold);
+        verify(bench, traffic);
+        double diskBytes = bench.diskBytesADrop();
+        print("seconds to restart every node: %.1f", bench.restart());
+        Timed restarted = take("after the restart", bench.plan(0));
+        verify(bench, traffic);
+        print("every plan verified%n%s", COLUMNS);
+        print(
+            "%s,%d,%d,%d,%d,%d,%.0f,%.3f,%.6g,%.4f,%.3f,%s,%.3f,%.2f",
+            setting.workload,
+            cold.plan().space().axes(),
+            setting.drops,
+            setting.partitions,
+            setting.nodes,
+            setting.seed,
+            dropsPerSecond,
+            cold.seconds(),
+            cold.plan().radius(),
+            cold.plan().factor(),
+            again.seconds(),
+            factor.isEmpty() ? "" : Math.ceil(1e4 * factor.getAsDouble()) / 1e4,
+            restarted.seconds(),
+            diskBytes);
+      }
     }
     return 0;
   }
 
-  private Waits measure() throws IOException, InterruptedException {
-    try (var bench = new Bench(setting, setting.seed)) {
-      print("%s", setting);
-      print("drops ingested a second: %.0f", bench.ingest());
-      try (LiveTraffic traffic = bench.startTraffic()) {
-        var plans = new ArrayList<Timed>();
-        Timed cold = take(plans, "straight after the backfill", bench.plan(0));
-        var again = new ArrayList<Double>();
-        for (int plan = 0; plan < AGAIN; plan++) {
-          // The very same sites would let nodes recall their tallies.
-          setting.k++;
-          again.add(take(plans, "again", bench.plan(0)).seconds());
-        }
-        setting.k -= AGAIN;
-        compareBytes(bench, plans, cold);
-        traffic.finish();
-        print("seconds to restart every node: %.1f", bench.restart());
-        take(plans, "after the restart", bench.plan(0));
-        for (Timed timed : plans) {
-          bench.verify(timed.plan(), traffic);
-        }
-        print("all %d plans verified", plans.size());
-        return new Waits(cold.seconds(), again.stream().sorted().toList().get(AGAIN / 2));
-      }
-    }
-  }
-
-  private void compareBytes(Bench bench, List<Timed> plans, Timed cold) throws IOException {
-    Timed timed = take(plans, "with time to search", bench.plan(setting.seconds));
+  /// Returns the factor of the first search, if there is time for one.
+  private OptionalDouble compareBytes(Bench bench, Timed cold) throws IOException {
+    List<Timed> search = search(bench);
     bench.ingestOneMoreDay();
-    Timed nextDay = take(plans, "after one more day", bench.plan(0));
-    Timed timedNextDay = take(plans, "and with time to search", bench.plan(setting.seconds));
+    List<Timed> nextDay = List.of(take("after one more day", bench.plan(0)));
+    List<Timed> nextSearch = search(bench);
     double rawBytes = (double) setting.drops * cold.plan().space().axes() * Double.BYTES;
+    double coldBytes = bytes(List.of(cold), "");
     print(
-        "a cold plan's bytes: %.4f%% of the raw drops; with its search %.4f%%",
-        100 * bytes(cold, "") / rawBytes, 100 * (bytes(cold, "") + bytes(timed, "")) / rawBytes);
-    double coldSummary = bytes(cold, "summarise");
+        "a cold plan's bytes: %.4f%% of the raw drops; with any search %.4f%%",
+        100 * coldBytes / rawBytes, 100 * (coldBytes + bytes(search, "")) / rawBytes);
+    double coldSummary = bytes(List.of(cold), "summarise");
     print(
-        "summary bytes after a day: %.1f%% of a cold plan's; with their searches %.1f%%",
+        "summary bytes after a day: %.1f%% of a cold plan's; with any searches %.1f%%",
         100 * bytes(nextDay, "summarise") / coldSummary,
         100
-            * (bytes(nextDay, "summarise") + bytes(timedNextDay, "summarise"))
-            / (coldSummary + bytes(timed, "summarise")));
+            * (bytes(nextDay, "summarise") + bytes(nextSearch, "summarise"))
+            / (coldSummary + bytes(search, "summarise")));
+    return search.stream().mapToDouble(timed -> timed.plan().factor()).findAny();
   }
 
-  private static Timed take(List<Timed> plans, String when, Timed timed) {
+  private List<Timed> search(Bench bench) throws IOException {
+    return setting.seconds == 0
+        ? List.of()
+        : List.of(take("with time to search", bench.plan(setting.seconds)));
+  }
+
+  private Timed take(String when, Timed timed) {
     print("%s:", when);
     describe(timed);
-    plans.add(timed);
+    unverified.add(timed);
     return timed;
   }
 
+  private void verify(Bench bench, LiveTraffic traffic) throws IOException, InterruptedException {
+    while (!unverified.isEmpty()) {
+      bench.verify(unverified.removeFirst().plan(), traffic);
+    }
+  }
+
   /// Of the steps whose names start so.
-  private static double bytes(Timed timed, String steps) {
-    return timed.plan().steps().stream()
+  private static double bytes(List<Timed> plans, String steps) {
+    return plans.stream()
+        .flatMap(timed -> timed.plan().steps().stream())
         .filter(step -> step.name().startsWith(steps))
         .mapToDouble(Plan.Step::bytesMoved)
         .sum();

@@ -8,10 +8,10 @@ import depot.plan.Plan;
 import depot.plan.Progress;
 import depot.plan.Publisher;
 import depot.plan.Question;
-import depot.search.Siting;
 import depot.plan.cut.NetMemory;
 import depot.plan.planner.Planner;
 import depot.search.Deadline;
+import depot.search.Siting;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,12 +39,11 @@ public final class Clerk implements Desk.Work {
     this.calendar = calendar;
   }
 
-  /// Makes a first plan for the real drops and takes a turn, but publishes nothing. That leads every
-  /// node through its part, and leaves the scale of the drops in memory.
+  /// Makes a first plan for the real drops and takes a turn, but publishes nothing. That leads
+  /// every node through its part, and leaves the scale of the drops in memory.
   public Outcome runDry(int k, Deadline now) {
     archive.publisherFor("dry-run").awaitTurn(now.fromNow(1)).ifPresent(Publisher.Turn::close);
-    var question =
-        new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
+    var question = new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
     return new Planner(tree.drops(), Publisher.ALONE, nets, DRY_HEAP_BYTES, calendar, 0)
         .answer(question, now, null, _ -> {});
   }

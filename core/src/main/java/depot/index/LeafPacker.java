@@ -1,0 +1,114 @@
+package depot.index;
+
+import depot.geometry.Grid;
+import depot.geometry.Space;
+
+/// Packs the first places of a [Leaf] into its bytes. Every drop passes here on each replica and in
+/// each merge, so a coordinate is turned into its code once, and all else is done on codes.
+final class LeafPacker {
+  private static final double LARGEST_DECIMAL = 1e8;
+
+  private final Space space;
+  private final int axes;
+  private final Leaf leaf;
+  private final long[][] columns;
+
+  /// The bits that do not yet fill a long, and how many have been packed in all.
+  private long pending;
+
+  private int bits;
+
+  LeafPacker(Space space, Leaf leaf) {
+    this.space = space;
+    this.axes = space.axes();
+    this.leaf = leaf;
+    this.columns = new long[axes][Leaf.CAPACITY];
+  }
+
+  /// Returns their node, which has no position and no checksum yet.
+  ///
+  /// @throws IllegalArgumentException if the space does not allow one of them
+  Node pack(int places) {
+    Node node = describe(places);
+    pending = 0;
+    bits = 0;
+    for (int axis = 0; axis < axes; axis++) {
+      long base = Leaf.code(node.low(axis), Leaf.isDecimal(node, axis));
+      put(columns[axis], places, base, Leaf.width(node, axis));
+    }
+    put(leaf.counts, places, 1, Leaf.countWidth(node));
+    Format.LONG.set(leaf.bytes, bits / Long.SIZE * Long.BYTES, pending);
+    return node;
+  }
+
+  private Node describe(int places) {
+    var box = new double[2 * axes];
+    int decimalAxes = 0;
+    for (int axis = 0; axis < axes; axis++) {
+      boolean decimal = codeInDecimal(axis, places);
+      if (decimal) {
+        decimalAxes |= 1 << axis;
+      } else {
+        codeInBits(axis, places);
+      }
+      long low = Long.MAX_VALUE;
+      long high = Long.MIN_VALUE;
+      for (int place = 0; place < places; place++) {
+        low = Math.min(low, columns[axis][place]);
+        high = Math.max(high, columns[axis][place]);
+      }
+      // Between two decimals that are allowed, all are.
+      box[axis] = allowed(axis, Leaf.value(low, decimal));
+      box[axes + axis] = allowed(axis, Leaf.value(high, decimal));
+    }
+    long drops = 0;
+    for (int place = 0; place < places; place++) {
+      drops += leaf.counts[place];
+    }
+    int splitLevel = Grid.splitLevel(box, 0, box, axes, axes);
+    return new Node(0, 0, splitLevel, places, decimalAxes, drops, 0, box);
+  }
+
+  /// Says whether the whole column survives that.
+  private boolean codeInDecimal(int axis, int places) {
+    long[] column = columns[axis];
+    for (int place = 0; place < places; place++) {
+      double value = leaf.coordinates[place * axes + axis];
+      long code = Leaf.code(value, true);
+      if (Math.abs(value) > LARGEST_DECIMAL || Leaf.value(code, true) != value) {
+        return false;
+      }
+      column[place] = code;
+    }
+    return true;
+  }
+
+  private void codeInBits(int axis, int places) {
+    for (int place = 0; place < places; place++) {
+      double value = allowed(axis, leaf.coordinates[place * axes + axis]);
+      columns[axis][place] = Leaf.code(value + 0.0, false);
+    }
+  }
+
+  private double allowed(int axis, double value) {
+    if (!space.allows(axis, value)) {
+      throw new IllegalArgumentException(space.objection(axis, value).orElseThrow());
+    }
+    return value;
+  }
+
+  /// Stores after every value, which is quicker than asking whether a long is full.
+  private void put(long[] column, int places, long base, int width) {
+    long word = pending;
+    int bit = bits;
+    for (int place = 0; width > 0 && place < places; place++, bit += width) {
+      long value = column[place] - base;
+      int shift = bit % Long.SIZE;
+      word |= value << shift;
+      Format.LONG.set(leaf.bytes, bit / Long.SIZE * Long.BYTES, word);
+      word = shift + width < Long.SIZE ? word : value >>> 1 >>> (63 - shift);
+    }
+    pending = word;
+    bits = bit;
+  }
+}

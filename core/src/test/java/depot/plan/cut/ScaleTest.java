@@ -1,0 +1,94 @@
+package depot.plan.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.planner.Plans;
+import depot.plan.survey.Covered;
+import depot.plan.survey.Drops;
+import depot.plan.survey.Survey;
+import depot.search.Deadline;
+import depot.search.Sampler.Sample;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ScaleTest {
+  private static final int BUDGET = 1_800;
+
+  private final NetMemory memory = new NetMemory();
+  private int trips;
+
+  @Test
+  void anOutgrownNetSparesTheTripsThatFindTheScale() {
+    sample(square(20_000, 1), memory);
+    assertThat(trips).isGreaterThan(1);
+    Sample unaided = sample(square(60_000, 1), new NetMemory());
+
+    assertThat(sample(square(60_000, 1), memory)).isEqualTo(unaided);
+    assertThat(trips).isOne();
+  }
+
+  @Test
+  void aScaleThatNoLongerHoldsCostsTripsAndNothingElse() {
+    for (double side : new double[] {1e-3, 1e3}) {
+      var misled = new NetMemory();
+      sample(square(20_000, 1), misled);
+
+      Sample net = sample(square(60_000, side), misled);
+
+      assertThat(net.points().size()).isBetween(BUDGET / 2, BUDGET);
+      assertThat(net.error()).isLessThan(side / 10);
+    }
+  }
+
+  private static Points square(int drops, double side) {
+    return new Points(
+        Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops, 0, side).toArray());
+  }
+
+  private Sample sample(Points all, NetMemory remembered) {
+    trips = 0;
+    var drops = new Counted(Plans.drops(List.of(all)));
+    Deadline clock = Deadline.after(60, System::nanoTime);
+    return new Nets(new Cut(drops, drops.pin(clock), clock, 60), remembered, BUDGET)
+        .sample(0, BUDGET);
+  }
+
+  private final class Counted implements Drops {
+    private final Drops drops;
+
+    Counted(Drops drops) {
+      this.drops = drops;
+    }
+
+    @Override
+    public Space space() {
+      return drops.space();
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return drops.partitions();
+    }
+
+    @Override
+    public Coverage pin(Deadline patience) {
+      return drops.pin(patience);
+    }
+
+    @Override
+    public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
+      trips++;
+      return drops.ask(cut, survey, patience);
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+  }
+}
