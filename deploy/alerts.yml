@@ -49,3 +49,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The nightly plan is half an hour overdue. The planners' logs say why."
+      - alert: DepotCertificateExpiring
+        expr: depot_tls_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. See 'depot certs --renew'."
+      - alert: DepotAuthorityExpiring
+        # 'depot certs' issues nothing that outlasts its CA.
+        expr: min(depot_tls_ca_expiry_timestamp_seconds) - time() < 400 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster's CA expires within 400 days. docs/tls.md says how to change to a new one."
+      - alert: DepotTlsFilesUnfit
+        expr: depot_tls_files_ok == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} could not start again with the TLS files on its disk. Its log says why."

@@ -7,7 +7,6 @@ import depot.cli.local.Roster;
 import depot.client.Connection;
 import depot.client.Request;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +32,8 @@ class ReleaseIT {
         mkdir opt etc
         tar -xzf "$("$ROOT/tools/release" --no-build .)" -C opt --strip-components 1
         for name in secret ingest-token plan-token admin-token; do echo "a-long-enough-$name" >etc/$name; done
+        opt/depot certs --dir authority a.example
+        cp -R authority/a.example etc/tls
         """);
   }
 
@@ -44,7 +45,7 @@ class ReleaseIT {
       run(
           """
           grep ^nightly opt/deploy/depot.conf >nightly.conf
-          opt/depot up --nodes 1 --single-copy --partitions 1 --port 0 --dir cluster -- --config "$PWD/nightly.conf"
+          opt/depot up --secure --nodes 1 --single-copy --partitions 1 --port 0 --dir cluster -- --config "$PWD/nightly.conf"
           """);
       Roster.Entry node = Roster.read(cluster).nodes().getFirst();
       assertThat(node.command()).anyMatch(word -> word.endsWith("/opt/depot.jar"));
@@ -54,7 +55,7 @@ class ReleaseIT {
               .results()
               .map(MatchResult::group)
               .toList();
-      String metrics = metrics(node);
+      String metrics = metrics(Roster.read(cluster));
       assertThat(names)
           .isNotEmpty()
           .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
@@ -96,8 +97,8 @@ class ReleaseIT {
         .contains("offers --nightly-at");
   }
 
-  private static String metrics(Roster.Entry node) throws IOException {
-    try (Connection connection = Connection.to(URI.create(node.url()))) {
+  private static String metrics(Roster cluster) throws IOException {
+    try (Connection connection = cluster.connect(Connection.USUAL_PATIENCE)) {
       return new String(connection.send(Request.get("/metrics")).body(), StandardCharsets.UTF_8);
     }
   }

@@ -9,11 +9,11 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /// Runs scripts as a user would, with the repository in `$ROOT`.
-record Shell(Path directory, Map<String, String> variables) {
+public record Shell(Path directory, Map<String, String> variables) {
   static final Path ROOT = Path.of(System.getProperty("depot.root")).toAbsolutePath();
 
   /// The output of a script, every line of which must succeed.
-  String run(String script) throws IOException, InterruptedException {
+  public String run(String script) throws IOException, InterruptedException {
     Path output = Files.createTempFile(directory, "output", ".txt");
     var builder = new ProcessBuilder("bash", "-e", "-o", "pipefail", "-c", script);
     builder.environment().putAll(variables);
