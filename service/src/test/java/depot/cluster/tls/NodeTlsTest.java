@@ -18,6 +18,7 @@ import depot.server.http.HttpServer;
 import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class NodeTlsTest {
   private static final String HOST = "127.0.0.1";
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral(HOST);
   private static final InstantSource NOW = InstantSource.system();
 
   @TempDir private static Path shared;
@@ -154,7 +156,7 @@ class NodeTlsTest {
   @Test
   void aTrickledHandshakeIsCutOff() throws IOException {
     try (var ports = new Ports(context(ours), directory);
-        var socket = new Socket(HOST, ports.api.port())) {
+        var socket = new Socket(LOOPBACK, ports.api.port())) {
       // The head of a handshake record of 16 KiB.
       socket.getOutputStream().write(new byte[] {0x16, 3, 1, 0x40, 0});
       assertThatThrownBy(
@@ -211,10 +213,10 @@ class NodeTlsTest {
       Optional<SSLContext> tls = Optional.of(context);
       api =
           new HttpServer(
-              new InetSocketAddress(HOST, 0), open, tls, router, new PrometheusRegistry());
+              new InetSocketAddress(LOOPBACK, 0), open, tls, router, new PrometheusRegistry());
       InetSocketAddress bind;
       try (var probe = new ServerSocket(0)) {
-        bind = new InetSocketAddress(HOST, probe.getLocalPort());
+        bind = new InetSocketAddress(LOOPBACK, probe.getLocalPort());
       }
       peer = new Peer("node", HOST + ":" + bind.getPort());
       replication =
