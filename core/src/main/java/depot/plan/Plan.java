@@ -57,35 +57,6 @@ public record Plan(
     leftOut = Collections.unmodifiableSortedMap(new TreeMap<>(leftOut));
   }
 
-  /// A plan of k sites that leaves no drop out.
-  public Plan(
-      long id,
-      Instant issuedAt,
-      Question question,
-      Coverage coverage,
-      List<Integer> missing,
-      Points sites,
-      double radius,
-      Certificate certificate,
-      @Nullable Service service,
-      @Nullable Movement movement,
-      List<Step> steps) {
-    this(
-        id,
-        issuedAt,
-        question,
-        coverage,
-        missing,
-        sites,
-        radius,
-        certificate,
-        service,
-        movement,
-        steps,
-        new TreeMap<>(),
-        0);
-  }
-
   /// How many of the sites, from the first, were given and not chosen.
   public int fixedSites() {
     Points fixed = question.fixed();

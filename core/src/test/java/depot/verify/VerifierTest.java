@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,9 @@ class VerifierTest {
           new Certificate(witnesses, new long[] {1, 1, 1, 1, 1}, bound),
           exact ? new Plan.Service(farthest, farthestPartition, drops, radii) : null,
           null,
-          List.of());
+          List.of(),
+          new TreeMap<>(),
+          0);
     }
   }
 

@@ -7,7 +7,7 @@ import depot.cli.local.LocalCluster;
 import depot.cli.local.Roster;
 import depot.cli.local.Shape;
 import depot.cli.plans.ClusterSource;
-import depot.cli.plans.PlanCommand;
+import depot.cli.plans.Delivery;
 import depot.cli.plans.VerifyCommand;
 import depot.client.Connection;
 import depot.plan.Question;
@@ -56,7 +56,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Workload workload = Workload.named("courier", points, PARTITIONS, SEED);
     Question question = Question.of(SITES, seconds);
-    PlanCommand.requireRoom(out);
+    Delivery.requireRoom(out);
     Path directory = Files.createTempDirectory("depot-demo-");
     try (Terminal terminal = Terminal.of(spec);
         var _ = new OnInterrupt(() -> remove(directory))) {
@@ -83,7 +83,7 @@ final class DemoCommand implements Callable<Integer> {
       terminal.note("2. Ingesting drops across the United States");
       Generator.ofAll(workload, threads, terminal).sendTo(connection);
       terminal.note("3. Planning");
-      PlanCommand.deliver(cluster.answer(question, _ -> {}), out, terminal);
+      Delivery.deliver(cluster.answer(question, _ -> {}), out, terminal);
       terminal.note("4. Verifying the plan against every drop, with none of the planner's code");
       int exit = VerifyCommand.verify(out, cluster, threads, terminal);
       terminal.result("See the map: " + out.resolve(MapPage.FILE_NAME).toUri());

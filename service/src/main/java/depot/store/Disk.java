@@ -32,7 +32,7 @@ public final class Disk {
 
   /// Leaves either the old content or the new. The caller syncs the directory.
   public static void replace(Path file, byte[] content) throws IOException {
-    Path draft = file.resolveSibling("draft");
+    Path draft = file.resolveSibling(".depot-draft");
     Files.write(draft, content);
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -15,6 +15,7 @@ import dev.hardwood.metadata.PageLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 
 /// Holds the headers of a column's pages against the footer before Hardwood sees them, as it trusts
 /// their sizes: a page that overruns its chunk makes it spin for ever, and Snappy's native code
@@ -51,13 +52,7 @@ final class ParquetPages {
       var thrift = new ThriftCompactReader(ThriftSizes.checked("page", pages));
       PageHeader page = PageHeaderReader.read(thrift);
       pages.position(pages.position() + thrift.getBytesRead());
-      require(page.compressedPageSize() <= pages.remaining(), "a page overruns its column");
-      require(
-          page.uncompressedPageSize() <= column.totalUncompressedSize(),
-          "a page is larger than its column");
-      if (column.codec() == CompressionCodec.SNAPPY) {
-        checkSnappy(page, pages.slice(pages.position(), page.compressedPageSize()));
-      }
+      checkSizes(page, pages, column);
       if (page.dataPageHeader() != null || page.dataPageHeaderV2() != null) {
         found.add(
             new PageLocation(
@@ -70,14 +65,31 @@ final class ParquetPages {
     }
     require(values == rows, "the pages of a column hold more values than it has");
     if (chunk.offsetIndexOffset() != null) {
-      var index =
-          new ThriftCompactReader(
-              ThriftSizes.checked(
-                  "index", file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
-      require(
-          OffsetIndexReader.read(index).pageLocations().equals(found),
-          "an index disagrees with its column's pages");
+      checkIndex(file, chunk, found);
     }
+  }
+
+  /// @param rest of the column, from the page's body on
+  private static void checkSizes(PageHeader page, ByteBuffer rest, ColumnMetaData column)
+      throws IOException {
+    require(page.compressedPageSize() <= rest.remaining(), "a page overruns its column");
+    require(
+        page.uncompressedPageSize() <= column.totalUncompressedSize(),
+        "a page is larger than its column");
+    if (column.codec() == CompressionCodec.SNAPPY) {
+      checkSnappy(page, rest.slice(rest.position(), page.compressedPageSize()));
+    }
+  }
+
+  private static void checkIndex(InputFile file, ColumnChunk chunk, List<PageLocation> found)
+      throws IOException {
+    var index =
+        new ThriftCompactReader(
+            ThriftSizes.checked(
+                "index", file.readRange(chunk.offsetIndexOffset(), chunk.offsetIndexLength())));
+    require(
+        OffsetIndexReader.read(index).pageLocations().equals(found),
+        "an index disagrees with its column's pages");
   }
 
   private static int valuesIn(PageHeader page) throws IOException {

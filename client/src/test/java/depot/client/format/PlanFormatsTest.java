@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,8 @@ class PlanFormatsTest {
         new Certificate(sites, counts, 2),
         exact ? new Plan.Service(sites.at(1), 5, counts, random.doubles(k).toArray()) : null,
         exact ? new Plan.Movement(16, 4, 0.1, 0.7) : null,
-        List.of(new Plan.Step("pin", 0.013, 4_096)));
+        List.of(new Plan.Step("pin", 0.013, 4_096)),
+        new TreeMap<>(),
+        0);
   }
 }

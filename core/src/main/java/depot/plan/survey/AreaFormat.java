@@ -61,7 +61,7 @@ final class AreaFormat {
       var rings = new ArrayList<Points>();
       for (int count = bytes.getInt(); count > 0; count--) {
         int length = Math.clamp(bytes.getInt(), 0, bytes.remaining());
-        rings.add(SurveyFormat.points(bytes, Space.EUCLIDEAN_2, length));
+        rings.add(SurveyBytes.points(bytes, Space.EUCLIDEAN_2, length));
       }
       polygons.add(new Polygon(rings));
     }

@@ -35,11 +35,11 @@ public record AuditSurvey(Audit audit) implements Survey<Verdict> {
 
   @Override
   public byte[] encodeResult(Verdict result) {
-    return SurveyFormat.encode(result, audit.sites().space());
+    return ResultFormat.encode(result, audit.sites().space());
   }
 
   @Override
   public Verdict decodeResult(ByteBuffer bytes) {
-    return SurveyFormat.decodeVerdict(bytes, audit.sites());
+    return ResultFormat.decodeVerdict(bytes, audit.sites());
   }
 }

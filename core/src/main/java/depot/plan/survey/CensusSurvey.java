@@ -41,11 +41,11 @@ public record CensusSurvey(Space space) implements Survey<Coverage> {
 
   @Override
   public byte[] encodeResult(Coverage result) {
-    return SurveyFormat.encode(result);
+    return SurveyBytes.encodeCoverage(result);
   }
 
   @Override
   public Coverage decodeResult(ByteBuffer bytes) {
-    return SurveyFormat.decodeCoverage(bytes);
+    return SurveyBytes.decodeCoverage(bytes);
   }
 }

@@ -72,11 +72,11 @@ public record NetSurvey(Space space, int level, int budget, Coverage known, Slic
 
   @Override
   public byte[] encodeResult(Net result) {
-    return SurveyFormat.encode(result);
+    return ResultFormat.encode(result);
   }
 
   @Override
   public Net decodeResult(ByteBuffer bytes) {
-    return SurveyFormat.decodeNet(bytes, this);
+    return ResultFormat.decodeNet(bytes, this);
   }
 }

@@ -1,45 +1,39 @@
 package depot.plan.survey;
 
+import static depot.plan.survey.SurveyBytes.ENTRY_BYTES;
+import static depot.plan.survey.SurveyBytes.allocate;
+import static depot.plan.survey.SurveyBytes.coverage;
+import static depot.plan.survey.SurveyBytes.encodeCoverage;
+import static depot.plan.survey.SurveyBytes.endWith;
+import static depot.plan.survey.SurveyBytes.points;
+import static depot.plan.survey.SurveyBytes.read;
+import static depot.plan.survey.SurveyBytes.require;
+import static depot.plan.survey.SurveyBytes.size;
+
 import depot.audit.Audit;
-import depot.audit.Verdict;
-import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.DamagedSegmentException;
-import depot.index.Places;
-import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.summary.Net;
 import depot.summary.Slice;
-import java.lang.foreign.MemorySegment;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
-/// The bytes of surveys and their results, little-endian.
+/// The bytes of surveys, little-endian, with the fields of [SurveyBytes].
 ///
 /// ```
-/// survey   = version:1 kind:1 space:1 (net | audit | rollCall | census | ancestry | area)
+/// survey   = version:1 kind:1 space:1 (net | density | audit | rollCall | census | ancestry | area)
 /// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
-///   result = level:4 exhaustive:1 segment
 /// density  = side:8 budget:4
 /// audit    = beyond:8 points
-///   result = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
 /// rollCall = points
-///   result = one bit for each point
 /// census   = nothing
-///   result = entry*
 /// ancestry = (count:4 entry*)*
-///   result = one bit for each list
-/// entry    = partition:4 version:8 drops:8 digest:8
 /// ```
 ///
-/// An area is in the [AreaFormat], and its result is that of the survey inside it.
+/// An area is in the [AreaFormat], and results are in the [ResultFormat].
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 final class SurveyFormat {
   private static final byte VERSION = 1;
@@ -50,8 +44,6 @@ final class SurveyFormat {
   static final byte AREA = 5;
   private static final byte ANCESTRY = 6;
   private static final byte DENSITY = 9;
-  private static final int ENTRY_BYTES = 28;
-  private static final int FINDING_BYTES = 25;
 
   private SurveyFormat() {}
 
@@ -69,7 +61,7 @@ final class SurveyFormat {
       bytes.put((byte) end.size());
       Arrays.stream(end.coordinates()).forEach(bytes::putDouble);
     }
-    return bytes.put(encode(survey.known())).array();
+    return bytes.put(encodeCoverage(survey.known())).array();
   }
 
   static byte[] encode(CensusSurvey survey) {
@@ -80,24 +72,8 @@ final class SurveyFormat {
     int length =
         survey.earlier().stream().mapToInt(cut -> 4 + ENTRY_BYTES * cut.entries().size()).sum();
     ByteBuffer bytes = header(ANCESTRY, survey.space(), length);
-    survey.earlier().forEach(cut -> bytes.putInt(cut.entries().size()).put(encode(cut)));
+    survey.earlier().forEach(cut -> bytes.putInt(cut.entries().size()).put(encodeCoverage(cut)));
     return bytes.array();
-  }
-
-  static byte[] encode(Coverage coverage) {
-    ByteBuffer bytes = allocate(ENTRY_BYTES * coverage.entries().size());
-    for (Coverage.Entry entry : coverage.entries()) {
-      bytes
-          .putInt(entry.partition())
-          .putLong(entry.version())
-          .putLong(entry.drops())
-          .putLong(entry.digest());
-    }
-    return bytes.array();
-  }
-
-  static Coverage decodeCoverage(ByteBuffer source) {
-    return read(source, SurveyFormat::coverage);
   }
 
   static byte[] encode(Audit audit) {
@@ -146,103 +122,6 @@ final class SurveyFormat {
         });
   }
 
-  /// A segment packs a drop on a map into about six bytes, and brings its own checksums.
-  static byte[] encode(Net net) {
-    ByteBuffer segment = Segment.of(net.points()).bytes().asByteBuffer();
-    return allocate(5 + segment.remaining())
-        .putInt(net.level())
-        .put((byte) (net.exhaustive() ? 1 : 0))
-        .put(segment)
-        .array();
-  }
-
-  static Net decodeNet(ByteBuffer source, NetSurvey survey) {
-    return read(
-        source,
-        bytes -> {
-          int level = bytes.getInt();
-          boolean exhaustive = bytes.get() == 1;
-          Segment segment = Segment.open(MemorySegment.ofBuffer(bytes));
-          bytes.position(bytes.limit());
-          boolean asked = segment.space() == survey.space() && segment.drops() <= survey.budget();
-          require(asked, "a net of %s points in %s", segment.drops(), segment.space());
-          return new Net(level, placesInOrder(segment), exhaustive);
-        });
-  }
-
-  /// The count that a segment claims gets no more room than its bytes could fill.
-  private static Points placesInOrder(Segment segment) {
-    int axes = segment.space().axes();
-    var points =
-        new Points.Builder(
-            segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
-    for (Places places = segment.places(); places.next(); ) {
-      points.add(places.coordinates(), places.offset());
-    }
-    Points all = points.build();
-    require(all.size() == segment.drops(), "%s points in a net of %s", all.size(), segment.drops());
-    double[] coordinates = all.coordinates();
-    for (int at = axes; at < coordinates.length; at += axes) {
-      if (Grid.compare(coordinates, at - axes, coordinates, at, axes) >= 0) {
-        throw new IllegalArgumentException(
-            "point %s of a net is out of order".formatted(at / axes));
-      }
-    }
-    return all;
-  }
-
-  static byte[] encode(Verdict verdict, Space space) {
-    ByteBuffer bytes =
-        allocate(verdict.findings().size() * (FINDING_BYTES + space.axes() * Double.BYTES));
-    for (Verdict.Finding finding : verdict.findings()) {
-      bytes.putInt(finding.site()).put((byte) finding.sector()).putInt(finding.partition());
-      bytes.putDouble(finding.distance()).putLong(finding.drops());
-      for (double coordinate : finding.drop()) {
-        bytes.putDouble(coordinate);
-      }
-    }
-    return bytes.array();
-  }
-
-  static Verdict decodeVerdict(ByteBuffer source, Points sites) {
-    return read(
-        source,
-        bytes -> {
-          var findings = new ArrayList<Verdict.Finding>();
-          while (bytes.hasRemaining()) {
-            int site = bytes.getInt();
-            int sector = Byte.toUnsignedInt(bytes.get());
-            int partition = bytes.getInt();
-            double distance = bytes.getDouble();
-            long drops = bytes.getLong();
-            double[] drop =
-                points(bytes, sites.space(), sites.space().axes() * Double.BYTES).coordinates();
-            var finding = new Verdict.Finding(site, sector, distance, drop, partition, drops);
-            boolean inOrder = findings.isEmpty() || findings.getLast().slot() < finding.slot();
-            require(
-                inOrder && site >= 0 && site < sites.size() && distance >= 0 && drops >= 0,
-                "a finding of site %s at distance %s",
-                site,
-                distance);
-            findings.add(finding);
-          }
-          return new Verdict(findings);
-        });
-  }
-
-  private static Coverage coverage(ByteBuffer bytes) {
-    return coverage(bytes, bytes.remaining() / ENTRY_BYTES);
-  }
-
-  private static Coverage coverage(ByteBuffer bytes, int count) {
-    var entries = new ArrayList<Coverage.Entry>();
-    while (entries.size() < count) {
-      entries.add(
-          new Coverage.Entry(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong()));
-    }
-    return new Coverage(entries);
-  }
-
   private static AncestrySurvey ancestrySurvey(ByteBuffer bytes, Space space) {
     var earlier = new ArrayList<Coverage>();
     while (bytes.hasRemaining()) {
@@ -260,53 +139,7 @@ final class SurveyFormat {
     return new NetSurvey(space, level, budget, coverage(bytes), new Slice(from, to));
   }
 
-  static Points points(ByteBuffer bytes, Space space, int length) {
-    var coordinates = new double[length / Double.BYTES];
-    for (int i = 0; i < coordinates.length; i++) {
-      coordinates[i] = bytes.getDouble();
-      if (!space.allows(i % space.axes(), coordinates[i])) {
-        throw new IllegalArgumentException(
-            space.objection(i % space.axes(), coordinates[i]).orElseThrow());
-      }
-    }
-    return new Points(space, coordinates);
-  }
-
-  private static <T> T read(ByteBuffer source, Function<ByteBuffer, T> reader) {
-    ByteBuffer bytes = source.slice().order(ByteOrder.LITTLE_ENDIAN);
-    source.position(source.limit());
-    try {
-      T value = reader.apply(bytes);
-      require(!bytes.hasRemaining(), "%s bytes left over of %s", bytes.remaining(), bytes.limit());
-      return value;
-    } catch (BufferUnderflowException | DamagedSegmentException e) {
-      throw new IllegalArgumentException(
-          "a survey's %s bytes are cut short or damaged".formatted(bytes.limit()), e);
-    }
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod")
-  private static void require(boolean holds, String found, Object first, Object second) {
-    if (!holds) {
-      throw new IllegalArgumentException(
-          "not the bytes of a survey: " + found.formatted(first, second));
-    }
-  }
-
   static ByteBuffer header(byte kind, Space space, int more) {
     return allocate(3 + more).put(VERSION).put(kind).put((byte) space.ordinal());
-  }
-
-  private static ByteBuffer allocate(int length) {
-    return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static int size(Points points) {
-    return points.coordinates().length * Double.BYTES;
-  }
-
-  private static byte[] endWith(ByteBuffer bytes, Points points) {
-    bytes.asDoubleBuffer().put(points.coordinates());
-    return bytes.array();
   }
 }

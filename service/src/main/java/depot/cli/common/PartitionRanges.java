@@ -5,22 +5,22 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/// The values of `--only`, such as `3` and `10-19`.
+/// The values of an option such as `--only`: `3` and `10-19`.
 public final class PartitionRanges {
   private static final Pattern RANGE = Pattern.compile("([0-9]{1,9})(?:-([0-9]{1,9}))?");
 
   private PartitionRanges() {}
 
   /// @param partitions none is numbered this high
-  public static List<Integer> parse(List<String> ranges, int partitions) {
+  public static List<Integer> parse(String option, List<String> ranges, int partitions) {
     return ranges.stream()
-        .flatMapToInt(text -> range(text, partitions))
+        .flatMapToInt(text -> range(option, text, partitions))
         .distinct()
         .boxed()
         .toList();
   }
 
-  private static IntStream range(String text, int partitions) {
+  private static IntStream range(String option, String text, int partitions) {
     Matcher range = RANGE.matcher(text);
     if (range.matches()) {
       int first = Integer.parseInt(range.group(1));
@@ -30,6 +30,7 @@ public final class PartitionRanges {
       }
     }
     throw new IllegalArgumentException(
-        "--only needs partitions or ranges within 0-%s, not '%s'".formatted(partitions - 1, text));
+        "%s needs partitions or ranges within 0-%s, not '%s'"
+            .formatted(option, partitions - 1, text));
   }
 }

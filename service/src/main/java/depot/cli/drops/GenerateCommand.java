@@ -85,7 +85,10 @@ public final class GenerateCommand implements Callable<Integer> {
           only.isEmpty()
               ? Generator.ofAll(workload, threads.here(), terminal)
               : new Generator(
-                  workload, PartitionRanges.parse(only, partitions), threads.here(), terminal);
+                  workload,
+                  PartitionRanges.parse("--only", only, partitions),
+                  threads.here(),
+                  terminal);
       if (out != null && cluster == null) {
         generator.writeTo(out);
       } else if (out == null && cluster != null) {

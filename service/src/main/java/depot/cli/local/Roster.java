@@ -2,11 +2,12 @@ package depot.cli.local;
 
 import depot.client.Connection;
 import depot.client.tls.Trust;
+import depot.store.Disk;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -94,9 +95,8 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
   }
 
   void write(Path directory) throws IOException {
-    Path draft = directory.resolve("cluster.json.new");
-    Files.writeString(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
-    Files.move(draft, file(directory), StandardCopyOption.ATOMIC_MOVE);
+    String json = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
+    Disk.replace(file(directory), json.getBytes(StandardCharsets.UTF_8));
   }
 
   Roster withNodes(List<Entry> nodes) {

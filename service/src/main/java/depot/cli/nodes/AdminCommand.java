@@ -1,6 +1,7 @@
 package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
 import depot.client.Connection;
 import depot.client.Request;
 import depot.cluster.membership.Administration;
@@ -57,7 +58,7 @@ public final class AdminCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (action.equals("lost") && !acceptRisk) {
       note(Administration.riskOfLosing(node) + "\nNothing was done. To go on, add --accept-risk.");
-      return 1;
+      return Exit.FAILED;
     }
     try (Connection connection = cluster.connect(Duration.ofSeconds(30))) {
       switch (action) {
@@ -75,7 +76,7 @@ public final class AdminCommand implements Callable<Integer> {
                 "unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
       }
     }
-    return 0;
+    return Exit.DONE;
   }
 
   private void drain(Connection connection) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package depot.cli.nodes;
 
+import depot.cli.common.Exit;
 import depot.cli.common.Parallel;
 import depot.cluster.tls.Authority;
 import depot.cluster.tls.HostNames;
@@ -71,7 +72,7 @@ public final class CertsCommand implements Callable<Integer> {
           TlsFiles files = authority.issue(host, days);
           spec.commandLine().getOut().println(files.certificate().getParent());
         });
-    return 0;
+    return Exit.DONE;
   }
 
   /// Every mistake shows before anything is written.

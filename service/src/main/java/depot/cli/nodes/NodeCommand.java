@@ -1,5 +1,7 @@
 package depot.cli.nodes;
 
+import depot.cli.common.Exit;
+import depot.cli.common.PartitionRanges;
 import depot.cluster.catalog.Charter;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
@@ -16,7 +18,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -145,7 +146,7 @@ public final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     node.start();
     Thread.sleep(Long.MAX_VALUE);
-    return 0;
+    return Exit.DONE;
   }
 
   private static void stop(Node node) {
@@ -182,7 +183,7 @@ public final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(replicationPort, port + 1),
         Objects.requireNonNullElse(machine, label),
         roles.stream().map(NodeCommand::role).toList(),
-        homes.stream().flatMap(range -> partitionsIn(range).boxed()).toList());
+        PartitionRanges.parse("--home", homes, Charter.MOST_PARTITIONS));
   }
 
   private Optional<Charter> charter() {
@@ -198,16 +199,6 @@ public final class NodeCommand implements Callable<Integer> {
           "unknown role '%s'; expected data, planner or catalog".formatted(name));
     }
     return Role.valueOf(name.toUpperCase(Locale.ROOT));
-  }
-
-  private static IntStream partitionsIn(String range) {
-    String[] ends = range.split("-", -1);
-    if (!range.matches("\\d{1,5}(-\\d{1,5})?")) {
-      throw new IllegalArgumentException(
-          "--home takes the likes of 17 or 20-29, not '%s'".formatted(range));
-    }
-    return IntStream.rangeClosed(
-        Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]));
   }
 
   private static Endpoint seed(String address) {

@@ -1,6 +1,7 @@
 package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
 import depot.client.Connection;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.ClusterStatus.Copy;
@@ -49,7 +50,7 @@ public final class StatusCommand implements Callable<Integer> {
       }
     }
     out.flush();
-    return 0;
+    return Exit.DONE;
   }
 
   private void print(ClusterStatus status, PrintWriter out) {

@@ -1,5 +1,6 @@
 package depot.cli.nodes;
 
+import depot.cli.common.Exit;
 import depot.cli.local.LocalCluster;
 import depot.cli.local.Roster;
 import depot.cli.local.Secrets;
@@ -79,7 +80,7 @@ public final class UpCommand implements Callable<Integer> {
               Secrets.directory(directory));
     }
     spec.commandLine().getOut().println(roster.nodes().getFirst().url());
-    return 0;
+    return Exit.DONE;
   }
 
   private Shape newShape() throws IOException {

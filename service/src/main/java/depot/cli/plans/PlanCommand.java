@@ -1,25 +1,16 @@
 package depot.cli.plans;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.Threads;
-import depot.cli.common.Wording;
-import depot.client.format.BadInputException;
 import depot.client.format.Length;
-import depot.client.format.PlanFiles;
-import depot.plan.Outcome;
-import depot.plan.Plan;
 import depot.plan.Question;
 import depot.search.Siting;
-import depot.web.MapPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -148,10 +139,10 @@ public final class PlanCommand implements Callable<Integer> {
             fixed == null ? null : Inputs.sites(fixed, Question.MOST_SITES),
             reach.map(Length::value).orElse(0.0),
             scope.scope());
-    requireRoom(out);
+    Delivery.requireRoom(out);
     try (Terminal terminal = Terminal.of(spec);
         Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
-      return deliver(
+      return Delivery.deliver(
           source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
           out,
           terminal);
@@ -169,38 +160,5 @@ public final class PlanCommand implements Callable<Integer> {
               "sites must be anywhere or drops, or a CSV file that exists, not '%s'"
                   .formatted(sites));
     };
-  }
-
-  /// Describes the plan, and writes its files if there is a directory for them.
-  ///
-  /// @return the exit code
-  public static int deliver(Source.Answer answer, @Nullable Path out, Terminal terminal)
-      throws IOException {
-    Plan plan =
-        switch (answer.outcome()) {
-          case Outcome.Issued(Plan issued) -> issued;
-          case Outcome.Unavailable(String reason, _) -> throw new IOException(reason);
-          case Outcome.Unanswerable(String reason) -> throw new IOException("refused: " + reason);
-        };
-    List<String> lines = new ArrayList<>(Wording.of(plan));
-    if (out != null) {
-      PlanFiles.write(
-          plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
-      lines.add("Plan %s is in %s".formatted(plan.id(), out));
-    }
-    lines.forEach(terminal::result);
-    return plan.complete() ? Exit.DONE : Exit.PARTIAL;
-  }
-
-  /// Finds out before the wait, and without making it, whether the directory can be written.
-  public static void requireRoom(Path directory) {
-    Path existing = directory.toAbsolutePath();
-    while (!Files.exists(existing) && existing.getParent() != null) {
-      existing = existing.getParent();
-    }
-    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
-      throw new BadInputException(
-          existing.toString(), "--out needs this to be a writable directory");
-    }
   }
 }

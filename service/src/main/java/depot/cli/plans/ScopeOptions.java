@@ -34,7 +34,9 @@ final class ScopeOptions {
 
   Scope scope() {
     return new Scope(
-        PartitionRanges.parse(only, MOST_PARTITIONS), polygons(within), polygons(exclude));
+        PartitionRanges.parse("--only", only, MOST_PARTITIONS),
+        polygons(within),
+        polygons(exclude));
   }
 
   private static List<Polygon> polygons(List<Path> files) {

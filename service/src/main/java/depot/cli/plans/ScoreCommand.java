@@ -79,11 +79,11 @@ public final class ScoreCommand implements Callable<Integer> {
             0,
             scope.scope());
     if (out != null) {
-      PlanCommand.requireRoom(out);
+      Delivery.requireRoom(out);
     }
     try (Terminal terminal = Terminal.of(spec);
         Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
-      return PlanCommand.deliver(source.answer(question, _ -> {}), out, terminal);
+      return Delivery.deliver(source.answer(question, _ -> {}), out, terminal);
     }
   }
 }

@@ -9,6 +9,7 @@ import depot.plan.Question;
 import depot.search.Siting;
 import java.time.Instant;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public final class SamplePlans {
         new Certificate(Points.of(Space.EUCLIDEAN_2, 0, 0.3, 4.1, 0), new long[] {7, 7}, 2),
         null,
         null,
-        List.of());
+        List.of(),
+        new TreeMap<>(),
+        0);
   }
 }

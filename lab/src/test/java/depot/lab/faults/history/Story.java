@@ -13,6 +13,7 @@ import depot.plan.Question;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A made-up history of two partitions, one exchange a second. Each batch is one drop on the x
@@ -53,7 +54,9 @@ final class Story {
         new Plan.Service(
             new double[] {x, 0}, 1, new long[] {1 + version}, new double[] {x * (1 + 1e-9)}),
         null,
-        List.of());
+        List.of(),
+        new TreeMap<>(),
+        0);
   }
 
   Story ask(Plan plan) {

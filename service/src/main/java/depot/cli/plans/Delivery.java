@@ -1,0 +1,55 @@
+package depot.cli.plans;
+
+import depot.cli.common.Exit;
+import depot.cli.common.Terminal;
+import depot.cli.common.Wording;
+import depot.client.format.BadInputException;
+import depot.client.format.PlanFiles;
+import depot.plan.Outcome;
+import depot.plan.Plan;
+import depot.web.MapPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// How every command that gets a plan hands it over.
+public final class Delivery {
+  private Delivery() {}
+
+  /// Describes the plan, and writes its files if there is a directory for them.
+  ///
+  /// @return the exit code
+  public static int deliver(Source.Answer answer, @Nullable Path out, Terminal terminal)
+      throws IOException {
+    Plan plan =
+        switch (answer.outcome()) {
+          case Outcome.Issued(Plan issued) -> issued;
+          case Outcome.Unavailable(String reason, _) -> throw new IOException(reason);
+          case Outcome.Unanswerable(String reason) -> throw new IOException("refused: " + reason);
+        };
+    List<String> lines = new ArrayList<>(Wording.of(plan));
+    if (out != null) {
+      PlanFiles.write(
+          plan, Map.of(MapPage.FILE_NAME, MapPage.standalone(plan, answer.density())), out);
+      lines.add("Plan %s is in %s".formatted(plan.id(), out));
+    }
+    lines.forEach(terminal::result);
+    return plan.complete() ? Exit.DONE : Exit.PARTIAL;
+  }
+
+  /// Finds out before the wait, and without making it, whether the directory can be written.
+  public static void requireRoom(Path directory) {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    if (!Files.isDirectory(existing) || !Files.isWritable(existing)) {
+      throw new BadInputException(
+          existing.toString(), "--out needs this to be a writable directory");
+    }
+  }
+}
