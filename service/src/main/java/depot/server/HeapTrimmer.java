@@ -1,9 +1,9 @@
 package depot.server;
 
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /// Keeps the heap near what is live, by asking for the full collections that the JVM puts off.
 ///
@@ -14,29 +14,40 @@ final class HeapTrimmer implements AutoCloseable {
   private static final Duration QUIET_SPELL = Duration.ofSeconds(10);
   private static final Duration MOST_CPU_WHEN_QUIET = QUIET_SPELL.dividedBy(5);
   private static final long LEAST_GROWTH_BYTES = 4 << 20;
-  private static final Duration GARBAGE_CHECKS = Duration.ofMillis(100);
+  private static final Duration SHORTEST_GAP = Duration.ofMillis(100);
+  private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
   private static final long ALLOWED_GARBAGE_BYTES = 80 << 20;
 
   private final Runtime runtime = Runtime.getRuntime();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("heap").factory());
+  private final Thread thread;
   private Duration cpuBefore = Duration.ZERO;
   private long quietHeapBytes;
   private long liveBytes;
 
   /// @param underLoad whether to trim a busy node too; a planner is better left to its collector
   HeapTrimmer(boolean underLoad) {
-    every(QUIET_SPELL, this::trimIfQuiet);
-    if (underLoad) {
-      every(GARBAGE_CHECKS, this::trimIfBloated);
-    }
+    thread = Thread.ofPlatform().daemon().name("heap").start(() -> watch(underLoad));
   }
 
-  private void every(Duration period, Runnable check) {
-    var _ =
-        timer.scheduleWithFixedDelay(
-            check, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
+  /// Old garbage grows only in a collection, so this looks after each, and otherwise sleeps.
+  private void watch(boolean underLoad) {
+    var collections = new ReferenceQueue<Object>();
+    try {
+      while (true) {
+        long endNanos = System.nanoTime() + QUIET_SPELL.toNanos();
+        while (underLoad && System.nanoTime() - endNanos < 0) {
+          var bait = new WeakReference<>(new Object(), collections);
+          collections.remove(LONGEST_GAP.toMillis());
+          Reference.reachabilityFence(bait);
+          trimIfBloated();
+          Thread.sleep(SHORTEST_GAP);
+        }
+        Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
+        trimIfQuiet();
+      }
+    } catch (InterruptedException closed) {
+      // The node is stopping.
+    }
   }
 
   private void trimIfQuiet() {
@@ -70,6 +81,6 @@ final class HeapTrimmer implements AutoCloseable {
 
   @Override
   public void close() {
-    timer.shutdown();
+    thread.interrupt();
   }
 }

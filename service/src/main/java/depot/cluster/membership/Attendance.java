@@ -18,12 +18,15 @@ final class Attendance {
   private static final Logger log = LoggerFactory.getLogger(Attendance.class);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /// When a replica was first and last seen failed, since it last ran.
+  private record Spell(long firstNanos, long lastNanos) {}
+
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
-  private final Map<Integer, Long> failedSinceNanos = new HashMap<>();
+  private final Map<Integer, Spell> failures = new HashMap<>();
 
   Attendance(
       MapCache cache,
@@ -58,22 +61,23 @@ final class Attendance {
     }
   }
 
-  /// Whether a replica failed a repair delay ago and has not run since. Such a replica still
-  /// answers its leader, so nobody else would notice.
+  /// Whether a replica has failed over a whole repair delay, and not run since. Such a replica
+  /// still answers its leader, so nobody else would notice. One failure may only have been a slow
+  /// peer.
   private boolean failing() {
     long now = nanoClock.getAsLong();
-    failedSinceNanos.keySet().retainAll(replicas.all().keySet());
+    failures.keySet().retainAll(replicas.all().keySet());
     replicas
         .all()
         .forEach((group, replica) -> {
           Phase phase = replica.status().phase();
           if (phase == Phase.FAILED) {
-            failedSinceNanos.putIfAbsent(group, now);
+            failures.merge(group, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
           } else if (phase.running() || phase == Phase.OUTSIDE) {
-            failedSinceNanos.remove(group);
+            failures.remove(group);
           }
         });
-    return failedSinceNanos.values().stream()
-        .anyMatch(since -> now - since > repairDelay.toNanos());
+    return failures.values().stream()
+        .anyMatch(spell -> spell.lastNanos - spell.firstNanos > repairDelay.toNanos());
   }
 }

@@ -38,7 +38,9 @@ final class Chore implements AutoCloseable {
         lastFailure = e.toString();
       }
       try {
-        if (woken.tryAcquire(period.toMillis(), TimeUnit.MILLISECONDS)) {
+        // On multiples of the period, so that a node's chores wake together.
+        long restNanos = period.toNanos() - Math.floorMod(System.nanoTime(), period.toNanos());
+        if (woken.tryAcquire(restNanos, TimeUnit.NANOSECONDS)) {
           Thread.sleep(LEAST_REST);
           woken.drainPermits();
         }

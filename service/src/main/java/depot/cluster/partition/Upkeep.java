@@ -20,7 +20,7 @@ final class Upkeep implements AutoCloseable {
   /// Two, so that one long merge does not hold up every other partition's short ones.
   private static final int MERGE_THREADS = 2;
 
-  private static final Duration MERGE_REST = Duration.ofMillis(500);
+  private static final Duration MERGE_REST = Duration.ofSeconds(1);
   private static final Duration SCRUB_REST = Duration.ofSeconds(20);
 
   /// A terabyte in a day and a half.

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -31,6 +32,9 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
   /// A log file, which is one entry over its limit at most, or a large manifest.
   static final int MAX_MESSAGE_BYTES = 8 << 20;
 
+  /// Fixed, or gRPC would follow messages with pings to measure the link. It holds two appends.
+  static final int WINDOW_BYTES = 4 << 20;
+
   static final Metadata.Key<byte[]> CREDENTIAL = key("credential-bin");
   static final Metadata.Key<byte[]> SENDER = key("sender-bin");
   static final Metadata.Key<byte[]> RECIPIENT = key("recipient-bin");
@@ -52,6 +56,10 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
               proto(AppendEntriesRequestProto.getDefaultInstance()),
               proto(AppendEntriesReplyProto.getDefaultInstance()))
           .repeated();
+
+  /// [Beat]s, and a bit for each.
+  static final Call<byte[], byte[]> PULSE = of("Pulse", bytes(), bytes()).repeated();
+
   static final Call<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
       of(
           "Vote",
@@ -135,17 +143,30 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
     };
   }
 
+  private static MethodDescriptor.Marshaller<byte[]> bytes() {
+    return marshaller(value -> value, InputStream::readAllBytes);
+  }
+
   private static <T> MethodDescriptor.Marshaller<T> json(Class<T> type) {
+    return marshaller(Json::encode, stream -> Json.decode(stream.readAllBytes(), type));
+  }
+
+  private interface Parser<T> {
+    T parse(InputStream stream) throws IOException;
+  }
+
+  private static <T> MethodDescriptor.Marshaller<T> marshaller(
+      Function<T, byte[]> encoder, Parser<T> parser) {
     return new MethodDescriptor.Marshaller<>() {
       @Override
       public InputStream stream(T value) {
-        return new ByteArrayInputStream(Json.encode(value));
+        return new ByteArrayInputStream(encoder.apply(value));
       }
 
       @Override
       public T parse(InputStream stream) {
         try {
-          return Json.decode(stream.readAllBytes(), type);
+          return parser.parse(stream);
         } catch (IOException e) {
           throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
         }

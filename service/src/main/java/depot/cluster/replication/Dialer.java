@@ -53,6 +53,7 @@ final class Dialer implements AutoCloseable {
               .channelType(NioSocketChannel.class)
               .proxyDetector(_ -> null)
               .disableRetry()
+              .flowControlWindow(Call.WINDOW_BYTES)
               .disableServiceConfigLookUp()
               .idleTimeout(1, TimeUnit.MINUTES)
               .maxInboundMessageSize(Call.MAX_MESSAGE_BYTES)

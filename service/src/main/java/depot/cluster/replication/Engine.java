@@ -40,18 +40,20 @@ final class Engine implements AutoCloseable {
   final AtomicInteger hostedGroups = new AtomicInteger();
 
   private final Map<RaftGroupId, Applier> appliers = new ConcurrentHashMap<>();
+  private final Pulse pulse;
   private final RaftServer server;
 
-  Engine(Replication.Settings settings, Dialer dialer) throws IOException {
+  Engine(Replication.Settings settings, Dialer dialer, Network network) throws IOException {
     this.self = settings.self();
     this.dialer = dialer;
+    this.pulse = new Pulse(dialer, network);
     this.rollCall = new RollCall(dialer, self.id());
     Function<RaftGroupId, Applier> applierOf = id -> requireNonNull(appliers.get(id));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(self.id()))
             .setProperties(RatisSettings.create(settings.directory()))
-            .setParameters(new RatisTransport(dialer, settings, applierOf).asParameters())
+            .setParameters(new RatisTransport(dialer, pulse, settings, applierOf).asParameters())
             .setStateMachineRegistry(applierOf::apply)
             .build();
     server.start();
@@ -92,6 +94,7 @@ final class Engine implements AutoCloseable {
 
   @Override
   public void close() {
+    pulse.close();
     dialer.close();
     try {
       server.close();

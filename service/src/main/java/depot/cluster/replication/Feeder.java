@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -27,7 +28,9 @@ import org.slf4j.LoggerFactory;
 /// the follower commits an entry that nobody compared.
 final class Feeder extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
-  private static final Duration HEARTBEAT = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(2);
+
+  /// Even while the pulse is answered, the two logs are compared this often.
+  private static final Duration LONGEST_REST = Duration.ofSeconds(20);
 
   /// How long a new commit index waits for an entry to travel with.
   private static final Duration COMMIT_LINGER = Duration.ofMillis(2);
@@ -37,12 +40,16 @@ final class Feeder extends LogAppenderBase {
   private static final Duration APPEND_PATIENCE = Duration.ofSeconds(10);
 
   private final Dialer dialer;
+  private final Pulse pulse;
   private final Applier applier;
   private final String followerId;
   private final Conversation<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
   private final Semaphore news = new Semaphore(0);
   private volatile long heardAtNanos = System.nanoTime();
   private volatile long answeredAtNanos = System.nanoTime();
+  private volatile Optional<Beat> beat = Optional.empty();
+  private volatile boolean waiting;
+  private volatile boolean roused;
   private long sentAtNanos;
   private long sentCommitIndex = -1;
   private boolean reachable;
@@ -50,9 +57,15 @@ final class Feeder extends LogAppenderBase {
   /// Entries are sent only once an empty append has found where the two logs agree.
   private boolean aligned;
 
-  Feeder(RaftServer.Division division, LeaderState leader, FollowerInfo follower, Dialer dialer) {
+  Feeder(
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower,
+      Dialer dialer,
+      Pulse pulse) {
     super(division, leader, follower);
     this.dialer = dialer;
+    this.pulse = pulse;
     this.applier = (Applier) division.getStateMachine();
     this.followerId = follower.getId().toString();
     this.appends = new Conversation<>(dialer, followerId, Call.APPEND);
@@ -70,6 +83,27 @@ final class Feeder extends LogAppenderBase {
     return Duration.ofNanos(System.nanoTime() - answeredAtNanos);
   }
 
+  String peer() {
+    return followerId;
+  }
+
+  /// What the follower last agreed to, for the [Pulse] to repeat. Only while this thread waits for
+  /// news or for the follower: a leader that is stuck on its own disk must fall silent.
+  Optional<Beat> beat() {
+    return waiting ? beat : Optional.empty();
+  }
+
+  /// Has an append sent at once, even if it is empty.
+  void rouse() {
+    roused = true;
+    news.release();
+  }
+
+  void noteAnswer() {
+    heardAtNanos = answeredAtNanos = System.nanoTime();
+    getFollower().updateLastRpcResponseTime();
+  }
+
   /// Makes this leader step down, by the one means that Ratis gives an appender.
   void resign() {
     onFollowerTerm(getServer().getInfo().getCurrentTerm() + 1);
@@ -78,6 +112,7 @@ final class Feeder extends LogAppenderBase {
   @Override
   public void run() throws InterruptedException {
     applier.feeders().put(followerId, this);
+    pulse.add(this);
     try (appends) {
       while (isRunning()) {
         if (leftBehind()) {
@@ -89,10 +124,12 @@ final class Feeder extends LogAppenderBase {
           awaitNews();
         } else {
           aligned = false;
+          beat = Optional.empty();
           Thread.sleep(RETRY);
         }
       }
     } finally {
+      pulse.remove(this);
       applier.feeders().remove(followerId, this);
     }
   }
@@ -105,14 +142,19 @@ final class Feeder extends LogAppenderBase {
   }
 
   private void awaitNews() throws InterruptedException {
-    while (isRunning() && aligned && !hasAppendEntries()) {
+    Duration rest = beat.isPresent() ? LONGEST_REST : Pulse.PERIOD;
+    while (isRunning() && aligned && !roused && !hasAppendEntries()) {
       boolean committedMore = getRaftLog().getLastCommittedIndex() > sentCommitIndex;
-      long due = sentAtNanos + (committedMore ? COMMIT_LINGER : HEARTBEAT).toNanos();
-      if (!news.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-        return;
+      long due = sentAtNanos + (committedMore ? COMMIT_LINGER : rest).toNanos();
+      waiting = true;
+      boolean told = news.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+      waiting = false;
+      if (!told) {
+        break;
       }
       news.drainPermits();
     }
+    roused = false;
   }
 
   private boolean exchange() throws InterruptedException {
@@ -170,11 +212,14 @@ final class Feeder extends LogAppenderBase {
     sentCommitIndex = request.getLeaderCommit();
     follower.updateLastRpcSendTime(entries.isEmpty());
     Duration patience = entries.isEmpty() ? HEARTBEAT_PATIENCE : APPEND_PATIENCE;
-    AppendEntriesReplyProto reply = appends.ask(request, patience);
-    heardAtNanos = answeredAtNanos = System.nanoTime();
-    follower.updateLastRpcResponseTime();
+    AppendEntriesReplyProto reply = ask(request, patience);
+    noteAnswer();
     switch (reply.getResult()) {
-      case SUCCESS -> advance(previous.getIndex() + entries.size(), reply.getNextIndex());
+      case SUCCESS -> {
+        advance(previous.getIndex() + entries.size(), reply.getNextIndex());
+        // Ratis admits a newcomer only on the strength of real appends.
+        beat = request.getInitializing() ? Optional.empty() : Optional.of(Beat.after(request));
+      }
       // What it has committed agrees with this log, even if it has trimmed it.
       case INCONSISTENCY -> rewind(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
       case NOT_LEADER -> {
@@ -182,6 +227,16 @@ final class Feeder extends LogAppenderBase {
         throw new Refusal("it follows another, in term " + reply.getTerm());
       }
       case UNRECOGNIZED -> throw new IOException("unknown result " + reply.getResultValue());
+    }
+  }
+
+  private AppendEntriesReplyProto ask(AppendEntriesRequestProto request, Duration patience)
+      throws IOException, InterruptedException {
+    waiting = true;
+    try {
+      return appends.ask(request, patience);
+    } finally {
+      waiting = false;
     }
   }
 

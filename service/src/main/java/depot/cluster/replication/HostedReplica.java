@@ -129,14 +129,15 @@ final class HostedReplica implements Replica {
     facade.conceal();
     var running = new RunningReplica(engine, applier);
     try {
-      LogCache.allowEviction(running.log(), storedUpTo.index());
+      RatisInternals.allowEviction(running.log(), storedUpTo.index());
       facade.open(running);
       Watchdog watchdog = running.newWatchdog();
       var trimmer = new Trimmer(applier, running.log(), facade.donor());
       while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
         watchdog.tend();
         trimmer.tend(checkpointRequested.getAndSet(false));
-        awaitNews(TICK);
+        // All the replicas of a node wake together, which costs little more than one.
+        awaitNews(TICK.minusNanos(Math.floorMod(System.nanoTime(), TICK.toNanos())));
       }
     } finally {
       facade.conceal();

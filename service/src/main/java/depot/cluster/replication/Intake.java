@@ -53,6 +53,15 @@ final class Intake {
     }
   }
 
+  /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,
+  /// so a beat cannot hide a disk that went back.
+  boolean accept(Beat beat) {
+    return division.getInfo().getCurrentTerm() == beat.term()
+        && division.getInfo().getLeaderId() != null
+        && division.getRaftLog().getLastCommittedIndex() >= beat.commitIndex()
+        && RatisInternals.postponeElection(division);
+  }
+
   /// Guard 3. Ratis acknowledges an entry that it already has in memory, synced or not.
   private void withholdUntilSynced(long index) throws Refusal {
     if (division.getRaftLog().getFlushIndex() < index) {

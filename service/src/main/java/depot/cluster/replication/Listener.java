@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -46,20 +47,29 @@ final class Listener implements AutoCloseable {
 
   /// Answers a [Conversation], one request at a time.
   <Q, R> void onEach(Call<Q, R> call, Handler<Q, R> handler) {
+    onEach(call, handler, threads);
+  }
+
+  /// The same on the network's thread, for a handler that never blocks.
+  <Q, R> void onEachInPlace(Call<Q, R> call, Handler<Q, R> handler) {
+    onEach(call, handler, Runnable::run);
+  }
+
+  private <Q, R> void onEach(Call<Q, R> call, Handler<Q, R> handler, Executor executor) {
     service.addMethod(
         call.method(),
         ServerCalls.asyncBidiStreamingCall(
-            replies -> converse(handler, (ServerCallStreamObserver<R>) replies)));
+            replies -> converse(handler, executor, (ServerCallStreamObserver<R>) replies)));
   }
 
-  private <Q, R> StreamObserver<Q> converse(
-      Handler<Q, R> handler, ServerCallStreamObserver<R> replies) {
+  private static <Q, R> StreamObserver<Q> converse(
+      Handler<Q, R> handler, Executor executor, ServerCallStreamObserver<R> replies) {
     replies.disableAutoRequest();
     replies.request(1);
     return new StreamObserver<>() {
       @Override
       public void onNext(Q request) {
-        threads.execute(() -> answer(handler, request, replies, () -> replies.request(1)));
+        executor.execute(() -> answer(handler, request, replies, () -> replies.request(1)));
       }
 
       @Override
@@ -93,6 +103,7 @@ final class Listener implements AutoCloseable {
             .channelType(NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()
+            .flowControlWindow(Call.WINDOW_BYTES)
             .maxInboundMessageSize(2 * Replica.MAX_COMMAND_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxConnectionIdle(2, TimeUnit.MINUTES)

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +35,7 @@ final class RatisReplication implements Replication {
     root = settings.directory();
     Disk.createDirectories(root);
     Home.emptyTrash(root);
-    engine = new Engine(settings, new Dialer(settings, network));
+    engine = new Engine(settings, new Dialer(settings, network), network);
   }
 
   static Replication start(Settings settings) throws IOException {
@@ -52,6 +53,7 @@ final class RatisReplication implements Replication {
 
   private void route() {
     listener.onEach(Call.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
+    listener.onEachInPlace(Call.PULSE, this::feel);
     listener.on(Call.VOTE, call -> serving(call.getServerRequest()).vote(call));
     listener.on(Call.TAKE_OVER, call -> serving(call.getServerRequest()).takeOver(call));
     listener.on(Call.STANDINGS, this::standings);
@@ -71,6 +73,22 @@ final class RatisReplication implements Replication {
         call ->
             BytesValue.of(
                 hosted(call.group()).facade().donor().piece(call.digest(), call.offset())));
+  }
+
+  /// One bit for each beat: whether the replica here follows that leader, and lacks nothing.
+  private byte[] feel(byte[] pulse) {
+    List<Beat> beats = Beat.decode(pulse);
+    var accepted = new BitSet();
+    for (int i = 0; i < beats.size(); i++) {
+      Beat beat = beats.get(i);
+      accepted.set(
+          i,
+          Optional.ofNullable(byId.get(beat.group()))
+              .flatMap(replica -> replica.facade().running())
+              .filter(replica -> replica.intake().accept(beat))
+              .isPresent());
+    }
+    return accepted.toByteArray();
   }
 
   /// Bounds the memory that peers' copies take up here.

@@ -47,12 +47,17 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   }
 
   private final Dialer dialer;
+  private final Pulse pulse;
   private final Replication.Settings settings;
   private final Function<RaftGroupId, Applier> appliers;
 
   RatisTransport(
-      Dialer dialer, Replication.Settings settings, Function<RaftGroupId, Applier> appliers) {
+      Dialer dialer,
+      Pulse pulse,
+      Replication.Settings settings,
+      Function<RaftGroupId, Applier> appliers) {
     this.dialer = dialer;
+    this.pulse = pulse;
     this.settings = settings;
     this.appliers = appliers;
   }
@@ -66,7 +71,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new Feeder(division, leader, follower, dialer);
+    return new Feeder(division, leader, follower, dialer, pulse);
   }
 
   @Override

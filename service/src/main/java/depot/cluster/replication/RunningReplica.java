@@ -40,6 +40,7 @@ final class RunningReplica {
     this.engine = engine;
     this.applier = applier;
     this.division = engine.start(applier);
+    RatisInternals.wakeOnlyForCommits(division);
     this.intake = new Intake(division, applier);
     this.requests = new Requests(engine, division, this::leader);
   }

@@ -13,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
@@ -44,7 +45,7 @@ class IntakeTest {
         LOG_WRITER_STARTS,
         (id, _, _) -> SELF.id().equals(String.valueOf(id)) && diskMayWrite.join());
     var settings = new Replication.Settings(SELF, new InetSocketAddress(0), root, Optional.empty());
-    engine = new Engine(settings, new Dialer(settings, network));
+    engine = new Engine(settings, new Dialer(settings, network), network);
     var stored = new StoredReplica(Home.of(root, Trial.GROUP));
     stored.found(THREE);
     stored.prepareForRatis(1, SELF.id());
@@ -92,6 +93,21 @@ class IntakeTest {
     diskMayWrite.complete(true);
     first.join();
     accept(Position.GENESIS, entry(2, 1, THREE));
+  }
+
+  @Test
+  void aBeatIsAcceptedOnlyFromTheKnownLeaderAndWithNothingMissing() throws Exception {
+    diskMayWrite.complete(true);
+    RaftGroupId group = replica.applier().home().id();
+    assertThat(replica.intake().accept(new Beat(group, 1, 0))).as("before any append").isFalse();
+    // The replica has no peers here, so on a slow machine it may stand for election in between.
+    Trial.eventually(() -> {
+      accept(Position.GENESIS, entry(2, 1, THREE));
+      return replica.intake().accept(new Beat(group, 2, 0));
+    });
+    assertThat(replica.intake().accept(new Beat(group, 1, 0))).as("a deposed leader").isFalse();
+    assertThat(replica.intake().accept(new Beat(group, 3, 0))).as("a new leader").isFalse();
+    assertThat(replica.intake().accept(new Beat(group, 2, 1))).as("a missed commit").isFalse();
   }
 
   @Test

@@ -55,6 +55,17 @@ class ReplicationTest {
   }
 
   @Test
+  void anIdleGroupElectsAnotherLeaderOnceThePulseStops() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      Node leader = trial.leader();
+      trial.isolate(leader, true);
+      Trial.eventually(() ->
+          leader.phase() != Phase.LEADING
+              && trial.nodes().stream().anyMatch(node -> node.phase() == Phase.LEADING));
+    }
+  }
+
+  @Test
   void theLeaderReportsAFollowerThatIsAway() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
       Node away = trial.followers().getFirst();

@@ -1,0 +1,143 @@
+package depot.cluster.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ClientCall;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/// The heartbeats of all the groups that this node leads: one message to each peer, sent and
+/// answered on the network's own threads. What an idle node pays for is waking threads, and a Raft
+/// heartbeat wakes a dozen.
+///
+/// Only good news is handled here. A [Beat] that is refused, lost or late rouses its [Feeder],
+/// which then sends an ordinary append.
+final class Pulse implements AutoCloseable {
+  static final Duration PERIOD = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(2);
+
+  /// A peer that is merely slow is given two seconds, since rousing would add to its load.
+  private static final int MOST_UNANSWERED = 5;
+
+  private record Sleeper(Feeder feeder, Beat beat) {}
+
+  private final Dialer dialer;
+  private final Set<Feeder> feeders = ConcurrentHashMap.newKeySet();
+
+  /// Only the timer uses this.
+  private final Map<String, Vein> veins = new HashMap<>();
+
+  private final Future<?> timer;
+
+  Pulse(Dialer dialer, Network network) {
+    this.dialer = dialer;
+    long nanos = PERIOD.toNanos();
+    timer = network.loop().scheduleWithFixedDelay(this::beat, nanos, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  void add(Feeder feeder) {
+    feeders.add(feeder);
+  }
+
+  void remove(Feeder feeder) {
+    feeders.remove(feeder);
+  }
+
+  private void beat() {
+    var byPeer = new HashMap<String, List<Sleeper>>();
+    for (Feeder feeder : feeders) {
+      List<Sleeper> sleepers = byPeer.computeIfAbsent(feeder.peer(), _ -> new ArrayList<>());
+      feeder.beat().ifPresent(beat -> sleepers.add(new Sleeper(feeder, beat)));
+    }
+    veins.values().removeIf(vein -> vein.endUnless(byPeer.containsKey(vein.peer)));
+    byPeer.forEach(this::send);
+  }
+
+  private void send(String peer, List<Sleeper> sleepers) {
+    if (sleepers.isEmpty()) {
+      return;
+    }
+    try {
+      if (!veins.containsKey(peer)) {
+        veins.put(peer, new Vein(peer, dialer.line(peer)));
+      }
+      veins.get(peer).send(sleepers);
+    } catch (IOException | RuntimeException unsent) {
+      sleepers.forEach(sleeper -> sleeper.feeder.rouse());
+    }
+  }
+
+  /// The stream to one peer.
+  private static final class Vein extends ClientCall.Listener<byte[]> {
+    private final String peer;
+    private final Dialer.Line line;
+    private final ClientCall<byte[], byte[]> stream;
+    private final Queue<List<Sleeper>> unanswered = new ConcurrentLinkedQueue<>();
+    private volatile boolean broken;
+
+    Vein(String peer, Dialer.Line line) {
+      this.peer = peer;
+      this.line = line;
+      CallOptions inPlace = CallOptions.DEFAULT.withExecutor(Runnable::run);
+      stream = line.channel.newCall(Call.PULSE.method(), inPlace);
+      stream.start(this, new Metadata());
+      stream.request(Integer.MAX_VALUE);
+    }
+
+    void send(List<Sleeper> sleepers) {
+      unanswered.add(sleepers);
+      stream.sendMessage(Beat.encode(sleepers.stream().map(Sleeper::beat).toList()));
+    }
+
+    /// Returns whether it has ended, as it also does if it is late, broken or on a dropped line.
+    boolean endUnless(boolean wanted) {
+      if (wanted && !broken && unanswered.size() < MOST_UNANSWERED && !line.channel.isShutdown()) {
+        return false;
+      }
+      rouseUnanswered();
+      stream.cancel("ended by the caller", null);
+      return true;
+    }
+
+    @Override
+    public void onMessage(byte[] reply) {
+      line.prove();
+      BitSet accepted = BitSet.valueOf(reply);
+      List<Sleeper> sleepers = Objects.requireNonNullElse(unanswered.poll(), List.of());
+      for (int i = 0; i < sleepers.size(); i++) {
+        if (accepted.get(i)) {
+          sleepers.get(i).feeder.noteAnswer();
+        } else {
+          sleepers.get(i).feeder.rouse();
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      broken = true;
+      rouseUnanswered();
+    }
+
+    private void rouseUnanswered() {
+      unanswered.stream().flatMap(List::stream).forEach(sleeper -> sleeper.feeder.rouse());
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.cancel(false);
+  }
+}
