@@ -31,14 +31,11 @@ final class HeapTrimmer implements AutoCloseable {
 
   /// Old garbage grows only in a collection, so this looks after each, and otherwise sleeps.
   private void watch(boolean underLoad) {
-    var collections = new ReferenceQueue<Object>();
     try {
       while (true) {
         long endNanos = System.nanoTime() + QUIET_SPELL.toNanos();
         while (underLoad && System.nanoTime() - endNanos < 0) {
-          var bait = new WeakReference<>(new Object(), collections);
-          collections.remove(LONGEST_GAP.toMillis());
-          Reference.reachabilityFence(bait);
+          awaitCollection();
           trimIfBloated();
           Thread.sleep(SHORTEST_GAP);
         }
@@ -47,6 +44,16 @@ final class HeapTrimmer implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       // The node is stopping.
+    }
+  }
+
+  private static void awaitCollection() throws InterruptedException {
+    var collected = new ReferenceQueue<Object>();
+    var bait = new WeakReference<>(new Object(), collected);
+    try {
+      collected.remove(LONGEST_GAP.toMillis());
+    } finally {
+      Reference.reachabilityFence(bait);
     }
   }
 

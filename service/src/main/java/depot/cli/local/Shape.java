@@ -145,7 +145,7 @@ public record Shape(
     return roster.withNodes(entries);
   }
 
-  private static Roster.Entry entry(
+  private Roster.Entry entry(
       Path directory, int index, int port, boolean planner, List<String> shared)
       throws IOException {
     String id = "node-%02d".formatted(index);
@@ -154,6 +154,9 @@ public record Shape(
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions("node"));
     command.addAll(jvmOptions(planner ? "planner" : "data"));
+    if (!planner) {
+      command.add("-XX:ActiveProcessorCount=" + coresOfADataNode());
+    }
     command.addAll(
         List.of("-jar", jar().toString(), "node", "--dir", dir, "--id", id, "--machine", id));
     command.addAll(List.of("--port", "" + port, "--raft-port", "" + (port + 1)));
@@ -161,6 +164,13 @@ public record Shape(
     command.addAll(shared);
     String log = directory.resolve(id + ".log").toString();
     return new Roster.Entry(id, url(port, command), port + 1, 0, dir, log, command);
+  }
+
+  /// Four times its fair share. If each sized its pools for the whole machine, 200 nodes would need
+  /// more threads than Linux allows by default.
+  private int coresOfADataNode() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.min(cores, Math.max(2, 4 * cores / nodes));
   }
 
   /// From the files that the `depot` launcher also gives to a node.
