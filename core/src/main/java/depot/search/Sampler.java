@@ -9,6 +9,11 @@ public interface Sampler {
   /// finest that is expected to have no more. It never has more than `budget`.
   Sample sample(double error, int budget);
 
+  /// A budget up to which a sample needs no long trip through the cluster.
+  default int cellsAtHand() {
+    return 0;
+  }
+
   /// The budget of the net on which work for this many depots starts. With 64 cells for each, one
   /// audit is enough to confirm 2+ε on a map, at the usual ε.
   static int coarseBudget(int depots) {

@@ -3,6 +3,7 @@ package depot.solver;
 import depot.geometry.Points;
 import depot.geometry.ZOrder;
 import depot.search.Background;
+import depot.search.Deadline;
 import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
@@ -12,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The points that all racers start from, indexed once.
 ///
-/// @param fine as fine a net as there is time to use, on its way; null if that is not much finer
 /// @param candidates null unless sites must be chosen among some
-record Supplies(
-    WorkingSet coarse, @Nullable Background<WorkingSet> fine, @Nullable WorkingSet candidates) {
+record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
   private static final int FINE_DROPS_FOR_A_DEPOT = 2_000;
 
   /// However few the sites, a net of this size is cheap and saves audits.
@@ -27,34 +26,54 @@ record Supplies(
 
   private static final int WARM_PACE = 1_500_000;
 
+  /// A net that must be fetched has at most so many times the cells of the one before. What a net
+  /// costs depends on the links and on how partitions overlap, and only fetching one tells.
+  private static final int MOST_GROWTH = 8;
+
+  /// A finer net is sent for only if it should come within this share of the time left.
+  private static final double TIMELY = 0.4;
+
+  /// One of a series of ever finer nets.
+  ///
+  /// @param next on its way, or null if there is no time or no use for it
+  record Delivery(WorkingSet net, @Nullable Background<Delivery> next) {}
+
   /// Empty if the deadline comes before the coarse net does.
   static Optional<Supplies> fetch(
       Problem problem, double radius, boolean warm, Sampler sampler, Effort effort) {
-    var indexer = new Indexer(problem.k() + problem.fixed().size(), radius, effort.threads());
+    int depots = problem.k() + problem.fixed().size();
     double pace = warm ? WARM_PACE : FRESH_PACE;
     double affordable = pace * effort.threads() * effort.deadline().secondsLeft();
-    double useful = CHEAP_NET + (double) FINE_DROPS_FOR_A_DEPOT * indexer.depots();
-    int budget = (int) Math.min(useful, affordable);
-    return new Background<>(() -> fetch(problem.siting(), sampler, budget, indexer))
-        .await(effort.deadline());
+    double useful = CHEAP_NET + (double) FINE_DROPS_FOR_A_DEPOT * depots;
+    var carrier = new Carrier(sampler, depots, radius, (int) Math.min(useful, affordable), effort);
+    return new Background<>(() -> carrier.supplies(problem.siting())).await(effort.deadline());
   }
 
-  private static Supplies fetch(Siting siting, Sampler sampler, int budget, Indexer indexer) {
-    Sampler.Sample coarse = sampler.sample(0, Sampler.coarseBudget(indexer.depots()));
-    Background<WorkingSet> fine = null;
-    if (coarse.error() > 0 && budget >= 2 * coarse.points().size()) {
-      fine = new Background<>(() -> indexer.index(sampler.sample(0, budget).points()));
+  private record Carrier(Sampler sampler, int depots, double radius, int mostCells, Effort effort) {
+    Supplies supplies(Siting siting) {
+      Delivery first = deliver(Sampler.coarseBudget(depots));
+      return new Supplies(
+          first,
+          siting instanceof Siting.Among among
+              ? index(among.candidates().select(ZOrder.of(among.candidates())))
+              : null);
     }
-    WorkingSet candidates = null;
-    if (siting instanceof Siting.Among among) {
-      candidates = indexer.index(among.candidates().select(ZOrder.of(among.candidates())));
-    }
-    return new Supplies(indexer.index(coarse.points()), fine, candidates);
-  }
 
-  private record Indexer(int depots, double radius, int threads) {
-    WorkingSet index(Points sorted) {
-      try (var crew = new Crew(threads)) {
+    private Delivery deliver(int budget) {
+      Deadline trip = effort.deadline().fromNow(effort.deadline().secondsLeft());
+      Sampler.Sample sample = sampler.sample(0, budget);
+      double fetchable = MOST_GROWTH * (double) budget;
+      int finer = (int) Math.min(mostCells, Math.max(fetchable, sampler.cellsAtHand()));
+      double growth = (double) finer / sample.points().size();
+      // Much of a trip's time does not depend on the size of its net.
+      boolean timely = trip.secondsElapsed() * Math.sqrt(growth) < TIMELY * trip.secondsLeft();
+      boolean wanted = sample.error() > 0 && finer > budget && growth >= 2;
+      Background<Delivery> next = wanted && timely ? new Background<>(() -> deliver(finer)) : null;
+      return new Delivery(index(sample.points()), next);
+    }
+
+    private WorkingSet index(Points sorted) {
+      try (var crew = new Crew(effort.threads())) {
         return WorkingSet.of(sorted, depots, radius, crew);
       }
     }

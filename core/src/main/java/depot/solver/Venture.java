@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Venture {
   private static final int AUDITS_AFTER_REFINING = 5;
 
+  /// An easing moves a site by at most this share of the radius.
+  private static final double LEASH = 0.04;
+
   private final Problem problem;
   private final Referee referee;
   private final Crew crew;
@@ -24,18 +27,18 @@ final class Venture {
   private final double[][] fixed;
   private final @Nullable WorkingSet candidates;
   private WorkingSet known;
-  private @Nullable Background<WorkingSet> fine;
+  private @Nullable Background<Supplies.Delivery> fine;
 
   Venture(Problem problem, Supplies supplies, Referee referee, Crew crew, SplittableRandom random) {
     this.problem = problem;
-    fine = supplies.fine();
+    fine = supplies.first().next();
     candidates = supplies.candidates();
     fixed = Arrows.unpack(problem.fixed().embed());
     this.referee = referee;
     this.crew = crew;
     this.random = random;
     foundWhileCoarse = new Points.Builder(problem.space());
-    known = supplies.coarse().copy();
+    known = supplies.first().net().copy();
   }
 
   WorkingSet known() {
@@ -72,6 +75,18 @@ final class Venture {
     return new HeavyBall(withFixed(sites), sites.length, radiusOf(sites), crew, random);
   }
 
+  boolean canEase() {
+    return isAnywhere() && problem.space().axes() == 2;
+  }
+
+  /// See [Easing#run].
+  Fit ease(Fit wanted, int tolerated) {
+    double[][] depots = withFixed(wanted.sites());
+    double leash = LEASH * wanted.radius();
+    Rim rim = Rim.of(known, depots, wanted.radius(), leash, crew);
+    return new Easing(problem, rim, depots, leash).run(wanted.radius(), tolerated, referee.deadline());
+  }
+
   /// The radius over the known drops.
   double radiusOf(double[][] sites) {
     return known.radiusOf(withFixed(sites), crew);
@@ -100,16 +115,17 @@ final class Venture {
     if (fine == null || secondsToRefine() <= 0) {
       return false;
     }
-    WorkingSet arrived = fine.await(patience.orWhen(() -> secondsToRefine() <= 0)).orElse(null);
+    Supplies.Delivery arrived =
+        fine.await(patience.orWhen(() -> secondsToRefine() <= 0)).orElse(null);
     if (arrived == null) {
       return false;
     }
-    fine = null;
-    if (arrived.netSize() <= known.netSize()) {
+    fine = arrived.next();
+    if (arrived.net().netSize() <= known.netSize()) {
       return false;
     }
-    known = arrived.copy();
-    learn(foundWhileCoarse.build());
+    known = arrived.net().copy();
+    known.add(foundWhileCoarse.build(), crew);
     return true;
   }
 

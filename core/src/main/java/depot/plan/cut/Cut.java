@@ -15,6 +15,7 @@ import depot.search.Deadline;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 
 /// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
@@ -66,11 +67,13 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
     if (changed.isEmpty()) {
       return candidates;
     }
-    BitSet broken =
-        new Cut(drops, coverage.restrictedTo(changed), clock, patienceSeconds)
-            .ask(new AncestrySurvey(drops.space(), doubts));
+    BitSet broken = restrictedTo(changed).ask(new AncestrySurvey(drops.space(), doubts));
     broken.flip(0, candidates.size());
     return broken.stream().mapToObj(candidates::get).toList();
+  }
+
+  Cut restrictedTo(Set<Integer> partitions) {
+    return new Cut(drops, coverage.restrictedTo(partitions), clock, patienceSeconds);
   }
 
   /// The coverage, counting only the drops in the question's area.

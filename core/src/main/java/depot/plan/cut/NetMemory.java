@@ -25,6 +25,12 @@ public final class NetMemory {
     Known(Net net, Coverage coverage, int overflows) {
       this(net, coverage, net.cellsByLevel(), overflows);
     }
+
+    /// The logarithm of the factor by which the last few levels each multiplied the cells.
+    double growthPerLevel() {
+      int axes = net.points().space().axes();
+      return Math.log((double) net.size() / cellsByLevel[Math.max(0, net.level() - axes)]) / axes;
+    }
   }
 
   /// With fewer drops than this in a cell, more drops would still occupy many more cells.

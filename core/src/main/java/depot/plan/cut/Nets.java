@@ -12,9 +12,11 @@ import depot.search.Sampler;
 import depot.summary.Net;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 
 /// The merged nets of one cut, coarse first and finer on demand.
 ///
@@ -31,6 +33,9 @@ public final class Nets implements Sampler {
   /// misses and that matter are found by audits.
   private static final double NEGLIGIBLE_GROWTH = 1e-3;
 
+  /// A search makes do with a net that fills this share of its budget.
+  private static final double AMPLE_SHARE = 0.4;
+
   private final Cut cut;
   private final Space space;
   private final NetMemory memory;
@@ -40,11 +45,12 @@ public final class Nets implements Sampler {
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
   private final ReentrantLock deepening = new ReentrantLock();
 
-  /// With nothing remembered, so that every sample's error holds for all of the cut.
+  /// With nothing remembered and every partition asked, so that every sample's error holds for all of the cut.
   public Nets(Cut cut) {
-    this(cut, new NetMemory(), NetSurvey.MOST_CELLS);
+    this(cut, new NetMemory(), NetSurvey.MOST_CELLS, 0);
   }
 
+  /// For searches, to which a net is a hint.
   public Nets(Cut cut, NetMemory memory, int mostCells) {
     this(cut, memory, mostCells, NEGLIGIBLE_GROWTH);
   }
@@ -81,6 +87,11 @@ public final class Nets implements Sampler {
     return new Sample(net.points(), net.error());
   }
 
+  @Override
+  public int cellsAtHand() {
+    return known.isEmpty() ? 0 : finest().net().size();
+  }
+
   private Net upToDate(int level) {
     Known source = requireNonNull(known.ceilingEntry(level)).getValue();
     Net net =
@@ -108,11 +119,11 @@ public final class Nets implements Sampler {
       }
       // Growth can stall and then resume, so the longest stride starts short and doubles.
       for (int stride = 12; levelsToGo(wanted, budget) > 0; stride *= 2) {
-        Net guide = finest().net();
-        int levels = Math.min(stride, levelsToGo(wanted, budget));
-        int level = guide.level() + levels;
-        double expected = guide.size() * Math.exp(levels * growthPerLevel(finest()));
-        if (fetch(level, budget, guide.points(), expected) < level) {
+        Known guide = finest();
+        int level = guide.net().level() + Math.min(stride, levelsToGo(wanted, budget));
+        Net net = finerThan(guide, level, budget);
+        keep(net, level, budget);
+        if (net.level() < level) {
           return;
         }
       }
@@ -122,19 +133,28 @@ public final class Nets implements Sampler {
   }
 
   private void fetchFirst(int wanted, int budget) {
-    memory
-        .likelyLevel(budget)
-        .ifPresentOrElse(
-            level -> fetch(Math.min(level, wanted), budget, Points.of(space), 0),
-            () -> fetch(Grid.FINEST, FIRST_CELLS, Points.of(space), 0));
+    OptionalInt likely = memory.likelyLevel(budget);
+    int level = likely.isPresent() ? Math.min(likely.getAsInt(), wanted) : Grid.FINEST;
+    int cells = likely.isPresent() ? budget : FIRST_CELLS;
+    keep(fetch(cut, level, cells, Points.of(space), 0), level, cells);
   }
 
-  /// Returns the level that fitted.
-  private int fetch(int level, int budget, Points guide, double expectedCells) {
-    Net net =
-        new SlicedNet(cut, SLICE_CELLS, level, budget, Coverage.NONE).fetch(guide, expectedCells);
-    keep(new Known(net, cut.coverage(), net.level() < level ? budget : 0));
-    return net.level();
+  private Net finerThan(Known guide, int level, int budget) {
+    Net coarse = guide.net();
+    double expected = coarse.size() * Math.exp((level - coarse.level()) * guide.growthPerLevel());
+    Function<Cut, Net> fetch = from -> fetch(from, level, budget, coarse.points(), expected);
+    return toleratedGrowth == 0
+        ? fetch.apply(cut)
+        : Delegates.net(cut, guide, expected, fetch).orElseGet(() -> fetch.apply(cut));
+  }
+
+  private static Net fetch(Cut from, int level, int budget, Points guide, double expectedCells) {
+    return new SlicedNet(from, SLICE_CELLS, level, budget, Coverage.NONE)
+        .fetch(guide, expectedCells);
+  }
+
+  private void keep(Net net, int askedLevel, int budget) {
+    keep(new Known(net, cut.coverage(), net.level() < askedLevel ? budget : 0));
   }
 
   private void keep(Known net) {
@@ -150,17 +170,13 @@ public final class Nets implements Sampler {
   private int levelsToGo(int wanted, int budget) {
     Known finest = finest();
     Net net = finest.net();
-    if (net.exhaustive() || net.size() >= budget || finest.overflows() >= budget) {
+    // For the last level or two, a second trip would cost more than the first.
+    boolean ample = toleratedGrowth > 0 && AMPLE_SHARE * budget <= net.size();
+    if (ample || net.exhaustive() || net.size() >= budget || finest.overflows() >= budget) {
       return 0;
     }
     return (int)
         Math.min(
-            wanted - net.level(), Math.log((double) budget / net.size()) / growthPerLevel(finest));
-  }
-
-  /// The logarithm of the factor by which the last few levels each multiplied the cells.
-  private double growthPerLevel(Known finest) {
-    int earlier = finest.cellsByLevel()[Math.max(0, finest.net().level() - space.axes())];
-    return Math.log((double) finest.net().size() / earlier) / space.axes();
+            wanted - net.level(), Math.log((double) budget / net.size()) / finest.growthPerLevel());
   }
 }

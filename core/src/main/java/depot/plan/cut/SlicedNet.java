@@ -12,7 +12,7 @@ import java.util.stream.Gatherers;
 /// a slice of it. The result is the net that one survey would have given. Used once.
 final class SlicedNet {
   /// A slice of regional data keeps only a few nodes busy.
-  private static final int AT_ONCE = 4;
+  private static final int AT_ONCE = 8;
 
   private record Part(Slice slice, Net net) {}
 

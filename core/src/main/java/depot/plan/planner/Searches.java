@@ -34,7 +34,7 @@ final class Searches {
     this.best = start;
     this.radius = radius;
     this.cut = cut;
-    this.nets = (error, budget) -> unlessOver(nets.sample(error, budget));
+    this.nets = new UntilOver(nets);
     this.goal = goal;
     this.clock = cut.clock();
     this.progress = progress;
@@ -80,15 +80,6 @@ final class Searches {
     }
   }
 
-  /// A net that comes too late is remembered for the next plan, but indexing it now would take the
-  /// cores from the final audit.
-  private Sampler.Sample unlessOver(Sampler.Sample sample) {
-    if (over) {
-      throw new CancellationException("the search is over");
-    }
-    return sample;
-  }
-
   private synchronized void offer(Layout layout) {
     if (layout.radius() < radius) {
       best = best.with(layout);
@@ -106,5 +97,29 @@ final class Searches {
     progress.accept(
         new Progress(
             clock.secondsElapsed(), Rounding.radiusUp(radius), best.certificate().lowerBound()));
+  }
+
+  /// A net that comes too late is remembered for the next plan, but indexing it now would take the
+  /// cores from the final audit.
+  private final class UntilOver implements Sampler {
+    private final Sampler source;
+
+    UntilOver(Sampler source) {
+      this.source = source;
+    }
+
+    @Override
+    public Sample sample(double error, int budget) {
+      Sample sample = source.sample(error, budget);
+      if (over) {
+        throw new CancellationException("the search is over");
+      }
+      return sample;
+    }
+
+    @Override
+    public int cellsAtHand() {
+      return source.cellsAtHand();
+    }
   }
 }

@@ -1,0 +1,4 @@
+package depot.solver;
+
+/// Sites, and a radius within which they cover the known drops.
+record Fit(double[][] sites, double radius) {}

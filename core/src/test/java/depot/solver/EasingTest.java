@@ -1,0 +1,97 @@
+package depot.solver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.search.Problem;
+import depot.search.Siting;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class EasingTest {
+  private static final Space PLANE = Space.EUCLIDEAN_2;
+
+  @Property(seed = "1", tries = 100)
+  void aCornerIsEquallyFarFromItsSites(@ForAll long seed, @ForAll boolean onSphere) {
+    Points points = Fixtures.even(onSphere ? Space.GEO : PLANE, 3, 1, new SplittableRandom(seed));
+    double[][] sites = Arrows.unpack(points.embed());
+    Corner corner = Corner.of(sites[0], sites[1], sites[2]);
+    for (double[] site : sites) {
+      assertThat(Math.sqrt(Arrows.squaredChord(site, corner.at())) / corner.radius())
+          .isCloseTo(1, within(1e-6));
+    }
+  }
+
+  @Property(seed = "1", tries = 40)
+  void everyKnownDropEndsUpCoveredByShortMoves(@ForAll long seed, @ForAll boolean onSphere) {
+    var random = new SplittableRandom(seed);
+    Space space = onSphere ? Space.GEO : PLANE;
+    Points drops = Fixtures.even(space, 3_000, 1, random);
+    Points depots = FarthestFirst.traverse(drops, 30);
+    var problem = new Problem(space, 27, Siting.ANYWHERE, depots.select(27, 28, 29));
+    double[][] before = Arrows.unpack(depots.embed());
+    double radius = farthest(drops, before);
+
+    Fit fit = ease(problem, drops, before, 0.9 * radius, 0.04 * radius);
+
+    double[][] after = Arrows.concat(fit.sites(), Arrays.copyOfRange(before, 27, 30));
+    assertThat(farthest(drops, after)).isLessThan(1.001 * fit.radius());
+    for (int site = 0; site < after.length; site++) {
+      assertThat(Math.sqrt(Arrows.squaredChord(before[site], after[site])))
+          .isLessThan(0.0401 * radius);
+    }
+  }
+
+  /// A honeycomb of radius 1 is shaken. The known drops are a tenth apart, so they hide most of the
+  /// gaps that this opens.
+  @Test
+  void gapsCloseThoughNoDropInThemIsKnown() {
+    var random = new SplittableRandom(1);
+    var honeycomb = new double[100][];
+    Arrays.setAll(
+        honeycomb,
+        site ->
+            new double[] {
+              Math.sqrt(3) * (site % 10 + site / 10 % 2 / 2.0 - 1) + random.nextDouble(0.06),
+              1.5 * (site / 10 - 1) + random.nextDouble(0.06)
+            });
+    Points all = lattice(0.02);
+    double shaken = farthest(all, honeycomb);
+
+    Fit fit = ease(new Problem(PLANE, 100, Siting.ANYWHERE), lattice(0.1), honeycomb, 0.96, 0.2);
+
+    assertThat(shaken).isGreaterThan(1.02);
+    assertThat(farthest(all, fit.sites())).isLessThan(1.005);
+  }
+
+  private static Fit ease(
+      Problem problem, Points drops, double[][] depots, double radius, double leash) {
+    try (var crew = new Crew(1)) {
+      WorkingSet known = Fixtures.known(drops, depots.length, radius, crew);
+      Rim rim = Rim.of(known, depots, radius, leash, crew);
+      return new Easing(problem, rim, depots, leash).run(radius, 0, Fixtures.afterReadings(1_000));
+    }
+  }
+
+  private static Points lattice(double spacing) {
+    int side = (int) (10 / spacing);
+    return new Points(
+        PLANE,
+        IntStream.range(0, 2 * side * side)
+            .mapToDouble(at -> spacing * (at % 2 == 0 ? at / 2 % side : at / 2 / side))
+            .toArray());
+  }
+
+  private static double farthest(Points drops, double[][] sites) {
+    return Arrays.stream(Arrows.unpack(drops.embed()))
+        .mapToDouble(drop -> Fixtures.chord(drop, sites))
+        .max()
+        .orElseThrow();
+  }
+}
