@@ -1,9 +1,10 @@
 package depot.solver;
 
-/// The circumcentre of three sites, as it lies at one moment. No point between them is worse served.
+/// The circumcentre of three sites, as it lies at one moment. No point between them is worse
+/// served.
 ///
-/// @param shares its barycentric coordinates, which are also by how much the radius shrinks for each
-///   step that a site takes towards it
+/// @param shares its barycentric coordinates, which are also by how much the radius shrinks for
+///   each step that a site takes towards it
 /// @param radius not finite if the sites are in a line
 record Corner(double[] at, double[] shares, double radius) {
   /// With a share far below zero, the corner is outside the sites' triangle, and is only a point on

@@ -70,7 +70,9 @@ final class Descent {
       } else {
         // While steps are long, the next will undo any finer work.
         settle(Math.max(Settling.TOLERANCE, stride.length() / 3), last);
-        stride = new Stride(Math.max(stride.length(), shareRegained(before) / 2), deadline.secondsLeft());
+        stride =
+            new Stride(
+                Math.max(stride.length(), shareRegained(before) / 2), deadline.secondsLeft());
         sinceSettling = deadline.fromNow(deadline.secondsLeft());
       }
     }

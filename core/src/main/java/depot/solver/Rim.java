@@ -30,7 +30,8 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
 
   /// Stands for all the drops round a [Corner], known or not, and follows it as the sites move.
   ///
-  /// @param allowance by how much the corner may lie beyond the radius, since no drop is right on it
+  /// @param allowance by how much the corner may lie beyond the radius, since no drop is right on
+  ///   it
   record Gap(int[] sites, double allowance) {
     Corner corner(double[][] depots) {
       return Corner.of(depots[sites[0]], depots[sites[1]], depots[sites[2]]);
@@ -53,7 +54,9 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
   Rim beyond(double[][] depots, double radius) {
     return new Rim(
         drops.stream().filter(drop -> drop.isBeyond(depots, radius)).toList(),
-        gaps.stream().filter(gap -> gap.corner(depots).radius() - gap.allowance() > radius).toList());
+        gaps.stream()
+            .filter(gap -> gap.corner(depots).radius() - gap.allowance() > radius)
+            .toList());
   }
 
   private static List<Drop> dropsOf(

@@ -35,7 +35,8 @@ final class Settling {
   private static final double CALM_ROUNDS = 3.5;
   private static final double STRICT_ROUNDS = 2.5;
 
-  /// The share of the sites that easing may leave to a cover search, and of the time that this gets.
+  /// The share of the sites that easing may leave to a cover search, and of the time that this
+  /// gets.
   private static final double JAMMED = 0.04;
 
   private static final double SHARE_TO_UNJAM = 0.01;
@@ -68,7 +69,9 @@ final class Settling {
     while (fit.radius() < venture.referee().bestRadius() || squeezes(fit, flattered, last)) {
       double truth = audit(fit);
       boolean squeezing = squeezes(fit, flattered, last);
-      if (deadline.passed() || venture.canRefine() || (truth <= fit.radius() * (1 + tolerance) && !squeezing)) {
+      if (deadline.passed()
+          || venture.canRefine()
+          || (truth <= fit.radius() * (1 + tolerance) && !squeezing)) {
         return new Fit(fit.sites(), Math.max(fit.radius(), truth));
       }
       if (venture.canEase()) {

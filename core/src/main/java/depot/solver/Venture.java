@@ -84,7 +84,8 @@ final class Venture {
     double[][] depots = withFixed(wanted.sites());
     double leash = LEASH * wanted.radius();
     Rim rim = Rim.of(known, depots, wanted.radius(), leash, crew);
-    return new Easing(problem, rim, depots, leash).run(wanted.radius(), tolerated, referee.deadline());
+    return new Easing(problem, rim, depots, leash)
+        .run(wanted.radius(), tolerated, referee.deadline());
   }
 
   /// The radius over the known drops.

@@ -3,11 +3,14 @@ package depot.solver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import depot.audit.Audit;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.Segment;
 import depot.search.Problem;
 import depot.search.Siting;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -48,25 +51,26 @@ class EasingTest {
     }
   }
 
-  /// A honeycomb of radius 1 is shaken. The known drops are a tenth apart, so they hide most of the
-  /// gaps that this opens.
+  /// A honeycomb of radius 1 is shaken, and one audit finds the deepest drop of each gap. To cover
+  /// just those would leave their neighbours uncovered.
   @Test
-  void gapsCloseThoughNoDropInThemIsKnown() {
+  void gapsCloseThoughOnlyOneDropInEachIsKnown() {
     var random = new SplittableRandom(1);
     var honeycomb = new double[100][];
     Arrays.setAll(
         honeycomb,
         site ->
             new double[] {
-              Math.sqrt(3) * (site % 10 + site / 10 % 2 / 2.0 - 1) + random.nextDouble(0.06),
-              1.5 * (site / 10 - 1) + random.nextDouble(0.06)
+              Math.sqrt(3) * (site % 10 + site / 10 % 2 / 2.0 - 1) + random.nextDouble(0.1),
+              1.5 * (site / 10 - 1) + random.nextDouble(0.1)
             });
     Points all = lattice(0.02);
-    double shaken = farthest(all, honeycomb);
+    Points sites = Arrows.pack(honeycomb).locate(PLANE);
+    Points found = Audit.beyond(sites, 0.9).of(0, List.of(Segment.of(all))).worst(PLANE);
 
-    Fit fit = ease(new Problem(PLANE, 100, Siting.ANYWHERE), lattice(0.1), honeycomb, 0.96, 0.2);
+    Fit fit = ease(new Problem(PLANE, 100, Siting.ANYWHERE), found, honeycomb, 1, 0.2);
 
-    assertThat(shaken).isGreaterThan(1.02);
+    assertThat(farthest(all, honeycomb)).isGreaterThan(1.02);
     assertThat(farthest(all, fit.sites())).isLessThan(1.005);
   }
 

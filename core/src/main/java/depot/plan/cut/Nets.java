@@ -45,7 +45,8 @@ public final class Nets implements Sampler {
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
   private final ReentrantLock deepening = new ReentrantLock();
 
-  /// With nothing remembered and every partition asked, so that every sample's error holds for all of the cut.
+  /// With nothing remembered and every partition asked, so that every sample's error holds for all
+  /// of the cut.
   public Nets(Cut cut) {
     this(cut, new NetMemory(), NetSurvey.MOST_CELLS, 0);
   }

@@ -41,7 +41,7 @@ class DelegatesTest {
 
   @Test
   void norDoesAPartitionWhoseDropsThinOut() {
-    assertThat(net((_, even) -> Math.pow(even, 40))).isEmpty();
+    assertThat(net((_, even) -> Math.pow(even, 12))).isEmpty();
   }
 
   /// @param firstAxis from a partition and an even random number
