@@ -1,6 +1,7 @@
 package depot.verify;
 
 import depot.geometry.Points;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -51,6 +52,19 @@ final class Sought {
         unseen.remove(place);
       }
     }
+  }
+
+  /// The indices of the points that some drop has matched.
+  List<Integer> matched() {
+    return IntStream.range(0, points.size())
+        .filter(point -> !unseen.contains(Place.of(points, point)))
+        .boxed()
+        .toList();
+  }
+
+  /// Takes over what was [#matched] elsewhere.
+  void crossOff(List<Integer> matched) {
+    matched.forEach(point -> unseen.remove(Place.of(points, point)));
   }
 
   /// The indices of the points that no drop has matched.

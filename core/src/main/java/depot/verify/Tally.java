@@ -35,6 +35,10 @@ final class Tally {
     }
   }
 
+  void add(Evidence.Served served) {
+    ties.merge(served.sites(), new Group(served.drops(), served.radius()), Group::plus);
+  }
+
   void addTo(Map<List<Integer>, Group> groups) {
     for (int site = 0; site < drops.length; site++) {
       if (drops[site] > 0) {

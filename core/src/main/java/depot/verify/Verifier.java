@@ -74,12 +74,36 @@ public final class Verifier {
     accept(partition, places, place -> counts[place]);
   }
 
+  /// Takes the drops that another verifier of the same plan has seen.
+  public void accept(Evidence other) {
+    var tally = new Tally(plan.sites().size());
+    other.served().forEach(tally::add);
+    idleTallies.add(tally);
+    other.drops().forEach((partition, drops) -> dropsByPartition.merge(partition, drops, Long::sum));
+    other.leftOut().forEach((partition, drops) -> leftOutByPartition.merge(partition, drops, Long::sum));
+    certificateRows.crossOff(other.rowsSeen());
+    sitesAtDrops.crossOff(other.sitesSeen());
+    farthestDrop.crossOff(other.farthestSeen());
+  }
+
+  /// What has been seen so far, for another verifier to finish with.
+  public Evidence evidence() {
+    return new Evidence(
+        groups().entrySet().stream()
+            .map(it -> new Evidence.Served(it.getKey(), it.getValue().drops(), it.getValue().radius()))
+            .toList(),
+        Map.copyOf(dropsByPartition),
+        Map.copyOf(leftOutByPartition),
+        certificateRows.matched(),
+        sitesAtDrops.matched(),
+        farthestDrop.matched());
+  }
+
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
   ///   it is missing
   /// @param threads for the check of the certificate
   public Verdict finish(Set<Integer> partitions, int threads) {
-    var groups = new HashMap<List<Integer>, Tally.Group>();
-    idleTallies.forEach(tally -> tally.addTo(groups));
+    Map<List<Integer>, Tally.Group> groups = groups();
     double radius = groups.values().stream().mapToDouble(Tally.Group::radius).max().orElse(0);
     var faults = new Faults();
     checkCoverage(partitions, faults);
@@ -119,6 +143,12 @@ public final class Verifier {
     leftOutByPartition.merge(
         partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept, Long::sum);
     serve(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
+  }
+
+  private Map<List<Integer>, Tally.Group> groups() {
+    var groups = new HashMap<List<Integer>, Tally.Group>();
+    idleTallies.forEach(tally -> tally.addTo(groups));
+    return groups;
   }
 
   private boolean isInScope(int partition) {

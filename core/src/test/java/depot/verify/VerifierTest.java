@@ -199,12 +199,26 @@ class VerifierTest {
     assertThat(faults(change)).anyMatch(fault -> fault.contains(complaint));
   }
 
+  /// The same, whether one verifier sees all the drops or each drop has one of its own.
   private static List<String> faults(Consumer<Draft> change) {
     var draft = new Draft();
     change.accept(draft);
-    var verifier = new Verifier(draft.plan());
-    IntStream.range(0, 3).parallel().forEach(p -> verifier.accept(p, draft.partitions.get(p)));
-    return verifier.finish(Set.of(0, 1, 2), 2).faults();
+    var whole = new Verifier(draft.plan());
+    IntStream.range(0, 3).parallel().forEach(p -> whole.accept(p, draft.partitions.get(p)));
+var joined = new Verifier(draft.plan());
+    for (int partition = 0; partition < draft.partitions.size(); partition++) {
+      Points drops = draft.partitions.get(partition);
+      
+      for (int drop = 0; drop < drops.size(); drop++) {
+        var share = new Verifier(draft.plan());
+        share.accept(partition, drops.select(new int[] {drop}));
+        joined.accept(share.evidence());
+      }
+    }
+    var partitions = Set.of(0, 1, 2);
+    List<String> faults = whole.finish(partitions, 2).faults();
+    assertThat(joined.finish(partitions, 1).faults()).containsExactlyInAnyOrderElementsOf(faults);
+    return faults;
   }
 
   private static Coverage.Entry entry(int partition, long drops) {

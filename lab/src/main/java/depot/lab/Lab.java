@@ -2,6 +2,7 @@ package depot.lab;
 
 import depot.lab.benchmark.AtRest;
 import depot.lab.benchmark.Crowd;
+import depot.lab.benchmark.Fleet;
 import depot.lab.benchmark.Failover;
 import depot.lab.benchmark.FirstPlan;
 import depot.lab.benchmark.MainBenchmark;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Command;
       FirstPlan.class,
       AtRest.class,
       Crowd.class,
+Fleet.class,
       FaultsCommand.class,
       SabotageCommand.class,
       LoadCommand.class,

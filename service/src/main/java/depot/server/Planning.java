@@ -41,6 +41,9 @@ final class Planning implements AutoCloseable {
   private static final int MOST_QUEUED_SURVEYS = 1_024;
   private static final long TENDING_GAP_SECONDS = 5;
 
+  /// Well inside the time for which the wire keeps an idle connection.
+  private static final long WAKING_GAP_SECONDS = 10;
+
   private final ThreadPoolExecutor surveyors;
   private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
@@ -73,8 +76,8 @@ final class Planning implements AutoCloseable {
       desk = new Desk(topology.self().id(), capacity, clerk, System::nanoTime);
       desk.serve(wire);
     }
-    var _ =
-        tending.scheduleWithFixedDelay(
+    var _ = tending.scheduleWithFixedDelay(() -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
+    var _ = tending.scheduleWithFixedDelay(
             this::tend, TENDING_GAP_SECONDS, TENDING_GAP_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -137,6 +140,12 @@ final class Planning implements AutoCloseable {
     nights.shutdownNow();
     tending.shutdown();
     surveyors.shutdown();
+  }
+
+  private void wakeTree(Topology topology) {
+    if (desk != null && topology.isFirstPlanner()) {
+      tree.wake();
+    }
   }
 
   private void tend() {

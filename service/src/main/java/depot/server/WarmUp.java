@@ -63,7 +63,7 @@ final class WarmUp implements AutoCloseable {
       rehearse(drops, SITES, 0);
       rehearse(drops, SITES, planner ? SEARCH_SECONDS : 0);
       awaitDrops();
-      if (isFirstPlanner()) {
+      if (topology.isFirstPlanner()) {
         present(clerk.runDry(USUAL_SITES, Deadline.after(0, System::nanoTime)));
         rehearse(drops, USUAL_SITES, 0);
         rehearse(drops, USUAL_SITES, 0);
@@ -80,12 +80,6 @@ final class WarmUp implements AutoCloseable {
     while (topology.self().has(Role.DATA) && dropsHeld.getAsLong() < DROPS_WORTH_IT) {
       Thread.sleep(BETWEEN_LOOKS);
     }
-  }
-
-  /// It gets every question for as long as it is idle.
-  private boolean isFirstPlanner() {
-    List<Member> planners = topology.map().membersWith(Role.PLANNER);
-    return !planners.isEmpty() && planners.getFirst().id().equals(topology.self().id());
   }
 
   /// Plans for made-up drops, in this process.

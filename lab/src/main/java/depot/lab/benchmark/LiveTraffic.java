@@ -49,6 +49,11 @@ final class LiveTraffic implements AutoCloseable {
     return List.copyOf(writes);
   }
 
+  /// The writes that have been saved so far.
+  List<Write> saved() {
+    return List.copyOf(writes);
+  }
+
   Traffic.Batch batch(Write write) {
     return traffic.batch(write.number);
   }

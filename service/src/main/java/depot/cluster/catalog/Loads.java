@@ -15,6 +15,7 @@ final class Loads {
   private final Atlas map;
   private final List<Member> dataNodes;
   private final Map<String, Integer> held = new HashMap<>();
+  private final Map<String, Integer> heldOn = new HashMap<>();
   private final Map<String, Integer> led = new HashMap<>();
   private final Map<Integer, List<Member>> homes = new HashMap<>();
 
@@ -30,7 +31,10 @@ final class Loads {
   /// Adds a group's nodes to the counts, or with a sign of -1 takes them off.
   void count(int group, List<String> nodes, int sign) {
     if (group != Assignment.CATALOG && !nodes.isEmpty()) {
-      nodes.forEach(node -> held.merge(node, sign, Integer::sum));
+      for (String node : nodes) {
+        held.merge(node, sign, Integer::sum);
+        heldOn.merge(map.enrolled(node).member().machine(), sign, Integer::sum);
+      }
       led.merge(nodes.getFirst(), sign, Integer::sum);
     }
   }
@@ -63,13 +67,13 @@ final class Loads {
   }
 
   /// The best node to hold a group beside `staying`, on a machine that none of them is on: a home,
-  /// else the least loaded. Ties are scattered, so a dead node's groups are copied from many.
+  /// else the least loaded, on the least loaded machine. Ties are scattered, so a dead node's groups are copied from many.
   Optional<String> choose(int group, List<String> staying, Predicate<String> allowed) {
     Set<String> taken = machinesOf(staying);
     Predicate<Member> fits = node -> !taken.contains(node.machine()) && allowed.test(node.id());
     Comparator<Member> lightest =
         Comparator.<Member>comparingInt(node -> held(node.id()))
-            .thenComparingLong(node -> scatter(group, node));
+            .thenComparingInt(node -> heldOn.getOrDefault(node.machine(), 0)).thenComparingLong(node -> node.scatter(group));
     if (group == Assignment.CATALOG) {
       return map.enrolments().stream()
           .filter(Enrolment::usable)
@@ -85,10 +89,5 @@ final class Loads {
         .min(lightest)
         .or(() -> dataNodes.stream().filter(fits).min(lightest))
         .map(Member::id);
-  }
-
-  private static long scatter(int group, Member node) {
-    long mixed = (((long) group << 32) + node.id().hashCode()) * 0x9E3779B97F4A7C15L;
-    return (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
   }
 }

@@ -15,16 +15,14 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// A node's copy of the [Atlas], kept on disk and spread by gossip.
+/// A node's copy of the [Atlas], kept on disk and spread by [Gossip].
 ///
-/// Only committed maps exist, so of two the newer is simply the better. Each round, a node compares
-/// epochs with one other, and whichever is ahead sends the difference. A change thus reaches n
-/// nodes in about log n rounds, and the catalog takes no more calls than any other node.
+/// Only committed maps exist, so of two the newer is simply the better. Two nodes compare epochs,
+/// and whichever is ahead sends the difference.
 public final class MapCache implements Topology {
   private static final Logger log = LoggerFactory.getLogger(MapCache.class);
   private static final String METHOD = "map.exchange";
@@ -114,17 +112,9 @@ public final class MapCache implements Topology {
     }
   }
 
-  /// One round: with any member, or with one of the catalog's if the map is in doubt.
-  public void gossip(RandomGenerator random) {
-    boolean askCatalog = doubted.getAndSet(false);
-    if (!askCatalog || !exchangeWithOneOf(map().replicas(Assignment.CATALOG), random)) {
-      exchangeWithOneOf(map().members(), random);
-    }
-  }
-
-  private boolean exchangeWithOneOf(List<Member> members, RandomGenerator random) {
-    List<Member> others = members.stream().filter(node -> !node.id().equals(self.id())).toList();
-    return !others.isEmpty() && exchange(others.get(random.nextInt(others.size())).endpoint());
+  /// Whether the map has been in doubt since this was last asked.
+  boolean takeDoubt() {
+    return doubted.getAndSet(false);
   }
 
   /// Leaves this node and another with the newer of their maps. Returns whether it answered.

@@ -37,6 +37,12 @@ public record Member(
     return roles.contains(role);
   }
 
+  /// A hash of the name. Each salt puts the nodes in another order, unrelated to their names.
+  long scatter(int salt) {
+    long mixed = (((long) salt << 32) + id.hashCode()) * 0x9E3779B97F4A7C15L;
+    return (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
+  }
+
   public Endpoint endpoint() {
     return new Endpoint(id, host, port);
   }

@@ -10,4 +10,9 @@ public interface Topology {
   /// Says that the map looks out of date, as when no replica that it names holds the partition.
   /// Returns at once; a newer map is sought in the background, at a bounded rate.
   void doubt();
+
+  /// Whether this node gets every question, for as long as it is idle.
+  default boolean isFirstPlanner() {
+    return map().membersWith(Role.PLANNER).stream().limit(1).anyMatch(first -> first.id().equals(self().id()));
+  }
 }

@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.Gossip;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.wire.Wire;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ public final class Membership implements AutoCloseable {
     var attendance = new Attendance(cache, catalog, replicas, repairDelay, System::nanoTime);
     var leadership =
         new Leadership(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
-    var random = new Random();
+    
     List<Chore> prompt =
         List.of(
             new Chore("hosting", ROUND, hosting::hostAll),
@@ -51,7 +52,7 @@ public final class Membership implements AutoCloseable {
         List.of(
             new Chore("joining", ROUND, attendance::check),
             new Chore("relocating", ROUND, parts.relocations()::announce),
-            new Chore("gossip", ROUND, () -> cache.gossip(random)),
+            new Chore("gossip", ROUND, new Gossip(cache, new Random())::round),
             new Chore("saving-the-map", ROUND, cache::save));
     cache.onChange(() -> prompt.forEach(Chore::wake));
     chores = Stream.concat(prompt.stream(), steady.stream()).toList();

@@ -30,57 +30,75 @@ sealed interface Errand<R> {
 
   R decodeResult(ByteBuffer bytes);
 
-  /// No survey encodes to nothing, so that stands for a pin.
+  /// Every survey's encoding is longer than a roll's.
   static Errand<?> decode(byte[] encoded) {
-    return encoded.length == 0
-        ? new Pin()
-        : new Ask<>(Survey.decode(ByteBuffer.wrap(encoded)), encoded);
+    return switch (encoded.length) {
+      case 0 -> new Pin();
+      case 1 -> new Wake();
+      default -> new Ask<>(Survey.decode(ByteBuffer.wrap(encoded)), encoded);
+    };
   }
 
-  /// Asks for the current version. The coverage is the whole answer.
-  record Pin() implements Errand<Pin> {
+  /// An errand whose coverage is its whole answer.
+  sealed interface Roll extends Errand<Roll> {
+    @Override
+    default boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
+      return asked.partition() == answered.partition();
+    }
+
+    @Override
+    default double overtimeSeconds() {
+      return 0;
+    }
+
+    @Override
+    default Covered<Roll> none() {
+      return new Covered<>(Coverage.NONE, this);
+    }
+
+    @Override
+    default Covered<Roll> merge(Covered<Roll> left, Covered<Roll> right) {
+      return new Covered<>(left.coverage().disjointUnion(right.coverage()), this);
+    }
+
+    @Override
+    default byte[] encodeResult(Roll result) {
+      return new byte[0];
+    }
+
+    @Override
+    default Roll decodeResult(ByteBuffer bytes) {
+      return this;
+    }
+  }
+
+  /// Asks for the current version.
+  record Pin() implements Roll {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
     @Override
-    public Optional<Covered<Pin>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
+    public Optional<Covered<Roll>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
       return partitions
           .pin(entry.partition(), COMMIT_TIMEOUT)
           .map(pinned -> new Covered<>(Coverage.of(pinned), this));
     }
 
     @Override
-    public boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
-      return asked.partition() == answered.partition();
+    public byte[] encoded() {
+      return new byte[0];
     }
+  }
 
+  /// Asks nothing. It travels the links that a plan would, and so keeps them open.
+  record Wake() implements Roll {
     @Override
-    public double overtimeSeconds() {
-      return 0;
-    }
-
-    @Override
-    public Covered<Pin> none() {
-      return new Covered<>(Coverage.NONE, this);
-    }
-
-    @Override
-    public Covered<Pin> merge(Covered<Pin> left, Covered<Pin> right) {
-      return new Covered<>(left.coverage().disjointUnion(right.coverage()), this);
+    public Optional<Covered<Roll>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
+      return Optional.of(new Covered<>(Coverage.of(entry), this));
     }
 
     @Override
     public byte[] encoded() {
-      return new byte[0];
-    }
-
-    @Override
-    public byte[] encodeResult(Pin result) {
-      return new byte[0];
-    }
-
-    @Override
-    public Pin decodeResult(ByteBuffer bytes) {
-      return this;
+      return new byte[1];
     }
   }
 

@@ -30,6 +30,8 @@ public final class Tree {
   /// The most children of a node; see journal/tree-against-flat-merge.md.
   public static final int FAN_IN = 16;
 
+  private static final double WAKE_SECONDS = 3;
+
   private final Courier courier;
   private final Suspects suspects;
   private final Absences absences = new Absences();
@@ -57,6 +59,17 @@ public final class Tree {
   /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes.
   public Drops drops() {
     return new Root();
+  }
+
+  /// Keeps the links of the tree below this node open, and its list of suspects fresh, so that a
+  /// plan after a quiet hour pays for neither.
+  public void wake() {
+    var root = new Root();
+    root.run(new Errand.Wake(), unpinned(root.partitions()), Deadline.after(WAKE_SECONDS, nanoClock));
+  }
+
+  private static List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
+    return partitions.stream().map(partition -> new Coverage.Entry(partition, 0, 0)).toList();
   }
 
   private <R> byte[] obey(Order<R> order) throws IOException {
@@ -95,9 +108,9 @@ public final class Tree {
 
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
-      var all = wanted.stream().map(partition -> new Coverage.Entry(partition, 0, 0));
+      
       long startNanos = nanoClock.getAsLong();
-      Coverage cut = run(new Errand.Pin(), all.toList(), patience).coverage();
+      Coverage cut = run(new Errand.Pin(), unpinned(wanted), patience).coverage();
       absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
       return cut;
     }

@@ -10,6 +10,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import depot.cluster.wire.WireException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MapCacheTest {
   @TempDir Path directory;
   private final Map<String, Wire.Handler> handlers = new HashMap<>();
+  private final Set<String> links = new HashSet<>();
   private long bytesMoved;
 
   @Test
@@ -28,7 +33,9 @@ class MapCacheTest {
     List<MapCache> caches = nodes.stream().map(this::cache).toList();
     caches.forEach(cache -> cache.adopt(map));
     var random = new Random(1);
-    caches.forEach(cache -> cache.gossip(random));
+    List<Gossip> gossips = caches.stream().map(cache -> new Gossip(cache, random)).toList();
+    gossips.forEach(Gossip::round);
+    links.clear();
     Atlas changed = Maps.away(map, "n7");
     caches.getFirst().adopt(changed);
     bytesMoved = 0;
@@ -36,11 +43,28 @@ class MapCacheTest {
     int rounds = 0;
     for (; caches.stream().anyMatch(cache -> cache.map().epoch() < changed.epoch()); rounds++) {
       assertThat(rounds).isLessThan(12);
-      caches.forEach(cache -> cache.gossip(random));
+      gossips.forEach(Gossip::round);
     }
 
-    assertThat(bytesMoved / (nodes.size() * (long) rounds)).isLessThan(200);
+    assertThat(bytesMoved / nodes.size()).isLessThan(1000);
+    IntStream.range(0, 100).forEach(_ -> gossips.forEach(Gossip::round));
+    assertThat(links).hasSizeLessThan(4 * nodes.size());
     assertThat(caches.getLast().map().since(0)).isEqualTo(changed.since(0));
+  }
+
+  @Test
+  void aChangeReachesTheLivingThoughMostOfTheirPartnersAreDead() {
+    List<Member> nodes = Maps.nodes(200);
+    Atlas map = Maps.formed(nodes, 60);
+    List<MapCache> living = nodes.subList(100, 120).stream().map(this::cache).toList();
+    living.forEach(cache -> cache.adopt(map));
+    var random = new Random(1);
+    List<Gossip> gossips = living.stream().map(cache -> new Gossip(cache, random)).toList();
+    living.getFirst().adopt(Maps.away(map, "n7"));
+
+    IntStream.range(0, 400).forEach(_ -> gossips.forEach(Gossip::round));
+
+    assertThat(living).allMatch(cache -> cache.map().epoch() == map.epoch() + 1);
   }
 
   @Test
@@ -81,7 +105,11 @@ class MapCacheTest {
     var wire =
         new Wire() {
           @Override
-          public byte[] call(Endpoint node, String method, byte[] request, Duration timeout) {
+          public byte[] call(Endpoint node, String method, byte[] request, Duration timeout) throws WireException {
+            links.add(self.id() + " to " + node.node());
+            if (!handlers.containsKey(node.node())) {
+              throw new WireException(WireException.Kind.UNREACHABLE, node.node() + " is dead");
+            }
             try {
               byte[] reply = Objects.requireNonNull(handlers.get(node.node())).answer(request);
               bytesMoved += (long) request.length + reply.length;

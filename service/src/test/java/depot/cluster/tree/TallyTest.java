@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class TallyTest {
   private final Errand.Pin pin = new Errand.Pin();
-  private final Tally<Errand.Pin> tally = new Tally<>(pin);
+  private final Tally<Errand.Roll> tally = new Tally<>(pin);
 
   @Test
   void aSlowCallThatEndsTakesThePlaceOfItsHedgesParts() {
@@ -42,7 +42,7 @@ class TallyTest {
     assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "first", 2, "first"));
   }
 
-  private Report<Errand.Pin> report(String node, Integer... partitions) {
+  private Report<Errand.Roll> report(String node, Integer... partitions) {
     List<Coverage.Entry> entries =
         Stream.of(partitions).map(partition -> new Coverage.Entry(partition, 1, 1)).toList();
     return new Report<>(

@@ -1,0 +1,143 @@
+package depot.lab.benchmark;
+
+import depot.client.ClusterException;
+import depot.client.Connection;
+import depot.client.PartitionClient;
+import depot.client.Plans;
+import depot.client.Request;
+import depot.client.format.PlanFiles;
+import depot.cluster.catalog.Codec;
+import depot.plan.Plan;
+import depot.workload.Traffic;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `lab/run fleet plans`.
+@Command(
+    name = "plans",
+    description = "Asks for plans while small batches arrive, and records both.",
+    mixinStandardHelpOptions = true)
+final class FleetPlans implements Callable<Integer> {
+  /// What one run of this command sent and was told. The times of all runs must be of one clock.
+  ///
+  /// @param askedNanos by the id of the plan
+  record Sitting(long trafficSeed, List<LiveTraffic.Write> writes, Map<Long, Long> askedNanos) {
+    static final String ENDING = ".sitting";
+  }
+
+  /// Outlasts an election. A batch for a partition that has lost its majority is given up.
+  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(20);
+
+  @ParentCommand private Fleet fleet = new Fleet();
+
+  @Option(names = "--url", required = true, description = "The token is $DEPOT_TOKEN.")
+  private List<URI> urls = List.of();
+
+  @Option(names = "--traffic", description = "Drops a second.")
+  private double dropsPerSecond = 463;
+
+  @Option(names = "--pause", description = "Seconds before each plan.")
+  private double pauseSeconds = 1;
+
+  @Parameters(
+      paramLabel = "PLAN",
+      description = "Seconds, for a fresh plan; 10:partial allows a partial one, and 1:warm is warm.")
+  private List<String> plans = List.of("0", "10");
+
+  private final Map<Long, Long> askedNanos = new HashMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long seed = new Random().nextLong();
+    Optional<String> token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
+    try (var reader = new Connection(urls, token, Connection.USUAL_PATIENCE);
+        var writer = new Connection(urls, token, WRITE_PATIENCE);
+        var traffic =
+            new LiveTraffic(
+                new PartitionClient(writer), new Traffic(fleet.workload(), dropsPerSecond, seed))) {
+      var _ = new PartitionClient(reader).shape();
+      for (String plan : plans) {
+        Thread.sleep((long) (pauseSeconds * 1e3));
+        ask(reader, plan);
+      }
+      try {
+        var _ = traffic.finish();
+      } catch (IOException failure) {
+        System.out.println(failure.getMessage() + ": " + failure.getCause());
+      }
+      print(traffic.saved());
+      Files.write(
+          Files.createDirectories(fleet.record).resolve("%x".formatted(seed) + Sitting.ENDING),
+          Codec.encode(new Sitting(seed, traffic.saved(), askedNanos)));
+    }
+    return 0;
+  }
+
+  private void ask(Connection cluster, String asked) throws IOException {
+    double seconds = Double.parseDouble(asked.split(":", -1)[0]);
+    var question =
+        Map.of(
+            "k", fleet.workload().k(),
+            "seconds", seconds,
+            "fresh", !asked.endsWith(":warm"),
+            "allowPartial", asked.endsWith(":partial"));
+    Request request =
+        Request.of("POST", "/v1/plans", "application/json", JsonMapper.shared().writeValueAsBytes(question))
+            .withHeader("Idempotency-Key", UUID.randomUUID().toString())
+            .withTimeout(Duration.ofMinutes(5).plusSeconds((long) seconds))
+            .retryingOnly(_ -> false);
+    System.out.printf("%s %s: ", LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS), asked);
+    long startNanos = System.nanoTime();
+    try {
+      byte[] answer = cluster.send(request).body();
+      double waited = (System.nanoTime() - startNanos) / 1e9;
+      Plan plan = new Plans(cluster).get(JsonMapper.shared().readTree(answer).required("id").asLong());
+      PlanFiles.write(plan, fleet.record.resolve("plan-" + plan.id()));
+      askedNanos.put(plan.id(), startNanos);
+      print(plan, waited);
+    } catch (ClusterException refusal) {
+      System.out.printf(
+          Locale.ROOT, "refused after %.2f s: %s%n", (System.nanoTime() - startNanos) / 1e9, refusal.problem());
+    }
+  }
+
+  private static void print(Plan plan, double waited) {
+    var steps = new ArrayList<String>();
+    for (Plan.Step step : plan.steps()) {
+      steps.add(String.format(Locale.ROOT, "%s %.2f s %.1f MB", step.name(), step.seconds(), step.bytesMoved() / 1e6));
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "plan %d in %.2f s, %.5g / %.5g = %.4f, missing %s; %s%n",
+        plan.id(), waited, plan.radius(), plan.lowerBound(), plan.factor(), plan.missing(), String.join(", ", steps));
+  }
+
+  private static void print(List<LiveTraffic.Write> writes) {
+    long[] millis =
+        writes.stream().mapToLong(write -> (write.savedNanos() - write.dueNanos()) / 1_000_000).sorted().toArray();
+    if (millis.length > 0) {
+      System.out.printf(
+          "%d batches saved: median %d ms, p99 %d ms, worst %d ms%n",
+          millis.length, millis[millis.length / 2], millis[millis.length * 99 / 100], millis[millis.length - 1]);
+    }
+  }
+}
