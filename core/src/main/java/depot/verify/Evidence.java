@@ -8,15 +8,13 @@ import java.util.Map;
 ///
 /// @param drops for each partition, those in the plan's area
 /// @param leftOut for each partition, those outside it
-/// @param rowsSeen the rows of the certificate that are among these drops
-/// @param sitesSeen the new sites that are, if they must be
+/// @param rowsSeen a bit for each row of the certificate, set if it is among these drops
+/// @param sitesSeen the same for the new sites, if they must be drops
 public record Evidence(
     List<Served> served,
     Map<Integer, Long> drops,
     Map<Integer, Long> leftOut,
-    List<Integer> rowsSeen,
-    List<Integer> sitesSeen,
-    List<Integer> farthestSeen) {
+    byte[] rowsSeen, byte[] sitesSeen, byte[] farthestSeen) {
   /// Drops that have the same nearest sites, and the distance of the farthest of them.
   public record Served(List<Integer> sites, long drops, double radius) {}
 }

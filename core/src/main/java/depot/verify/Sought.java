@@ -1,7 +1,7 @@
 package depot.verify;
 
 import depot.geometry.Points;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -54,17 +54,17 @@ final class Sought {
     }
   }
 
-  /// The indices of the points that some drop has matched.
-  List<Integer> matched() {
-    return IntStream.range(0, points.size())
-        .filter(point -> !unseen.contains(Place.of(points, point)))
-        .boxed()
-        .toList();
+  /// A bit for each point, set if some drop has matched it.
+  byte[] matched() {
+    var matched = new BitSet();
+    matched.set(0, points.size());
+    unmatched().forEach(matched::clear);
+    return matched.toByteArray();
   }
 
   /// Takes over what was [#matched] elsewhere.
-  void crossOff(List<Integer> matched) {
-    matched.forEach(point -> unseen.remove(Place.of(points, point)));
+  void crossOff(byte[] matched) {
+    BitSet.valueOf(matched).stream().forEach(point -> unseen.remove(Place.of(points, point)));
   }
 
   /// The indices of the points that no drop has matched.
