@@ -25,7 +25,9 @@ record SiteCheck(Plan.Service stated, Map<List<Integer>, Tally.Group> groups) {
     var assignment = new Assignment(stated.drops());
     // Drops with no choice go first, so that they never have to displace others.
     groups.entrySet().stream()
-        .sorted(Map.Entry.comparingByKey(Comparator.<List<Integer>>comparingInt(List::size).thenComparing(List::toString)))
+        .sorted(
+            Map.Entry.comparingByKey(
+                Comparator.<List<Integer>>comparingInt(List::size).thenComparing(List::toString)))
         .filter(group -> !assignment.place(group.getKey(), group.getValue().drops()))
         .findFirst()
         .ifPresent(group ->

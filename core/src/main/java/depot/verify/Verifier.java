@@ -79,8 +79,12 @@ public final class Verifier {
     var tally = new Tally(plan.sites().size());
     other.served().forEach(tally::add);
     idleTallies.add(tally);
-    other.drops().forEach((partition, drops) -> dropsByPartition.merge(partition, drops, Long::sum));
-    other.leftOut().forEach((partition, drops) -> leftOutByPartition.merge(partition, drops, Long::sum));
+    other
+        .drops()
+        .forEach((partition, drops) -> dropsByPartition.merge(partition, drops, Long::sum));
+    other
+        .leftOut()
+        .forEach((partition, drops) -> leftOutByPartition.merge(partition, drops, Long::sum));
     certificateRows.crossOff(other.rowsSeen());
     sitesAtDrops.crossOff(other.sitesSeen());
     farthestDrop.crossOff(other.farthestSeen());
@@ -90,7 +94,8 @@ public final class Verifier {
   public Evidence evidence() {
     return new Evidence(
         groups().entrySet().stream()
-            .map(it -> new Evidence.Served(it.getKey(), it.getValue().drops(), it.getValue().radius()))
+            .map(it ->
+                new Evidence.Served(it.getKey(), it.getValue().drops(), it.getValue().radius()))
             .toList(),
         Map.copyOf(dropsByPartition),
         Map.copyOf(leftOutByPartition),

@@ -205,10 +205,10 @@ class VerifierTest {
     change.accept(draft);
     var whole = new Verifier(draft.plan());
     IntStream.range(0, 3).parallel().forEach(p -> whole.accept(p, draft.partitions.get(p)));
-var joined = new Verifier(draft.plan());
+    var joined = new Verifier(draft.plan());
     for (int partition = 0; partition < draft.partitions.size(); partition++) {
       Points drops = draft.partitions.get(partition);
-      
+
       for (int drop = 0; drop < drops.size(); drop++) {
         var share = new Verifier(draft.plan());
         share.accept(partition, drops.select(new int[] {drop}));

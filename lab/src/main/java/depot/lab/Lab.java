@@ -2,9 +2,9 @@ package depot.lab;
 
 import depot.lab.benchmark.AtRest;
 import depot.lab.benchmark.Crowd;
-import depot.lab.benchmark.Fleet;
 import depot.lab.benchmark.Failover;
 import depot.lab.benchmark.FirstPlan;
+import depot.lab.benchmark.Fleet;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.Reach;
 import depot.lab.bound.BoundCurve;
@@ -47,7 +47,7 @@ import picocli.CommandLine.Command;
       FirstPlan.class,
       AtRest.class,
       Crowd.class,
-Fleet.class,
+      Fleet.class,
       FaultsCommand.class,
       SabotageCommand.class,
       LoadCommand.class,

@@ -76,8 +76,11 @@ final class Planning implements AutoCloseable {
       desk = new Desk(topology.self().id(), capacity, clerk, System::nanoTime);
       desk.serve(wire);
     }
-    var _ = tending.scheduleWithFixedDelay(() -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
-    var _ = tending.scheduleWithFixedDelay(
+    var _ =
+        tending.scheduleWithFixedDelay(
+            () -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        tending.scheduleWithFixedDelay(
             this::tend, TENDING_GAP_SECONDS, TENDING_GAP_SECONDS, TimeUnit.SECONDS);
   }
 

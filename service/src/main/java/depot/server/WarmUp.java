@@ -2,7 +2,6 @@ package depot.server;
 
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
-import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
 import depot.cluster.planning.Clerk;
@@ -16,7 +15,6 @@ import depot.plan.survey.Rehearsal;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

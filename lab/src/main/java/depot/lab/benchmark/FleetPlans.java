@@ -60,7 +60,8 @@ final class FleetPlans implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "PLAN",
-      description = "Seconds, for a fresh plan; 10:partial allows a partial one, and 1:warm is warm.")
+      description =
+          "Seconds, for a fresh plan; 10:partial allows a partial one, and 1:warm is warm.")
   private List<String> plans = List.of("0", "10");
 
   private final Map<Long, Long> askedNanos = new HashMap<>();
@@ -101,43 +102,70 @@ final class FleetPlans implements Callable<Integer> {
             "fresh", !asked.endsWith(":warm"),
             "allowPartial", asked.endsWith(":partial"));
     Request request =
-        Request.of("POST", "/v1/plans", "application/json", JsonMapper.shared().writeValueAsBytes(question))
+        Request.of(
+                "POST",
+                "/v1/plans",
+                "application/json",
+                JsonMapper.shared().writeValueAsBytes(question))
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
             .withTimeout(Duration.ofMinutes(5).plusSeconds((long) seconds))
             .retryingOnly(_ -> false);
-    System.out.printf("%s %s: ", LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS), asked);
+    System.out.printf(
+        "%s %s: ", LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS), asked);
     long startNanos = System.nanoTime();
     try {
       byte[] answer = cluster.send(request).body();
       double waited = (System.nanoTime() - startNanos) / 1e9;
-      Plan plan = new Plans(cluster).get(JsonMapper.shared().readTree(answer).required("id").asLong());
+      Plan plan =
+          new Plans(cluster).get(JsonMapper.shared().readTree(answer).required("id").asLong());
       PlanFiles.write(plan, fleet.record.resolve("plan-" + plan.id()));
       askedNanos.put(plan.id(), startNanos);
       print(plan, waited);
     } catch (ClusterException refusal) {
       System.out.printf(
-          Locale.ROOT, "refused after %.2f s: %s%n", (System.nanoTime() - startNanos) / 1e9, refusal.problem());
+          Locale.ROOT,
+          "refused after %.2f s: %s%n",
+          (System.nanoTime() - startNanos) / 1e9,
+          refusal.problem());
     }
   }
 
   private static void print(Plan plan, double waited) {
     var steps = new ArrayList<String>();
     for (Plan.Step step : plan.steps()) {
-      steps.add(String.format(Locale.ROOT, "%s %.2f s %.1f MB", step.name(), step.seconds(), step.bytesMoved() / 1e6));
+      steps.add(
+          String.format(
+              Locale.ROOT,
+              "%s %.2f s %.1f MB",
+              step.name(),
+              step.seconds(),
+              step.bytesMoved() / 1e6));
     }
     System.out.printf(
         Locale.ROOT,
         "plan %d in %.2f s, %.5g / %.5g = %.4f, missing %s; %s%n",
-        plan.id(), waited, plan.radius(), plan.lowerBound(), plan.factor(), plan.missing(), String.join(", ", steps));
+        plan.id(),
+        waited,
+        plan.radius(),
+        plan.lowerBound(),
+        plan.factor(),
+        plan.missing(),
+        String.join(", ", steps));
   }
 
   private static void print(List<LiveTraffic.Write> writes) {
     long[] millis =
-        writes.stream().mapToLong(write -> (write.savedNanos() - write.dueNanos()) / 1_000_000).sorted().toArray();
+        writes.stream()
+            .mapToLong(write -> (write.savedNanos() - write.dueNanos()) / 1_000_000)
+            .sorted()
+            .toArray();
     if (millis.length > 0) {
       System.out.printf(
           "%d batches saved: median %d ms, p99 %d ms, worst %d ms%n",
-          millis.length, millis[millis.length / 2], millis[millis.length * 99 / 100], millis[millis.length - 1]);
+          millis.length,
+          millis[millis.length / 2],
+          millis[millis.length * 99 / 100],
+          millis[millis.length - 1]);
     }
   }
 }

@@ -26,7 +26,8 @@ import picocli.CommandLine.ParentCommand;
 /// `lab/run fleet verdict`.
 @Command(
     name = "verdict",
-    description = "Joins the shares' evidence with the small batches, and judges every recorded plan.",
+    description =
+        "Joins the shares' evidence with the small batches, and judges every recorded plan.",
     mixinStandardHelpOptions = true)
 final class FleetVerdict implements Callable<Integer> {
   @ParentCommand private Fleet fleet = new Fleet();
@@ -46,7 +47,9 @@ final class FleetVerdict implements Callable<Integer> {
       plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
       Verdict verdict = verify(plan, versions, shares, sittings);
       var faults = new ArrayList<>(verdict.faults());
-      overlooked(plan, versions, sittings).limit(3).forEach(write -> faults.add("it lacks " + write));
+      overlooked(plan, versions, sittings)
+          .limit(3)
+          .forEach(write -> faults.add("it lacks " + write));
       versions.forEach((partition, version) -> {
         if (version < newest.merge(partition, version, Math::max)) {
           faults.add("it takes partition %s back to %s".formatted(partition, version));
@@ -60,7 +63,8 @@ final class FleetVerdict implements Callable<Integer> {
     return allTrue ? 0 : 1;
   }
 
-  private Verdict verify(Plan plan, Map<Integer, Long> versions, List<Findings> shares, List<Sitting> sittings) {
+  private Verdict verify(
+      Plan plan, Map<Integer, Long> versions, List<Findings> shares, List<Sitting> sittings) {
     Workload workload = fleet.workload();
     var verifier = new Verifier(plan);
     shares.stream()
@@ -71,7 +75,8 @@ final class FleetVerdict implements Callable<Integer> {
       var traffic = new Traffic(workload, 1, sitting.trafficSeed());
       sitting.writes().stream()
           .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
-          .forEach(write -> verifier.accept(write.partition(), traffic.batch(write.number()).drops()));
+          .forEach(
+              write -> verifier.accept(write.partition(), traffic.batch(write.number()).drops()));
     }
     return verifier.finish(
         IntStream.range(0, workload.partitions()).boxed().collect(Collectors.toSet()),
@@ -79,12 +84,17 @@ final class FleetVerdict implements Callable<Integer> {
   }
 
   /// The batches that were acknowledged before the plan was asked for, and are not in it.
-  private static Stream<LiveTraffic.Write> overlooked(Plan plan, Map<Integer, Long> versions, List<Sitting> sittings) {
+  private static Stream<LiveTraffic.Write> overlooked(
+      Plan plan, Map<Integer, Long> versions, List<Sitting> sittings) {
     long askedNanos =
-        sittings.stream().flatMap(it -> Stream.ofNullable(it.askedNanos().get(plan.id()))).findAny().orElseThrow();
+        sittings.stream()
+            .flatMap(it -> Stream.ofNullable(it.askedNanos().get(plan.id())))
+            .findAny()
+            .orElseThrow();
     return sittings.stream()
         .flatMap(sitting -> sitting.writes().stream())
-        .filter(write -> write.savedNanos() < askedNanos && !plan.missing().contains(write.partition()))
+        .filter(
+            write -> write.savedNanos() < askedNanos && !plan.missing().contains(write.partition()))
         .filter(write -> write.version() > versions.getOrDefault(write.partition(), 0L));
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /// How many partitions each node is meant to hold and to lead, while a placement is worked out.
 final class Loads {
@@ -19,9 +20,18 @@ final class Loads {
   private final Map<String, Integer> led = new HashMap<>();
   private final Map<Integer, List<Member>> homes = new HashMap<>();
 
+  /// Machines on which a node has fallen silent. Their other nodes may well be dead too, and one
+  /// that holds nothing is missed by nobody.
+  private final Set<String> doubtful;
+
   Loads(Atlas map) {
     this.map = map;
     this.dataNodes = map.membersWith(Role.DATA);
+    this.doubtful =
+        map.enrolments().stream()
+            .filter(record -> record.away() && record.standing().member())
+            .map(record -> record.member().machine())
+            .collect(Collectors.toSet());
     for (Member node : dataNodes) {
       node.homes().forEach(home -> homes.computeIfAbsent(home, _ -> new ArrayList<>()).add(node));
     }
@@ -67,13 +77,16 @@ final class Loads {
   }
 
   /// The best node to hold a group beside `staying`, on a machine that none of them is on: a home,
-  /// else the least loaded, on the least loaded machine. Ties are scattered, so a dead node's groups are copied from many.
+  /// else the least loaded, on the least loaded machine. Ties are scattered, so a dead node's
+  /// groups are copied from many.
   Optional<String> choose(int group, List<String> staying, Predicate<String> allowed) {
     Set<String> taken = machinesOf(staying);
     Predicate<Member> fits = node -> !taken.contains(node.machine()) && allowed.test(node.id());
     Comparator<Member> lightest =
-        Comparator.<Member>comparingInt(node -> held(node.id()))
-            .thenComparingInt(node -> heldOn.getOrDefault(node.machine(), 0)).thenComparingLong(node -> node.scatter(group));
+        Comparator.<Member, Boolean>comparing(node -> doubtful.contains(node.machine()))
+            .thenComparingInt(node -> held(node.id()))
+            .thenComparingInt(node -> heldOn.getOrDefault(node.machine(), 0))
+            .thenComparingLong(node -> node.scatter(group));
     if (group == Assignment.CATALOG) {
       return map.enrolments().stream()
           .filter(Enrolment::usable)

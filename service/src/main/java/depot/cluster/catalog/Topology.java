@@ -13,6 +13,8 @@ public interface Topology {
 
   /// Whether this node gets every question, for as long as it is idle.
   default boolean isFirstPlanner() {
-    return map().membersWith(Role.PLANNER).stream().limit(1).anyMatch(first -> first.id().equals(self().id()));
+    return map().membersWith(Role.PLANNER).stream()
+        .limit(1)
+        .anyMatch(first -> first.id().equals(self().id()));
   }
 }

@@ -41,7 +41,7 @@ public final class Membership implements AutoCloseable {
     var attendance = new Attendance(cache, catalog, replicas, repairDelay, System::nanoTime);
     var leadership =
         new Leadership(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
-    
+
     List<Chore> prompt =
         List.of(
             new Chore("hosting", ROUND, hosting::hostAll),

@@ -65,7 +65,8 @@ public final class Tree {
   /// plan after a quiet hour pays for neither.
   public void wake() {
     var root = new Root();
-    root.run(new Errand.Wake(), unpinned(root.partitions()), Deadline.after(WAKE_SECONDS, nanoClock));
+    root.run(
+        new Errand.Wake(), unpinned(root.partitions()), Deadline.after(WAKE_SECONDS, nanoClock));
   }
 
   private static List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
@@ -108,7 +109,7 @@ public final class Tree {
 
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
-      
+
       long startNanos = nanoClock.getAsLong();
       Coverage cut = run(new Errand.Pin(), unpinned(wanted), patience).coverage();
       absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());

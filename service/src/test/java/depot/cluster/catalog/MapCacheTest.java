@@ -4,19 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.wire.Endpoint;
 import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.IntStream;
-import depot.cluster.wire.WireException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,7 +105,8 @@ class MapCacheTest {
     var wire =
         new Wire() {
           @Override
-          public byte[] call(Endpoint node, String method, byte[] request, Duration timeout) throws WireException {
+          public byte[] call(Endpoint node, String method, byte[] request, Duration timeout)
+              throws WireException {
             links.add(self.id() + " to " + node.node());
             if (!handlers.containsKey(node.node())) {
               throw new WireException(WireException.Kind.UNREACHABLE, node.node() + " is dead");

@@ -69,6 +69,24 @@ class PlacementTest {
   }
 
   @Test
+  void aRepairAvoidsTheMachineOfTheNodeThatFellSilent() {
+    Atlas map = settled(formed(nodes(6), 4));
+    map = new Change.Join(node(6, 1)).applyTo(map);
+
+    List<Change.Aim.Step> repairs = Placement.next(away(map, "n1"));
+
+    assertThat(repairs).isNotEmpty().noneMatch(step -> step.target().contains("n6"));
+  }
+
+  @Test
+  void theMachinesLeadEqualShares() {
+    Atlas map = formed(IntStream.range(0, 300).mapToObj(i -> node(i, i % 100)).toList(), 100);
+
+    assertThat(IntStream.range(0, 100).mapToObj(p -> map.replicas(p).getFirst().machine()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aNewNodeTakesItsShareAndLittleElseMoves() {
     Atlas before = formed(nodes(5), 60);
     var moves = new ArrayList<Assignment>();

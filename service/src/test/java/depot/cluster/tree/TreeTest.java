@@ -89,11 +89,15 @@ class TreeTest {
 
   @Test
   void wakingReachesEveryLeader() {
-    
 
     trees.getFirst().wake();
 
-    assertThat(network.sent.stream().map(FakeNetwork.Sent::to).filter(to -> !to.equals("n0")).distinct()).hasSize(NODES - 1);
+    assertThat(
+            network.sent.stream()
+                .map(FakeNetwork.Sent::to)
+                .filter(to -> !to.equals("n0"))
+                .distinct())
+        .hasSize(NODES - 1);
   }
 
   @Test
