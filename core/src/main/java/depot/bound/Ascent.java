@@ -85,7 +85,11 @@ final class Ascent {
     for (int done = 0; done < MOST_STAGES && !ledger.closed(); done++) {
       Deadline stage = nextStage(shortest);
       shortest = (STAGE_RATIO - 1) * stage.secondsLeft();
+      int rows = programme.rows().size();
       tactics.beginStage(stage.secondsLeft(), steering.radius());
+      if (programme.rows().size() > 1.2 * rows) {
+        steering.loosen();
+      }
       Inspection last = grow(stage);
       settle(stage.fromNow(stage.secondsLeft()), last.proofSeconds());
       if (!prove(stage) && stage.fraction() < GROWING) {

@@ -5,7 +5,7 @@ import depot.search.Deadline;
 import java.util.List;
 import java.util.concurrent.atomic.DoubleAdder;
 
-/// Finds overloaded balls in Euclidean space, by a [BoxSearch] of each of some [Regions].
+/// Finds overloaded balls in Euclidean space, by a [TubeSearch] of each of some [Regions].
 record BoxOracle(Space space, Workers workers) {
   /// The search works with a radius this much longer, which is far above its rounding errors.
   private static final double SLACK = 1 + 1e-9;
@@ -24,17 +24,17 @@ record BoxOracle(Space space, Workers workers) {
   Inspection shave(Weighted rows, double radius, double finest, List<Box> regions) {
     double before = rows.total();
     var busySeconds = new DoubleAdder();
-    List<BoxSearch> done =
+    List<TubeSearch> done =
         workers.forEach(
             regions.size(),
-            () -> new BoxSearch(rows, radius * SLACK, finest, workers),
+            () -> new TubeSearch(rows, radius * SLACK, finest, workers),
             (search, index) -> {
               Deadline began = workers.deadline().fromNow(0);
               search.shave(regions.get(index));
               busySeconds.add(began.secondsElapsed());
             });
     return new Inspection(
-        VectorList.join(space, done.stream().map(BoxSearch::trimmed).toList()),
+        VectorList.join(space, done.stream().map(TubeSearch::trimmed).toList()),
         before - rows.total(),
         busySeconds.sum() / workers.threads());
   }

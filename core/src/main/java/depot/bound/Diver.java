@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /// Proposes balls in a volume, cheaply and everywhere. Random ones keep the weights smooth where
-/// rows are dense. Greedy dives of a [BoxSearch] find the overlaps of heavy rows where they are
+/// rows are dense. Greedy dives of a [BoxDescent] find the overlaps of heavy rows where they are
 /// sparse.
 record Diver(Space space, Workers workers) {
   private static final double RANDOM_BALLS_FOR_A_ROW = 0.1;
@@ -34,12 +34,12 @@ record Diver(Space space, Workers workers) {
     private final double radius;
     private final VectorList found = new VectorList();
     private final SplittableRandom random = workers.random().split();
-    private final BoxSearch search;
+    private final BoxDescent search;
 
     Worker(Weighted rows, double radius) {
       this.rows = rows;
       this.radius = radius;
-      this.search = new BoxSearch(rows, radius, LAST_SIDE * radius, workers);
+      this.search = new BoxDescent(rows, radius, LAST_SIDE * radius);
     }
 
     void visit(Tile tile) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -21,6 +22,9 @@ final class Regions {
   /// No region is split just to make up the number if it is narrower than this.
   private static final double NARROWEST = 0.25;
 
+  /// A region may be this many times as long on one axis, which a [TubeSearch] sweeps.
+  private static final double STRETCH = 8;
+
   private static final int RUN = 8;
 
   private Regions() {}
@@ -29,6 +33,7 @@ final class Regions {
   static List<Box> of(Tiling rows, double radius, Workers workers) {
     var regions = new ArrayList<Box>();
     List<Box> pending = List.of(rows.box());
+    int along = rows.box().longestAxis();
     while (!pending.isEmpty()) {
       Box[] boxes = pending.toArray(Box[]::new);
       workers.forEach(
@@ -37,7 +42,7 @@ final class Regions {
       double side = radius * (regions.size() + boxes.length < WANTED ? NARROWEST : WIDEST);
       pending = new ArrayList<>();
       for (Box box : boxes) {
-        if (!box.isEmpty() && !split(box, side, radius, pending)) {
+        if (!box.isEmpty() && !split(box, along, side, radius, pending)) {
           regions.add(box);
         }
       }
@@ -53,13 +58,17 @@ final class Regions {
     return runs.stream().flatMap(List::stream).collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static boolean split(Box box, double side, double radius, List<Box> halves) {
-    int axis = box.longestAxis();
+  private static boolean split(Box box, int along, double side, double radius, List<Box> halves) {
+    IntToDoubleFunction width = any -> box.side(any) / (any == along ? STRETCH : 1);
+    int axis = 0;
+    for (int other = 1; other < box.low().length; other++) {
+      axis = width.applyAsDouble(other) > width.applyAsDouble(axis) ? other : axis;
+    }
     double cut = box.cut(axis);
     // Far from zero the ends of a side may be adjacent doubles, with nothing to cut at between
     // them.
     boolean adjacent = cut >= box.high()[axis];
-    if (box.side(axis) <= (adjacent ? WIDEST * radius : side)) {
+    if (width.applyAsDouble(axis) <= (adjacent ? WIDEST * radius : side)) {
       return false;
     }
     halves.add(box.below(axis, adjacent ? box.low()[axis] : cut));

@@ -42,6 +42,12 @@ final class Steering {
     radius = allowed(radius * Math.exp(rising ? step : -step), inflation);
   }
 
+  /// After many rows have been added at once, which can bear a longer radius.
+  void loosen() {
+    trust = MOST_TRUST / 2;
+    rising = true;
+  }
+
   /// After a stage that failed with time to spare: the next aims half as high, as in a bisection.
   void retreat(double inflation) {
     ambition =

@@ -29,11 +29,14 @@ final class VolumeTactics implements Tactics {
 
   private static final double BEARABLE_RISK = 0.06;
 
+  /// The part of its time in which a [PacedProof] can be done, at little cost in radius.
+  private static final double HURRIED = 0.75;
+
   /// The part of k that a proof may shave beyond what the samples showed.
   private static final double UNSEEN_RISK = 0.006;
 
   /// A stage lasts as long as this many rounds would without their inspections.
-  private static final double ROUNDS = 55;
+  private static final double ROUNDS = 28;
 
   /// Limits on the rows: for each site, in all, and against those of the stage before.
   private static final int MOST_ROWS = 1_000;
@@ -135,8 +138,8 @@ final class VolumeTactics implements Tactics {
     roundSeconds = blend(roundSeconds, round.secondsElapsed());
     double strain =
         Math.max(proofSeconds / secondsForAProof, found.risk() / (BEARABLE_RISK * problem.k()));
-    room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.15), 0.85, 1.1), leastRoom, FIRST_ROOM);
-    return new Inspection(found.balls(), risk(found.risk()), proofSeconds);
+    room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.2), 0.8, 1.1), leastRoom, FIRST_ROOM);
+    return new Inspection(found.balls(), risk(found.risk()), HURRIED * proofSeconds);
   }
 
   /// With time to go round the regions several times, settling repairs most of what a shave would
@@ -164,7 +167,8 @@ final class VolumeTactics implements Tactics {
             regions.subList(0, count));
     double scale = (double) regions.size() / count;
     proofSeconds = blend(proofSeconds, scale * found.proofSeconds());
-    return new Inspection(found.balls(), RISK_FOR_A_LOSS * scale * found.risk(), proofSeconds);
+    return new Inspection(
+        found.balls(), RISK_FOR_A_LOSS * scale * found.risk(), HURRIED * proofSeconds);
   }
 
   @Override
