@@ -74,9 +74,13 @@ record Findings(
     lines.add("requests: %d".formatted(total(Verdict::exchanges)));
     lines.add("batches acknowledged: %d".formatted(total(Verdict::batches)));
     lines.add(
-        "plans checked: %d (%d partial, %d with their certificate)"
-            .formatted(plans(), total(Verdict::partialPlans), total(Verdict::certificates)));
+        "plans checked: %d (%d partial, %d what-ifs, %d with their certificate)"
+            .formatted(plans(), total(Verdict::partialPlans), whatIfs(), total(Verdict::certificates)));
     return lines.add("violations: " + violations.size()).toString();
+  }
+
+  int whatIfs() {
+    return total(Verdict::whatIfs);
   }
 
   private int total(ToIntFunction<Verdict> figure) {

@@ -56,7 +56,8 @@ class FaultsIT {
 
     System.out.println(found);
     assertThat(found.violations()).as("see %s", directory).isEmpty();
-    assertThat(found.plans()).isGreaterThan(rounds.size());
+    assertThat(found.plans() - found.whatIfs()).isGreaterThan(rounds.size());
+    assertThat(found.whatIfs()).isPositive();
   }
 
   @Test

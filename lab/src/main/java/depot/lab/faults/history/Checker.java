@@ -11,12 +11,14 @@ import java.util.Optional;
 public final class Checker {
   /// @param batches those acknowledged
   /// @param plans those seen, each of which was recomputed
+  /// @param whatIfs the plans with fixed depots, candidates, a radius, a score or a scope
   /// @param certificates the plans whose certificate was also fetched and checked
   public record Verdict(
       int exchanges,
       int batches,
       int plans,
       int partialPlans,
+      int whatIfs,
       int certificates,
       List<Violation> violations) {}
 
@@ -41,6 +43,7 @@ public final class Checker {
         saved.count(),
         plans.size(),
         (int) plans.stream().filter(sightings -> !sightings.getFirst().plan().complete()).count(),
+        (int) plans.stream().filter(sightings -> sightings.getFirst().plan().isWhatIf()).count(),
         certificates.size(),
         violations);
   }

@@ -1,4 +1,8 @@
 package depot.lab.faults.history;
+import java.util.stream.Collectors;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import depot.plan.Plan;
 
 import static depot.lab.faults.history.Promise.EXACT;
 import static depot.lab.faults.history.Promise.INCLUDED;
@@ -58,17 +62,16 @@ final class PlanCheck {
   private List<String> recompute(Optional<String> certificate) {
     String noRows = String.join(",", history.space().axisNames()) + ",weight\n";
     try {
-      var verifier =
-          new Verifier(
-              PlanJson.read(
-                  firstSeen.response().getBytes(UTF_8),
-                  certificate.orElse(noRows).getBytes(UTF_8)));
+      byte[] json = firstSeen.response().getBytes(UTF_8);
+      Plan read = PlanJson.read(json, certificate.orElse(noRows).getBytes(UTF_8), this::candidates);
+      var verifier = new Verifier(read);
+      List<String> ofSuspects = Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
       for (SeenPlan.Entry entry : plan.entries()) {
         for (Batch batch : saved.upTo(entry.partition(), entry.version())) {
           verifier.accept(entry.partition(), batch.drops());
         }
       }
-      return verifier.finish(Set.of(), 1).faults().stream()
+      return Stream.concat(verifier.finish(Set.of(), 1).faults().stream(), ofSuspects.stream())
           .filter(fault -> certificate.isPresent() || !fault.contains("certificate has no rows"))
           .toList();
     } catch (BadInputException contradiction) {
@@ -76,11 +79,24 @@ final class PlanCheck {
     }
   }
 
+  /// As CSV. A load asks with one list of candidates.
+  private byte[] candidates() {
+    Stream<String> rows =
+        history.exchanges().stream()
+            .filter(exchange -> exchange.method().equals("POST"))
+            .map(exchange -> JsonMapper.shared().readTree(exchange.request()).path("sites"))
+            .filter(JsonNode::isArray)
+            .limit(1)
+            .flatMap(JsonNode::valueStream)
+            .map(point -> point.toString().replaceAll("[\\[\\]]", "") + "\n");
+    return (String.join(",", history.space().axisNames()) + "\n" + rows.collect(Collectors.joining())).getBytes(UTF_8);
+  }
+
   private void checkEveryPartitionOnce() {
     List<Integer> covered = plan.entries().stream().map(SeenPlan.Entry::partition).toList();
     List<Integer> named =
         Stream.concat(covered.stream(), plan.missing().stream()).sorted().toList();
-    if (!named.equals(IntStream.range(0, history.partitions()).boxed().toList())
+    if (!named.equals(plan.only().orElse(IntStream.range(0, history.partitions()).boxed().toList()))
         || plan.complete() != plan.missing().isEmpty()) {
       violations.add(
           NOTHING_OMITTED.broken(
@@ -92,7 +108,7 @@ final class PlanCheck {
   private void checkVersion(SeenPlan.Entry entry) {
     Collection<Batch> covered = saved.upTo(entry.partition(), entry.version());
     long drops = covered.stream().mapToLong(batch -> batch.drops().size()).sum();
-    if (covered.size() != entry.version() || drops != entry.drops()) {
+    if (covered.size() != entry.version() || drops != entry.drops() + entry.leftOut()) {
       violations.add(
           EXACT.broken(
               "%s has %s, but clients know of %d batches up to there, with %d drops",

@@ -10,7 +10,9 @@ import tools.jackson.databind.node.ObjectNode;
 /// A plan as a client got it. It is read here, and not by depot's own client, because that would
 /// refuse some of the very mistakes that must be reported.
 record SeenPlan(JsonNode json) {
-  record Entry(int partition, long version, long drops) {}
+  private static final List<String> SUBJECT = List.of("radius", "score", "fixed", "only", "within", "exclude");
+
+  record Entry(int partition, long version, long drops, long leftOut) {}
 
   static SeenPlan parse(String body) {
     var json = (ObjectNode) JsonMapper.shared().readTree(body);
@@ -34,6 +36,42 @@ record SeenPlan(JsonNode json) {
     return json.required("complete").asBoolean();
   }
 
+  /// The partitions that it is about, if not all.
+  Optional<List<Integer>> only() {
+    return json.optional("only").map(only -> only.valueStream().map(JsonNode::asInt).toList());
+  }
+
+  boolean canBeLatest() {
+    return complete() && only().isEmpty() && !question().has("score");
+  }
+
+  /// Whether it asks more than for k sites anywhere or at drops.
+  boolean isWhatIf() {
+    return SUBJECT.stream().anyMatch(question()::has) || isAmongCandidates();
+  }
+
+  boolean isAmongCandidates() {
+    return question().path("sites").asString("").equals("candidates");
+  }
+
+  /// Whether the question that it repeats, and against which it is checked, is the one asked.
+  boolean answers(JsonNode asked) {
+    JsonNode sites = asked.path("sites");
+    return (asked.has("k") ? json.path("k").equals(asked.path("k")) : !question().has("k"))
+        && name().equals(asked.path("name").stringValueOpt())
+        && json.path("only").equals(asked.path("only"))
+        && SUBJECT.stream().allMatch(field -> question().path(field).equals(asked.path(field)))
+        && question().path("sites").asString("").equals(sites.isArray() ? "candidates" : sites.asString("anywhere"));
+  }
+
+  private JsonNode question() {
+    return json.path("question");
+  }
+
+  private boolean hasPolygons() {
+    return question().has("within") || question().has("exclude");
+  }
+
   List<Integer> missing() {
     return json.required("missing").valueStream().map(JsonNode::asInt).toList();
   }
@@ -45,7 +83,8 @@ record SeenPlan(JsonNode json) {
             new Entry(
                 entry.required("partition").asInt(),
                 entry.required("version").asLong(),
-                entry.required("drops").asLong()))
+                entry.required("drops").asLong(),
+                hasPolygons() ? entry.required("leftOut").asLong() : 0))
         .toList();
   }
 

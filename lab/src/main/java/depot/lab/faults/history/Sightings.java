@@ -104,8 +104,7 @@ final class Sightings {
     if (!plan.complete() && !question.path("allowPartial").asBoolean(false)) {
       report.accept(NOTHING_OMITTED.broken("%s got the partial %s unasked", exchange, plan));
     }
-    if (!plan.json().path("k").equals(question.path("k"))
-        || !plan.name().equals(question.path("name").stringValueOpt())) {
+    if (!plan.answers(question)) {
       report.accept(NEVER_WRONG.broken("%s got %s, which is not for %s", exchange, plan, question));
     }
     newestBefore(exchange, _ -> true)
@@ -117,7 +116,7 @@ final class Sightings {
     Optional<String> name = parameter(exchange, "name");
     long atLeast = parameter(exchange, "atLeast").map(Long::parseLong).orElse(0L);
     Predicate<SeenPlan> eligible =
-        plan -> plan.complete() && (name.isEmpty() || name.equals(plan.name()));
+        plan -> plan.canBeLatest() && (name.isEmpty() || name.equals(plan.name()));
     SeenPlan plan = plans.get(exchange);
     if (plan == null
         ? exchange.status() != 404 && exchange.status() != 409

@@ -37,6 +37,12 @@ public final class Load implements AutoCloseable {
   private final Workload workload;
   private final Writers writers;
   private final Planners planners;
+
+  /// With ids and randomness of their own, so that they take nothing from the other plans' checks.
+  private final Planners wonderers;
+
+  private final WhatIfs whatIfs;
+  private final SplittableRandom whatIfSeeds;
   private final Pace pace;
   private final Semaphore smallPlans = new Semaphore(MOST_PLANS_AT_ONCE);
   private final SplittableRandom seeds;
@@ -50,6 +56,9 @@ public final class Load implements AutoCloseable {
     var farDrops = new FarDrops(space);
     writers = new Writers(clients, workload, farDrops, pace, seed);
     planners = new Planners(clients, farDrops);
+    wonderers = new Planners(clients, farDrops);
+    whatIfs = new WhatIfs(workload, farDrops);
+    whatIfSeeds = new SplittableRandom(~seed);
     seeds = new SplittableRandom(seed);
   }
 
@@ -63,6 +72,11 @@ public final class Load implements AutoCloseable {
         (number, random) -> writers.write(number, random, threads));
     repeat(pace.plansPerSecond(), MOST_PLANS_AT_ONCE, (_, random) -> planners.plan(random));
     repeat(pace.readsPerSecond(), MOST_READS_AT_ONCE, (_, random) -> planners.readLatest(random));
+    repeat(
+        pace.plansPerSecond() / 2,
+        MOST_PLANS_AT_ONCE,
+        whatIfSeeds,
+        (_, random) -> wonderers.ask(clients.anyNode(random), whatIfs.draw(random), random));
   }
 
   /// Asks any node, once, for a complete plan.
@@ -115,6 +129,7 @@ public final class Load implements AutoCloseable {
     var violations = new ArrayList<Violation>();
     insistOnAll(writers.sent(), patience).ifPresent(violations::add);
     insistOnAll(planners.archive(), patience).ifPresent(violations::add);
+    insistOnAll(wonderers.archive(), patience).ifPresent(violations::add);
     Exchange last = plan(0);
     for (long end = clients.nowMicros() + patience.toNanos() / 1_000;
         last.inconclusive() && clients.nowMicros() < end; ) {
@@ -146,7 +161,10 @@ public final class Load implements AutoCloseable {
   }
 
   private void repeat(double perSecond, int mostAtOnce, Errand errand) {
-    SplittableRandom random = nextRandom();
+    repeat(perSecond, mostAtOnce, nextRandom(), errand);
+  }
+
+  private void repeat(double perSecond, int mostAtOnce, SplittableRandom random, Errand errand) {
     var room = new Semaphore(mostAtOnce);
     long startMicros = clients.nowMicros();
     Errand schedule =

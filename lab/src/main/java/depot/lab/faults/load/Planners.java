@@ -88,7 +88,7 @@ final class Planners {
         .put("threads", 2);
   }
 
-  private Exchange ask(URI node, ObjectNode question, RandomGenerator random) {
+  Exchange ask(URI node, ObjectNode question, RandomGenerator random) {
     Exchange answer = clients.send(node, new Request("POST", PLANS, question.toString(), PATIENCE));
     if (answer.succeeded()) {
       long id = JsonMapper.shared().readTree(answer.response()).required("id").asLong();

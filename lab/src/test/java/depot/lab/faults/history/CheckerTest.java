@@ -1,4 +1,6 @@
 package depot.lab.faults.history;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static depot.lab.faults.history.Promise.EXACT;
 import static depot.lab.faults.history.Promise.INCLUDED;
@@ -33,7 +35,22 @@ class CheckerTest {
         .get("latest?atLeast=3", 409, "{}");
 
     assertThat(Checker.check(story.history()))
-        .isEqualTo(new Checker.Verdict(17, 4, 2, 0, 2, List.of()));
+        .isEqualTo(new Checker.Verdict(17, 4, 2, 0, 0, 2, List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"only\":[0]", "\"fixed\":[[1.0,1.0]]", "\"sites\":[[0.0,0.0]]", "\"sites\":\"drops\"", "\"exclude\":{}"})
+  void findsAPlanThatIgnoresAPartOfItsQuestion(String part) {
+    assertThat(story.ask("{\"k\":1," + part + "}", PlanJson.toTree(story.plan(1, 2, 10))).broken())
+        .containsExactly(NEVER_WRONG);
+  }
+
+  @Test
+  void findsAPlanThatExcusesAnOmissionWithAScopeOfItsOwn() {
+    ObjectNode plan = PlanJson.toTree(story.plan(1, 2, 10));
+    plan.putArray("only").add(0).add(1);
+    assertThat(story.ask(plan).broken()).contains(NEVER_WRONG);
+    assertThat(new Story().get("latest", 200, plan.toString()).broken()).contains(NEVER_WRONG);
   }
 
   @Test

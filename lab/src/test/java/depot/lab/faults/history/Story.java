@@ -64,7 +64,11 @@ final class Story {
   }
 
   Story ask(ObjectNode plan) {
-    return add("POST", "/v1/plans", "{\"k\":1}", 201, plan.toString());
+    return ask("{\"k\":1}", plan);
+  }
+
+  Story ask(String question, ObjectNode plan) {
+    return add("POST", "/v1/plans", question, 201, plan.toString());
   }
 
   Story certificate(long id, Certificate certificate) {
