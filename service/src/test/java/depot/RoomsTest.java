@@ -1,4 +1,5 @@
 package depot;
+import depot.plan.Suspect;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
@@ -119,7 +120,7 @@ class RoomsTest {
   void theVerifierSharesOnlyTheRecordsThatItChecks() {
     var records =
         belongToAnyOf(
-            Plan.class,
+            Plan.class, Suspect.class,
             Coverage.class,
             Question.class,
             Scope.class,

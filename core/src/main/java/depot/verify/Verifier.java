@@ -1,4 +1,5 @@
 package depot.verify;
+import depot.plan.Suspect;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -127,6 +128,14 @@ public final class Verifier {
     new AnswerCheck(plan, threads).report(faults);
     return new Verdict(
         dropsByPartition.values().stream().mapToLong(drops -> drops).sum(), radius, faults.lines());
+  }
+
+  /// The faults in the suspects that a plan's document lists. They follow from the plan, so it does
+  /// not hold them, and checking them needs no drops.
+  public static List<String> checkSuspects(Plan plan, List<Suspect> stated) {
+    var faults = new Faults();
+    new SuspectCheck(plan, stated).report(faults);
+    return faults.lines();
   }
 
   static String text(Points points, int point) {

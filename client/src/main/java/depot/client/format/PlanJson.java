@@ -1,4 +1,6 @@
 package depot.client.format;
+import java.util.Optional;
+import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -148,6 +150,33 @@ public final class PlanJson {
       case FEWEST -> tree.put("leastSites", plan.leastSites());
       case SCORE -> {}
     }
+  }
+
+  /// The suspects as the document of a plan lists them; empty if it has no such list.
+  ///
+  /// @throws BadInputException if the list is malformed, or puts a site in another place
+  public static Optional<List<Suspect>> suspects(byte[] planJson) {
+    try {
+      Fields json = Fields.parse(planJson);
+      List<Fields> sites = json.get("sites").list();
+      return Optional.of(json.get("suspects"))
+          .filter(_ -> json.has("suspects"))
+          .map(listed -> listed.list().stream().map(entry -> suspect(entry, sites)).toList());
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(PlanFiles.PLAN, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Suspect suspect(Fields entry, List<Fields> sites) {
+    int site = entry.get("site").integer();
+    if (site < 0 || site >= sites.size() || !numbers(entry.get("at")).equals(numbers(sites.get(site).get("at")))) {
+      throw new IllegalArgumentException("%s is not at site %s".formatted(entry.path(), site));
+    }
+    return new Suspect(site, entry.get("drops").count(), entry.get("isolation").number());
+  }
+
+  private static List<Double> numbers(Fields array) {
+    return array.list().stream().map(Fields::number).toList();
   }
 
   private static void putSuspects(ArrayNode suspects, Plan plan) {

@@ -1,4 +1,8 @@
 package depot.cli.plans;
+import depot.client.format.PlanJson;
+import java.nio.file.Files;
+import depot.plan.Suspect;
+import java.util.Optional;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.Exit;
@@ -65,8 +69,10 @@ public final class VerifyCommand implements Callable<Integer> {
   public static int verify(Path directory, Source source, int threads, Terminal terminal)
       throws IOException {
     Plan plan;
+    Optional<List<Suspect>> suspects;
     try {
       plan = PlanFiles.read(directory);
+      suspects = PlanJson.suspects(Files.readAllBytes(directory.resolve(PlanFiles.PLAN)));
     } catch (BadInputException malformed) {
       return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
     }
@@ -78,6 +84,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Verdict verdict = verifier.finish(partitions, threads);
     var faults = new ArrayList<>(verdict.faults());
+    suspects.ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
     for (String file : PlanFiles.foreignSiteFiles(plan, directory)) {
       faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
     }

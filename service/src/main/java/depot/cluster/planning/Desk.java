@@ -116,7 +116,8 @@ public final class Desk {
     Bulletin bulletin;
     synchronized (requests) {
       bulletin = requests.get(enquiry.request());
-      if (bulletin == null) {
+      if (bulletin == null || isAskedAgain(enquiry, bulletin.read())) {
+        requests.remove(enquiry.request());
         return admit(enquiry);
       }
     }
@@ -124,6 +125,15 @@ public final class Desk {
       bulletin.post(new RequestState.Withdrawn());
     }
     return bulletin.readAfter(HOLD);
+  }
+
+  /// A refusal that said to try again is kept only for those who follow the request. To be asked to
+  /// place it is that next try.
+  private static boolean isAskedAgain(Enquiry enquiry, RequestState state) {
+    return enquiry.wish() == Wish.START_IF_IDLE
+        && (state instanceof RequestState.Busy
+            || state instanceof RequestState.Unavailable
+            || state instanceof RequestState.Failed);
   }
 
   /// Null if the question was withheld, and is needed.

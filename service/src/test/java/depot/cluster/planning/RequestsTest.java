@@ -115,6 +115,20 @@ class RequestsTest {
   }
 
   @Test
+  void aRequestThatWasToldToTryAgainIsTriedAgain() throws Exception {
+    for (RequestState end :
+        List.of(new RequestState.Busy("no seat"), new RequestState.Unavailable("gone", List.of(2)), PUBLISHED)) {
+      var answer = new FutureTask<>(() -> nodes.get(4).answer("a", NIGHTLY));
+      Thread.startVirtualThread(answer);
+      job("a on n0");
+      Objects.requireNonNull(jobs.remove("a on n0")).outcome().complete(end);
+      assertThat(answer.get()).isEqualTo(end);
+    }
+    assertThat(nodes.get(4).answer("a", NIGHTLY)).isEqualTo(PUBLISHED);
+    assertThat(jobs).isEmpty();
+  }
+
+  @Test
   void aLargeQuestionOutlivesItsPlannerThoughOnlyOneNodeHasIt() throws Exception {
     var among = new Siting.Among(new Points(Space.GEO, new double[20_000]));
     nodes.get(3).start("a", new Question(5, 60, 1, 0.1, among, false, false, false, 0, null));
