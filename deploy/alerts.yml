@@ -14,6 +14,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Its /readyz says why."
+      - alert: DepotGroupWithoutLeader
+        expr: max(depot_groups) - (sum(depot_replicas{phase="leading"}) or vector(0)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no leader, so batches or plans are refused. 'depot status' names them."
       - alert: DepotReplicaFailed
         expr: depot_replicas{phase="failed"} > 0
         for: 1m
@@ -21,7 +27,8 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or failing."
       - alert: DepotDiskFilling
-        expr: depot_disk_free_bytes < 5e9 or predict_linear(depot_disk_free_bytes[6h], 86400) < 0
+        # A trend needs its six hours: a new node's first batches would predict anything.
+        expr: depot_disk_free_bytes < 5e9 or (predict_linear(depot_disk_free_bytes[6h], 86400) < 0 and depot_disk_free_bytes offset 6h)
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -1,5 +1,4 @@
 package depot;
-import depot.plan.Suspect;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
@@ -19,6 +18,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.Suspect;
 import depot.search.Siting;
 import java.util.List;
 import java.util.stream.Stream;
@@ -120,7 +120,8 @@ class RoomsTest {
   void theVerifierSharesOnlyTheRecordsThatItChecks() {
     var records =
         belongToAnyOf(
-            Plan.class, Suspect.class,
+            Plan.class,
+            Suspect.class,
             Coverage.class,
             Question.class,
             Scope.class,

@@ -30,18 +30,25 @@ record SuspectCheck(Plan plan, List<Suspect> stated) {
         faults.require(
             found.isolation() <= least * (1 + DOUBT),
             "site %s is not among the suspects, but serves %s drops and is %s from the next",
-            found.site(), found.drops(), found.isolation());
+            found.site(),
+            found.drops(),
+            found.isolation());
       } else {
         faults.require(
             listed.drops() == found.drops()
                 && Math.abs(listed.isolation() - found.isolation()) <= DOUBT * found.isolation()
                 && found.isolation() > least * (1 - DOUBT),
             "the suspect site %s is misdescribed or not isolated: it serves %s drops and is %s from the next",
-            found.site(), found.drops(), found.isolation());
+            found.site(),
+            found.drops(),
+            found.isolation());
       }
     }
-    unexplained.keySet().forEach(site ->
-        faults.require(false, "the suspect site %s is no new site with a handful of drops", site));
+    unexplained
+        .keySet()
+        .forEach(site ->
+            faults.require(
+                false, "the suspect site %s is no new site with a handful of drops", site));
   }
 
   private List<Suspect> withAHandful() {
@@ -53,11 +60,15 @@ record SuspectCheck(Plan plan, List<Suspect> stated) {
     long meanLoad = plan.coverage().drops() / sites.size();
     long handful = Math.min(Math.max(10, meanLoad / 1_000), meanLoad / 10);
     var ruler = new Ruler(plan.space());
-    VantageTree.Search search = new VantageTree(ruler.vectors(sites), 0).new Search(ruler.vectors(sites));
+    VantageTree.Search search =
+        new VantageTree(ruler.vectors(sites), 0).new Search(ruler.vectors(sites));
     return IntStream.range(plan.fixedSites(), sites.size())
         .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= handful)
         .mapToObj(site ->
-            new Suspect(site, service.drops()[site], ruler.distance(sites, site, sites, search.nearest(site, site)[0])))
+            new Suspect(
+                site,
+                service.drops()[site],
+                ruler.distance(sites, site, sites, search.nearest(site, site)[0])))
         .toList();
   }
 }

@@ -1,11 +1,11 @@
 package depot.verify;
-import depot.plan.Suspect;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Scope;
+import depot.plan.Suspect;
 import depot.search.Siting;
 import java.util.Arrays;
 import java.util.HashMap;

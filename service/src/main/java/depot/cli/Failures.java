@@ -34,6 +34,11 @@ final class Failures {
           say(command, Exit.BAD_INPUT, taken.getFile() + ": a file is in the way");
       case AccessDeniedException denied ->
           say(command, Exit.FAILED, denied.getFile() + ": permission is denied");
+      case ClusterException problem when problem.status() == 401 ->
+          say(
+              command,
+              Exit.FAILED,
+              message(problem) + "; give a token in DEPOT_TOKEN or --token-file");
       case ClusterException problem ->
           say(command, problem.status() == 400 ? Exit.BAD_INPUT : Exit.FAILED, message(problem));
       case IOException trouble -> say(command, Exit.FAILED, message(trouble));

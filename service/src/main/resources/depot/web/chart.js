@@ -7,14 +7,21 @@ const zoomed = (far, near) => ['interpolate', ['linear'], ['zoom'], 3, far, 10, 
 
 const dot = (scale) => zoomed(['*', scale, ['get', 'pixels']], 4.5 * scale);
 
+const ring = (color, radius, width) => ({'circle-opacity': 0, 'circle-radius': radius, 'circle-stroke-color': color, 'circle-stroke-width': width});
+
+/** Pixels: the more sites, the finer they are drawn. */
+const dotSize = (plan) => Math.max(1.2, Math.min(4.5, 50 / Math.sqrt(plan.sites.length)));
+
 /** Bottom to top. Each layer draws the source of its own name. */
 const LAYERS = [
   ['land', 'fill', {'fill-color': '#fbfbf8', 'fill-outline-color': '#9aa7b3'}],
   ['density', 'fill', {'fill-antialias': false, 'fill-color': ['interpolate', ['linear'], ['get', 'shade'], 0, '#fbeccb', 0.55, '#f5a04a', 1, '#8f1d4c']}],
   ['borders', 'line', {'line-color': '#9aa7b3', 'line-width': 0.6}],
-  ['reach', 'line', {'line-color': '#12408a', 'line-opacity': zoomed(0.25, 0.6), 'line-width': zoomed(0.5, 1.2)}],
-  ['other', 'circle', {'circle-color': '#00866b', 'circle-radius': dot(1.3)}],
+  ['reach', 'line', {'line-color': '#12408a', 'line-opacity': zoomed(['*', 0.12, ['get', 'pixels']], 0.6), 'line-width': zoomed(0.7, 1.2)}],
+  ['area', 'line', {'line-color': '#1d2733', 'line-width': 1.5, 'line-dasharray': [3, 2]}],
+  ['other', 'circle', ring('#00866b', dot(1), dot(0.55))],
   ['sites', 'circle', {'circle-color': ['case', ['get', 'fixed'], 'black', '#12408a'], 'circle-radius': dot(1)}],
+  ['suspects', 'circle', ring('#7b2fbe', 8, 2.5)],
   ['farthest', 'circle', {'circle-color': 'white', 'circle-radius': 5, 'circle-stroke-color': '#b3141e', 'circle-stroke-width': 3}],
 ];
 
@@ -51,7 +58,9 @@ class Chart {
     const {projection} = this;
     const steps = plan.sites.length > 5000 ? 12 : 48;
     this.draw('sites', this.dots(plan));
-    this.draw('reach', plan.sites.map((site) => feature('LineString', projection.circle(site.at, site.radius ?? plan.radius, steps))));
+    this.draw('reach', plan.sites.map((site) => feature('LineString', projection.circle(site.at, site.radius ?? plan.radius, steps), {pixels: dotSize(plan)})));
+    this.draw('suspects', (plan.suspects ?? []).map((suspect) => feature('Point', projection.toMap(suspect.at))));
+    this.draw('area', ringsOf(plan).map((corners) => feature('LineString', corners.map(projection.toMap))));
     this.draw('farthest', plan.farthestDrop ? [feature('Point', projection.toMap(plan.farthestDrop.at))] : []);
   }
 
@@ -76,6 +85,7 @@ class Chart {
   frame(plan) {
     this.projection = projectionOf(plan);
     if (plan.space === 'geo') this.drawWorld();
+    else this.map.on('move', () => drawAxes(this.map, this.projection));
     // A few remote sites should not shrink all the others to a speck.
     const sites = plan.sites.map((site) => site.at);
     const corners = extent(plan.space === 'geo' ? mainland(sites) : sites);
@@ -105,7 +115,7 @@ class Chart {
   }
 
   dots(plan) {
-    const pixels = Math.max(1.2, Math.min(4.5, 50 / Math.sqrt(plan.sites.length)));
+    const pixels = dotSize(plan);
     return plan.sites.map((site, index) => feature('Point', this.projection.toMap(site.at), {index, pixels, fixed: Boolean(site.fixed)}));
   }
 

@@ -19,6 +19,7 @@ function show(plan, downloads) {
 function compareWith(other) {
   describeComparison(shown, other);
   chart?.compareWith(other);
+  scrollToTop();
 }
 
 async function showServed(plan) {
@@ -34,7 +35,7 @@ async function listArchive(path, newer) {
   const plans = [...newer, ...page.plans];
   const fetched = (plan) => getJson(`/v1/plans/${plan.id}`);
   fillTable('archive', ['Plan', 'Depots', 'Radius', 'Factor', ''], plans.map((plan) => [
-    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}`, async () => showServed(await fetched(plan))),
+    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions === false ? ' (some partitions)' : ''}`, async () => showServed(await fetched(plan))),
     plan.kind === 'score' ? 'score' : count(plan.k), length(space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetched(plan))),
   ]));
@@ -82,6 +83,10 @@ async function connect() {
 
 $('question').onchange = () => showFieldsOfGoal($('question'));
 $('stop-comparing').onclick = () => compareWith(null);
+$('health-badge').onclick = attempt(async () => {
+  await checkHealth();
+  Object.assign($('health'), {open: true}).scrollIntoView();
+});
 $('question').onsubmit = attempt(whatIf);
 $('login').onsubmit = attempt(({target}) => {
   sessionStorage.setItem('token', target.elements.token.value);
@@ -94,6 +99,8 @@ if (carried) {
   if (carried.density) chart?.shade(carried.density);
 } else {
   await attempt(connect)();
+  // To be asked for a token is no trouble.
+  if (!$('login').hidden && !sessionStorage.getItem('token')) $('trouble').hidden = true;
   // A status asks every node, so only a page that someone is looking at repeats it.
   setInterval(() => document.hidden || $('live').hidden || checkHealth(), HEALTH_GAP_MS);
 }

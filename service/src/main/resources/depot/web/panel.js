@@ -8,6 +8,9 @@ function element(tag, properties, ...children) {
   return made;
 }
 
+/** The form and the archive are below the answer, which would otherwise change out of sight. */
+const scrollToTop = () => document.querySelector('aside').scrollTo(0, 0);
+
 /** Whatever a click or a submission starts, its failure is shown. */
 const attempt = (action) => async (event) => {
   event?.preventDefault();
@@ -16,6 +19,7 @@ const attempt = (action) => async (event) => {
     await action(event);
   } catch (failure) {
     Object.assign($('trouble'), {hidden: false, textContent: failure.message});
+    scrollToTop();
   }
 };
 
@@ -46,6 +50,9 @@ function describePlan(plan, downloads, goTo) {
   $('show-farthest').onclick = () => goTo(plan.farthestDrop.at);
   $('notes').replaceChildren(...notes(plan).map((note) => element('li', {}, note)));
   $('warnings').replaceChildren(...warnings(plan).map(([style, text]) => element('p', {className: `banner ${style}`}, text)));
+  $('fixed-key').hidden = !plan.sites[0].fixed;
+  $('suspect-key').hidden = suspects.length === 0;
+  $('area-key').hidden = ringsOf(plan).length === 0;
   $('show-farthest').hidden = !plan.farthestDrop;
   $('downloads').replaceChildren(...Object.entries(downloads).map(([name, blob]) => link(name, async () => save(name, await blob()))));
 }

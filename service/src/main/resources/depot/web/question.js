@@ -19,12 +19,20 @@ async function pointsIn(file, space) {
   }));
 }
 
+const jsonIn = (file) => new Response(file).json().catch(() => Promise.reject(new Error(`${file.name} is not GeoJSON.`)));
+
+function rangeIn(text) {
+  const [first, last = first] = text.split('-').map(Number);
+  if (last < first || last - first > 20_000) throw new Error(`“${text}” is not a range of partitions.`);
+  return Array.from({length: last - first + 1}, (_, step) => first + step);
+}
+
 async function questionIn(form, space) {
   const field = form.elements;
   const points = (input) => input.files[0] && pointsIn(input.files[0], space);
-  const polygons = async (input) => input.files[0] && JSON.parse(await input.files[0].text());
+  const polygons = (input) => input.files[0] && jsonIn(input.files[0]);
   const scope = {
-    only: field.only.value.match(/\d+/g)?.map(Number), within: await polygons(field.within), exclude: await polygons(field.exclude),
+    only: field.only.value.match(/\d+(-\d+)?/g)?.flatMap(rangeIn), within: await polygons(field.within), exclude: await polygons(field.exclude),
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
   const mine = await points(field.fixed);
@@ -32,7 +40,8 @@ async function questionIn(form, space) {
     if (!mine) throw new Error('Choose a file under “My depots” to score.');
     return {score: mine, ...scope};
   }
-  const radius = Number(field.radius.value) || field.radius.value;
+  // On a map a bare 30 would be metres; as text it is refused for want of a unit.
+  const radius = (space !== 'geo' && Number(field.radius.value)) || field.radius.value;
   return {
     ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),
     seconds: Number(field.seconds.value), fresh: field.fresh.checked,

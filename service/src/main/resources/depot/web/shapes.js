@@ -53,6 +53,12 @@ function mainland(points) {
   return points.filter((point) => [0, 1].every((axis) => Math.abs(point[axis] - (low[axis] + high[axis]) / 2) <= high[axis] - low[axis]));
 }
 
+/** The rings of a plan's polygons, in the order of its sites' coordinates. */
+function ringsOf({space, question}) {
+  const rings = [question?.within, question?.exclude].flatMap((polygons) => polygons?.coordinates.flat() ?? []);
+  return space === 'geo' ? rings.map((corners) => corners.map(([lon, lat]) => [lat, lon])) : rings;
+}
+
 const feature = (type, coordinates, properties = {}) => ({type: 'Feature', properties, geometry: {type, coordinates}});
 const collection = (features) => ({type: 'FeatureCollection', features});
 

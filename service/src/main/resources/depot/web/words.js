@@ -37,10 +37,11 @@ function headline(plan) {
 }
 
 function notes(plan) {
-  const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString()}.`];
+  const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
   const fixed = plan.sites.filter((site) => site.fixed).length;
   if (fixed) lines.push(`${count(fixed)} of the depots were given, and are drawn in black.`);
+  if (/[34]$/.test(plan.space)) lines.push('The plot shows x and y alone; distances are in all the dimensions.');
   if (plan.movement) {
     lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius since plan ${plan.movement.fromPlan}.`);
   }

@@ -31,6 +31,7 @@ class TokensIT {
       """
       PUT /v1/partitions/0/batches/b ingest
       PUT /v1/partitions/0/%62atches/b ingest
+      GET /v1/partitions/0/batches ingest
       GET /v1/partitions/0/drops plan
       POST /v1/plans plan
       GET /v1/plans plan

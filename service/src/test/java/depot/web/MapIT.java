@@ -3,11 +3,13 @@ package depot.web;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
+import depot.cli.local.Secrets;
 import depot.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -68,6 +70,49 @@ class MapIT {
   }
 
   @Test
+  void onlyThePlanTokenSignsInAndAFailureShowsInTheHealthAndInThePlan() throws IOException {
+    Path tokens = Secrets.directory(directory);
+    try (var cluster =
+        TestCluster.up(directory, 4, 4, "--single-copy", "--space=euclidean:3", "--secure")) {
+      String url = cluster.url().toString();
+      TestCluster.succeed(
+          "generate",
+          "uniform-3d",
+          "--points=40000",
+          "--partitions=4",
+          "--seed=1",
+          "--url=" + url,
+          "--token-file=" + tokens.resolve("ingest-token"),
+          "--ca-file=" + tokens.resolve("ca.crt"));
+      browse(
+          url,
+          page -> {
+            assertThat(page.locator("#login")).isVisible();
+            assertThat(page.locator("#trouble")).isHidden();
+            signIn(page, "a guess");
+            assertThat(page.locator("#trouble")).isVisible();
+            signIn(page, Files.readString(tokens.resolve("ingest-token")).strip());
+            assertThat(page.locator("#trouble")).containsText("needs the plan token");
+            signIn(page, Files.readString(tokens.resolve("plan-token")).strip());
+            assertThat(page.locator("#login")).isHidden();
+            ask(page, 60, 0);
+            assertThat(page.locator("#axes")).containsText("x = 0.4");
+            screenshot(page, 1, "euclidean");
+            page.waitForDownload(() -> click(page, "certificate.csv"));
+
+            cluster.kill("node-03");
+            page.reload();
+            page.getByLabel("Allow a partial plan").check();
+            ask(page, 60, 0);
+            assertThat(page.locator("#warnings .alarm")).containsText("PARTIAL PLAN");
+            page.locator("#health-badge").click();
+            assertThat(page.locator("#health-words")).containsText("is unavailable");
+            screenshot(page, 2, "health");
+          });
+    }
+  }
+
+  @Test
   void aFileNeedsNoNetworkAndTellsASitesLoad() throws IOException {
     Path drops = Files.writeString(directory.resolve("0.csv"), "x,y\n0,0\n6,0\n6,0\n3,0\n");
     TestCluster.succeed(
@@ -120,6 +165,7 @@ class MapIT {
     assertThat(page.locator("#headline")).containsText("Reaching 400 km takes at least");
     assertThat(page.locator("#notes")).containsText("2 of the depots were given");
     assertThat(page.locator("#warnings")).containsText("are left out");
+    assertThat(page.locator("#headline")).isInViewport();
     screenshot(page, 3, "fewest");
     page.locator("[name=goal]").selectOption("score");
     page.locator("#ask").click();
@@ -130,6 +176,11 @@ class MapIT {
     page.locator("[name=k]").fill(Integer.toString(k));
     page.getByLabel("Seconds").fill(Integer.toString(seconds));
     page.locator("#ask").click();
+  }
+
+  private static void signIn(Page page, String token) {
+    page.locator("[name=token]").fill(token);
+    click(page, "Sign in");
   }
 
   private static void click(Page page, String button) {
@@ -154,7 +205,11 @@ class MapIT {
         Playwright.create(
             new Playwright.CreateOptions()
                 .setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")))) {
-      Page page = playwright.chromium().launch(launch).newPage();
+      Page page =
+          playwright
+              .chromium()
+              .launch(launch)
+              .newPage(new Browser.NewPageOptions().setIgnoreHTTPSErrors(true));
       page.setDefaultTimeout((double) TestCluster.PATIENCE.toMillis());
       PlaywrightAssertions.setDefaultAssertionTimeout((double) TestCluster.PATIENCE.toMillis());
       page.onPageError(troubles::add);

@@ -1,6 +1,4 @@
 package depot.client.format;
-import java.util.Optional;
-import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -16,7 +14,9 @@ import depot.plan.Suspect;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -169,7 +169,9 @@ public final class PlanJson {
 
   private static Suspect suspect(Fields entry, List<Fields> sites) {
     int site = entry.get("site").integer();
-    if (site < 0 || site >= sites.size() || !numbers(entry.get("at")).equals(numbers(sites.get(site).get("at")))) {
+    if (site < 0
+        || site >= sites.size()
+        || !numbers(entry.get("at")).equals(numbers(sites.get(site).get("at")))) {
       throw new IllegalArgumentException("%s is not at site %s".formatted(entry.path(), site));
     }
     return new Suspect(site, entry.get("drops").count(), entry.get("isolation").number());

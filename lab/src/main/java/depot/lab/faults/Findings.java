@@ -75,7 +75,8 @@ record Findings(
     lines.add("batches acknowledged: %d".formatted(total(Verdict::batches)));
     lines.add(
         "plans checked: %d (%d partial, %d what-ifs, %d with their certificate)"
-            .formatted(plans(), total(Verdict::partialPlans), whatIfs(), total(Verdict::certificates)));
+            .formatted(
+                plans(), total(Verdict::partialPlans), whatIfs(), total(Verdict::certificates)));
     return lines.add("violations: " + violations.size()).toString();
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -68,6 +69,8 @@ public record Roster(String space, int partitions, List<String> shared, List<Ent
 
   private Optional<Path> sharedFile(String option) {
     return shared.stream()
+        .flatMap(
+            word -> word.startsWith(option + "=") ? Stream.of(word.split("=", 2)) : Stream.of(word))
         .dropWhile(word -> !word.equals(option))
         .skip(1)
         .findFirst()

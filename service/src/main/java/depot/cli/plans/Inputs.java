@@ -2,12 +2,17 @@ package depot.cli.plans;
 
 import depot.cli.common.Wording;
 import depot.client.format.BadInputException;
-import depot.client.format.DropCsv;
+import depot.client.format.DropFiles;
+import depot.client.format.PlanFiles;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /// The files that are part of a question, and so are read whole.
 final class Inputs {
@@ -27,15 +32,32 @@ final class Inputs {
     }
   }
 
-  /// Sites in the same CSV as drops.
-  static Points sites(Path file, int most) {
-    Points sites = DropCsv.read(file.toString(), bytes(file));
-    if (sites.isEmpty() || sites.size() > most) {
+  /// Sites in any format of drops, in the file's order. A plan's directory stands for its sites.
+  static Points sites(Path given, int most) {
+    Path ofPlan = given.resolve(PlanFiles.SITES);
+    Path file = Files.exists(ofPlan) ? ofPlan : given;
+    if (Files.isDirectory(file)) {
+      throw new BadInputException(file.toString(), "it is a directory that holds no plan");
+    }
+    var chunks = new ArrayList<Points>();
+    var count = new AtomicLong();
+    Space space =
+        DropFiles.of(List.of(file))
+            .read(
+                1,
+                chunk -> {
+                  // Those past the limit are only counted.
+                  if (count.getAndAdd(chunk.drops().size()) <= most) {
+                    chunks.add(chunk.drops());
+                  }
+                },
+                _ -> {});
+    if (count.get() == 0 || count.get() > most) {
       throw new BadInputException(
           file.toString(),
           "it has %s, but must have from 1 to %s"
-              .formatted(Wording.count(sites.size(), "site"), most));
+              .formatted(Wording.count(count.get(), "site"), most));
     }
-    return sites;
+    return chunks.stream().reduce(Points.of(space), Points::concat);
   }
 }

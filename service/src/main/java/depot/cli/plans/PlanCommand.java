@@ -55,7 +55,8 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--fixed",
       paramLabel = "FILE",
-      description = "CSV of the depots that exist already. They stay, and the sites are added.")
+      description =
+          "The depots that exist already, in any format of drops. They stay, and the sites are added.")
   private @Nullable Path fixed;
 
   @Option(
@@ -85,7 +86,7 @@ public final class PlanCommand implements Callable<Integer> {
       paramLabel = "anywhere|drops|FILE",
       description = {
         "Where a site may stand (default: anywhere).",
-        "A CSV file lists up to a million candidates; the factor kept is then 3+epsilon."
+        "A file lists up to a million candidates; the factor kept is then 3+epsilon."
       })
   private String sites = "anywhere";
 

@@ -32,7 +32,8 @@ public final class ScoreCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "SITES",
-      description = "CSV of the sites, such as today's depots or a plan's sites.csv.")
+      description =
+          "The sites, such as today's depots: in any format of drops, or a plan's directory.")
   private Path sites;
 
   @Parameters(index = "1..*", paramLabel = "FILE", description = "The drops, as for 'depot plan'.")

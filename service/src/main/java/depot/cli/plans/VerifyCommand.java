@@ -1,8 +1,4 @@
 package depot.cli.plans;
-import depot.client.format.PlanJson;
-import java.nio.file.Files;
-import depot.plan.Suspect;
-import java.util.Optional;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.Exit;
@@ -12,13 +8,17 @@ import depot.cli.common.Threads;
 import depot.cli.common.Wording;
 import depot.client.format.BadInputException;
 import depot.client.format.PlanFiles;
+import depot.client.format.PlanJson;
 import depot.plan.Plan;
+import depot.plan.Suspect;
 import depot.verify.Verdict;
 import depot.verify.Verifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

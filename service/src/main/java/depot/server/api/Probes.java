@@ -49,6 +49,10 @@ public final class Probes {
   public void measure(Topology topology, Reports reports) {
     gauge("depot_map_epoch", "The epoch of this node's map", () -> (double) topology.map().epoch());
     gauge(
+        "depot_groups",
+        "The partitions and the catalog, each of which should have a leader",
+        () -> topology.map().partitions() + 1);
+    gauge(
         "depot_disk_free_bytes",
         "Room on this node's disk",
         () -> (double) reports.own().diskFreeBytes());

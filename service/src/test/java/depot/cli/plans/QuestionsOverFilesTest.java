@@ -44,6 +44,8 @@ class QuestionsOverFilesTest {
         .contains("32 given sites")
         .doesNotContain("factor");
     assertThat(verified("within").radius()).isEqualTo(proposal.radius());
+    assertThat(depot("score", out, drops).exits(0).out())
+        .isEqualTo(depot("score", out.resolve("sites.csv"), drops).out());
     depot("score", today, drops, "--out", out).exits(0);
     assertThat(verified("within").radius()).isGreaterThan(proposal.radius());
   }
@@ -51,6 +53,13 @@ class QuestionsOverFilesTest {
   @Test
   void aBadGeocodeIsSuspectedAndThenLeftOutAndCounted() throws IOException {
     assertThat(plan("-k", 50).exits(0).out()).contains("suspects");
+    verified("Verified");
+    assertRejectedWith(
+        "(?s)\"suspects\": \\[.*?(\"partitions\")",
+        "\"suspects\": [], $1",
+        "is not among the suspects");
+    assertRejectedWith("(\"isolation\": ?)", "$19", "misdescribed");
+    assertRejectedWith("(\"site\": ?)\\d+", "$1777", "is not at site 777");
 
     assertThat(plan("-k", 50, "--within", polygon(AMERICA)).exits(0).out())
         .contains("LEFT OUT by the polygons: 2 drops in 1 partition");

@@ -117,7 +117,10 @@ class RequestsTest {
   @Test
   void aRequestThatWasToldToTryAgainIsTriedAgain() throws Exception {
     for (RequestState end :
-        List.of(new RequestState.Busy("no seat"), new RequestState.Unavailable("gone", List.of(2)), PUBLISHED)) {
+        List.of(
+            new RequestState.Busy("no seat"),
+            new RequestState.Unavailable("gone", List.of(2)),
+            PUBLISHED)) {
       var answer = new FutureTask<>(() -> nodes.get(4).answer("a", NIGHTLY));
       Thread.startVirtualThread(answer);
       job("a on n0");

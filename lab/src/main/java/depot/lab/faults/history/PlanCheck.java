@@ -1,8 +1,4 @@
 package depot.lab.faults.history;
-import java.util.stream.Collectors;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import depot.plan.Plan;
 
 import static depot.lab.faults.history.Promise.EXACT;
 import static depot.lab.faults.history.Promise.INCLUDED;
@@ -13,14 +9,18 @@ import depot.client.format.BadInputException;
 import depot.client.format.PlanJson;
 import depot.lab.faults.history.SavedBatches.Batch;
 import depot.lab.faults.history.Sightings.Sighting;
+import depot.plan.Plan;
 import depot.verify.Verifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Holds one plan against the batches that its versions name.
 final class PlanCheck {
@@ -65,7 +65,8 @@ final class PlanCheck {
       byte[] json = firstSeen.response().getBytes(UTF_8);
       Plan read = PlanJson.read(json, certificate.orElse(noRows).getBytes(UTF_8), this::candidates);
       var verifier = new Verifier(read);
-      List<String> ofSuspects = Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
+      List<String> ofSuspects =
+          Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
       for (SeenPlan.Entry entry : plan.entries()) {
         for (Batch batch : saved.upTo(entry.partition(), entry.version())) {
           verifier.accept(entry.partition(), batch.drops());
@@ -89,7 +90,10 @@ final class PlanCheck {
             .limit(1)
             .flatMap(JsonNode::valueStream)
             .map(point -> point.toString().replaceAll("[\\[\\]]", "") + "\n");
-    return (String.join(",", history.space().axisNames()) + "\n" + rows.collect(Collectors.joining())).getBytes(UTF_8);
+    return (String.join(",", history.space().axisNames())
+            + "\n"
+            + rows.collect(Collectors.joining()))
+        .getBytes(UTF_8);
   }
 
   private void checkEveryPartitionOnce() {

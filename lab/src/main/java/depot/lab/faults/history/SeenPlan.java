@@ -10,7 +10,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// A plan as a client got it. It is read here, and not by depot's own client, because that would
 /// refuse some of the very mistakes that must be reported.
 record SeenPlan(JsonNode json) {
-  private static final List<String> SUBJECT = List.of("radius", "score", "fixed", "only", "within", "exclude");
+  private static final List<String> SUBJECT =
+      List.of("radius", "score", "fixed", "only", "within", "exclude");
 
   record Entry(int partition, long version, long drops, long leftOut) {}
 
@@ -61,7 +62,10 @@ record SeenPlan(JsonNode json) {
         && name().equals(asked.path("name").stringValueOpt())
         && json.path("only").equals(asked.path("only"))
         && SUBJECT.stream().allMatch(field -> question().path(field).equals(asked.path(field)))
-        && question().path("sites").asString("").equals(sites.isArray() ? "candidates" : sites.asString("anywhere"));
+        && question()
+            .path("sites")
+            .asString("")
+            .equals(sites.isArray() ? "candidates" : sites.asString("anywhere"));
   }
 
   private JsonNode question() {

@@ -31,12 +31,17 @@ final class WhatIfs {
     this.farDrops = farDrops;
     Points first = workload.partition(0);
     Points usual = first.select(IntStream.range(0, first.size()).limit(PLACES_OF_A_KIND).toArray());
-    places = Stream.generate(new FarDrops(workload.space())::plant).limit(PLACES_OF_A_KIND).reduce(usual, Points::concat);
+    places =
+        Stream.generate(new FarDrops(workload.space())::plant)
+            .limit(PLACES_OF_A_KIND)
+            .reduce(usual, Points::concat);
   }
 
   ObjectNode draw(RandomGenerator random) {
     ObjectNode question = JSON.createObjectNode().put("threads", 2);
-    question.put("seconds", random.nextInt(8) == 0 ? 0.5 : 0).put("allowPartial", random.nextBoolean());
+    question
+        .put("seconds", random.nextInt(8) == 0 ? 0.5 : 0)
+        .put("allowPartial", random.nextBoolean());
     int k = random.nextBoolean() ? 1 + random.nextInt(30) : farDrops.planted() + 40;
     // Few different sets, so that plans often start from earlier ones.
     ArrayNode depots = every(10 + random.nextInt(2));
@@ -80,6 +85,8 @@ final class WhatIfs {
 
   private static ObjectNode box(double west, double south, double east, double north) {
     double[][] ring = {{west, south}, {east, south}, {east, north}, {west, north}, {west, south}};
-    return JSON.createObjectNode().put("type", "MultiPolygon").set("coordinates", JSON.valueToTree(new double[][][][] {{ring}}));
+    return JSON.createObjectNode()
+        .put("type", "MultiPolygon")
+        .set("coordinates", JSON.valueToTree(new double[][][][] {{ring}}));
   }
 }

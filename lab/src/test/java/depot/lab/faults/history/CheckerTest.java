@@ -1,6 +1,4 @@
 package depot.lab.faults.history;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static depot.lab.faults.history.Promise.EXACT;
 import static depot.lab.faults.history.Promise.INCLUDED;
@@ -17,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 class CheckerTest {
@@ -39,7 +39,14 @@ class CheckerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"only\":[0]", "\"fixed\":[[1.0,1.0]]", "\"sites\":[[0.0,0.0]]", "\"sites\":\"drops\"", "\"exclude\":{}"})
+  @ValueSource(
+      strings = {
+        "\"only\":[0]",
+        "\"fixed\":[[1.0,1.0]]",
+        "\"sites\":[[0.0,0.0]]",
+        "\"sites\":\"drops\"",
+        "\"exclude\":{}"
+      })
   void findsAPlanThatIgnoresAPartOfItsQuestion(String part) {
     assertThat(story.ask("{\"k\":1," + part + "}", PlanJson.toTree(story.plan(1, 2, 10))).broken())
         .containsExactly(NEVER_WRONG);
