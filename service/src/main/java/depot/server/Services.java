@@ -45,7 +45,7 @@ final class Services implements Tenant, AutoCloseable {
     planning =
         new Planning(
             topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
-    warmUp = new WarmUp(topology, partitions::dropsHeld, planning.clerk());
+    warmUp = new WarmUp(topology, partitions, planning.clerk());
   }
 
   void addTo(Router router) {

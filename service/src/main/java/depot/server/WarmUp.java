@@ -4,6 +4,7 @@ import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
+import depot.cluster.partition.PartitionHost;
 import depot.cluster.planning.Clerk;
 import depot.cluster.planning.Desk;
 import depot.plan.Outcome;
@@ -13,9 +14,9 @@ import depot.plan.Question;
 import depot.plan.planner.Planner;
 import depot.plan.survey.Rehearsal;
 import depot.search.Deadline;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,19 +30,27 @@ final class WarmUp implements AutoCloseable {
   /// A planner with this many cores has some to spare, and does not wait for drops.
   private static final int AMPLE_CORES = 8;
 
-  private static final int SITES = 300;
+  static final int SITES = 300;
   private static final int USUAL_SITES = 2_000;
   private static final int THREADS = 4;
   private static final double SEARCH_SECONDS = 1.5;
 
+  private static final int ROUNDS = 5;
+
+  /// These come before the dry run, by which time a backfill has reached every partition.
+  private static final int EARLY_ROUNDS = 2;
+
+  private static final int DRILLS_IN_A_ROUND = 4;
+  private static final double ROUND_SECONDS = 0.5;
+
   private final Topology topology;
-  private final LongSupplier dropsHeld;
+  private final PartitionHost partitions;
   private final Clerk clerk;
   private final Thread thread;
 
-  WarmUp(Topology topology, LongSupplier dropsHeld, Clerk clerk) {
+  WarmUp(Topology topology, PartitionHost partitions, Clerk clerk) {
     this.topology = topology;
-    this.dropsHeld = dropsHeld;
+    this.partitions = partitions;
     this.clerk = clerk;
     this.thread = Thread.ofPlatform().daemon().name("warm-up").start(this::run);
   }
@@ -58,35 +67,52 @@ final class WarmUp implements AutoCloseable {
         awaitDrops();
       }
       var drops = new Rehearsal(topology.map().space());
-      rehearse(drops, SITES, 0);
-      rehearse(drops, SITES, planner ? SEARCH_SECONDS : 0);
-      awaitDrops();
-      if (topology.isFirstPlanner()) {
-        present(clerk.runDry(USUAL_SITES, Deadline.after(0, System::nanoTime)));
-        rehearse(drops, USUAL_SITES, 0);
-        rehearse(drops, USUAL_SITES, 0);
+      rehearse(drops, planner ? SITES : 1, 0);
+      if (planner) {
+        rehearse(drops, SITES, SEARCH_SECONDS);
       }
+      awaitDrops();
+      drill(0, EARLY_ROUNDS);
+      if (topology.isFirstPlanner()) {
+        rehearse(drops, USUAL_SITES, 0);
+        rehearse(drops, USUAL_SITES, 0);
+        present(clerk.runDry(USUAL_SITES, Deadline.after(0, System::nanoTime)));
+      }
+      drill(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    } catch (ArchiveUnavailableException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       log.warn("The warm-up failed, so the first plan may be slow", e);
     }
   }
 
   private void awaitDrops() throws InterruptedException {
-    while (topology.self().has(Role.DATA) && dropsHeld.getAsLong() < DROPS_WORTH_IT) {
+    while (topology.self().has(Role.DATA) && partitions.dropsHeld() < DROPS_WORTH_IT) {
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+  }
+
+  /// The pause lets the compiler catch up, so that the next round meets its work.
+  private void drill(int fromRound, int toRound) throws IOException, InterruptedException {
+    for (int round = fromRound; round < toRound; round++) {
+      Deadline deadline = Deadline.after(ROUND_SECONDS, System::nanoTime);
+      for (int drill = 0; drill < DRILLS_IN_A_ROUND && !deadline.passed(); drill++) {
+        partitions.drill(round * DRILLS_IN_A_ROUND + drill);
+      }
       Thread.sleep(BETWEEN_LOOKS);
     }
   }
 
   /// Plans for made-up drops, in this process.
-  private static void rehearse(Rehearsal drops, int sites, double seconds)
+  static Outcome rehearse(Rehearsal drops, int sites, double seconds)
       throws ArchiveUnavailableException {
     Question question = Question.of(sites, seconds).withThreads(THREADS);
-    present(
+    Outcome outcome =
         new Planner(drops, Publisher.ALONE, InstantSource.system(), 0)
-            .answer(question, Deadline.after(seconds, System::nanoTime), null, _ -> {}));
+            .answer(question, Deadline.after(seconds, System::nanoTime), null, _ -> {});
+    present(outcome);
+    return outcome;
   }
 
   /// Takes a plan through every format on its way to a client.

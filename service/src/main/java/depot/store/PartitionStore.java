@@ -138,6 +138,14 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
+  /// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
+  public synchronized Lease peek() {
+    List<Run> runs = closed ? List.of() : contents.runs.live();
+    runs.forEach(Run::hold);
+    List<Segment> segments = runs.stream().map(Run::segment).toList();
+    return new Lease(Holding.of(partition, contents.runs.lastVersion(), segments), runs);
+  }
+
   /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.
   public synchronized void checkpoint(Path checkpoint) throws IOException {
     requireOpen();

@@ -48,12 +48,6 @@ record Draft(
     return new Draft(problem, sites, greedy.certificate(), cut.coverage(), false);
   }
 
-  /// In two dimensions, half the coarse net is enough for [#solveUnsearched].
-  static Sampler.Sample firstNet(Problem problem, Sampler nets) {
-    boolean halved = problem.space().axes() == 2 && problem.siting() instanceof Siting.Anywhere;
-    return nets.sample(0, Sampler.coarseBudget(problem.k()) / (halved ? 2 : 1));
-  }
-
   /// Takes more care over sites that no search will improve. A net's points lie in a corner of
   /// their cells, so sites are centred on the cells' middles, which are half as far from any drop.
   static Draft solveUnsearched(Problem problem, Sampler.Sample net, Cut cut) {

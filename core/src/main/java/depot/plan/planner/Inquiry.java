@@ -134,7 +134,7 @@ final class Inquiry implements Approach {
 
   private Draft draftOn(Cut cut) {
     if (draft == null && question.seconds() == 0) {
-      Sampler.Sample net = Draft.firstNet(problem, nets(cut).asRemembered());
+      Sampler.Sample net = nets(cut).asRemembered().sample(0, Sampler.coarseBudget(problem.k()));
       stopwatch.charge("summarise");
       draft = Draft.solveUnsearched(problem, net, cut);
       stopwatch.charge("solve");

@@ -5,7 +5,6 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.search.Deadline;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
@@ -45,11 +44,9 @@ public final class Rehearsal implements Drops {
 
   @Override
   public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
-    Survey<?> received = Survey.decode(ByteBuffer.wrap(survey.encode()));
     Covered<R> merged = survey.none();
-    for (Holding holding : holdings) {
-      R result = survey.decodeResult(ByteBuffer.wrap(reply(received, holding)));
-      merged = survey.merge(merged, new Covered<>(Coverage.of(holding.entry()), result));
+    for (int partition : cut.partitions()) {
+      merged = survey.merge(merged, Drill.throughBytes(survey, holdings.get(partition)));
     }
     return merged;
   }
@@ -61,10 +58,6 @@ public final class Rehearsal implements Drops {
 
   private Coverage coverage() {
     return new Coverage(holdings.stream().map(Holding::entry).toList());
-  }
-
-  private static <R> byte[] reply(Survey<R> survey, Holding holding) {
-    return survey.encodeResult(survey.run(holding).result());
   }
 
   private Holding holding(int partition) {

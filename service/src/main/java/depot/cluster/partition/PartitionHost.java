@@ -6,9 +6,11 @@ import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import depot.cluster.wire.Wire;
 import depot.plan.Coverage;
+import depot.plan.survey.Drill;
 import depot.plan.survey.Holding;
 import depot.search.Deadline;
 import depot.store.Disk;
+import depot.store.Lease;
 import depot.store.Part;
 import depot.store.PartitionStore;
 import depot.store.Tuning;
@@ -97,6 +99,22 @@ public final class PartitionHost implements Partitions, AutoCloseable {
         .flatMap(partition -> statistics(partition).stream())
         .mapToLong(PartitionStore.Statistics::drops)
         .sum();
+  }
+
+  /// Takes one of this node's replicas, each in its turn, through a [Drill].
+  public void drill(int turn) throws IOException {
+    List<Hosted> replicas = List.copyOf(hosted.values());
+    if (!replicas.isEmpty()) {
+      replicas
+          .get(turn % replicas.size())
+          .machine()
+          .use(store -> {
+            try (Lease lease = store.peek()) {
+              Drill.run(topology.map().space(), lease.holding());
+            }
+            return Optional.empty();
+          });
+    }
   }
 
   /// Has the partition's leader save a batch, from any node. Never answers [Kind#ELSEWHERE].
