@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.util.Locale;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.Exit;
 import depot.cli.common.FileOptions;
@@ -114,7 +115,7 @@ public final class VerifyCommand implements Callable<Integer> {
           ", by %s, and it takes at least %s to reach %s"
               .formatted(
                   Wording.added(plan, plan.k()),
-                  plan.leastSites(),
+                  String.format(Locale.ROOT, "%,d", plan.leastSites()),
                   Wording.radius(plan.space(), plan.question().radius()));
       case SCORE -> "";
     };
