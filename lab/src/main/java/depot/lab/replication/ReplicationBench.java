@@ -2,6 +2,7 @@ package depot.lab.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.store.Disk;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Option;
 /// `journal/ratis-settings.md`.
 @Command(
     name = "replication",
-    description = "Measures the footprint, throughput and failover of replication alone.")
+    description = "Measures the footprint, throughput and failover of replication alone.",
+    mixinStandardHelpOptions = true)
 public final class ReplicationBench implements Callable<Integer> {
   private static final int NODES = 3;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -40,8 +42,11 @@ public final class ReplicationBench implements Callable<Integer> {
   @Option(names = "--failovers", description = "Of each kind (default: ${DEFAULT-VALUE}).")
   int failovers = 5;
 
-  @Option(names = "--dir", required = true, description = "An empty directory for the logs.")
-  Path directory;
+  @Option(
+      names = "--dir",
+      description =
+          "Gets a directory for the logs, for as long as this runs (default: ${DEFAULT-VALUE}).")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--jvm", split = " ", description = "The nodes' JVM options.")
   List<String> jvm =
@@ -56,6 +61,7 @@ public final class ReplicationBench implements Callable<Integer> {
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-ReduceAllocationMerges");
 
+  private final String run = "depot-replication-" + ProcessHandle.current().pid();
   private final List<String> ports = new ArrayList<>();
   private final List<Child> children = new ArrayList<>();
 
@@ -114,7 +120,8 @@ public final class ReplicationBench implements Callable<Integer> {
         System.out.printf("%s, ms until every group is led: %s%n", signal, stalls);
       }
     } finally {
-      children.forEach(child -> child.process.destroyForcibly());
+      children.forEach(child -> child.process.destroyForcibly().onExit().join());
+      Disk.deleteTree(parent.resolve(run));
     }
     return 0;
   }
@@ -124,6 +131,7 @@ public final class ReplicationBench implements Callable<Integer> {
     command.addAll(jvm);
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), BenchNode.class.getName()));
+    Path directory = parent.resolve(run);
     command.addAll(List.of(directory.resolve("node-" + index).toString(), "" + groups, "" + index));
     command.addAll(ports);
     File log = Files.createDirectories(directory).resolve("node-" + index + ".log").toFile();

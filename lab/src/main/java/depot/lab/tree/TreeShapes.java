@@ -25,7 +25,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /// A flat merge against trees, and hedged reads against plain ones.
-@Command(name = "tree", description = "Times surveys through trees of several shapes.")
+@Command(
+    name = "tree",
+    description = "Times surveys through trees of several shapes.",
+    mixinStandardHelpOptions = true)
 public final class TreeShapes implements Runnable {
   private static final int REPEATS = 5;
   private static final int SITES = 2_000;

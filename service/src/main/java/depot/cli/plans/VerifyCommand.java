@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.util.Locale;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.Exit;
 import depot.cli.common.FileOptions;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
