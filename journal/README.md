@@ -35,6 +35,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges ignore pins, and one file serves many |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
+| [TLS, and what it costs](tls.md) | The JDK alone, a handshake with oneself, and files that are followed |
 | [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, for the sake of the question going down |
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
 | [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
