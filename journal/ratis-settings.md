@@ -48,7 +48,7 @@ What bounds the rest:
 - A leader takes 8 MiB and 1,024 commands a group, and an eighth of the heap for all groups. Beyond that it says "overloaded".
 - Ratis caches about two log files a group, so their size is the heap's share: 128 KiB to 4 MiB.
 - It also keeps each unapplied entry of a follower, and each file that it replays after a start. `Applier` strips the first.
-  `LogCache` lifts the second by reflection, the only private part of Ratis that we touch. Both are from reading its source.
+  `RatisInternals` lifts the second by reflection. Both are from reading its source.
 - A checkpoint comes every 16 MiB of log, or after 1 MiB and 20 s.
 
 **150 groups** work, but are heavy: 432 MiB, 879 threads and 20 to 23% of a core when idle (46% while compiling; all before the

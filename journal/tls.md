@@ -16,7 +16,7 @@ The JDK reads X.509 but has no API to write it. One data node, until it serves; 
 | ... with Bouncy Castle on the class path, unused | 3.98 (3.61 to 4.31) | 109 (104 to 127) | 7,185 | 0 |
 | **Now, with TLS** | 4.68 (4.51 to 5.10) | 136 (112 to 140) | 8,354 | 457 |
 
-I expected Bouncy Castle's signed jars to slow every start badly. They do not: the difference is within the noise. It would still add
+We expected Bouncy Castle's signed jars to slow every start badly. They do not: the difference is within the noise. It would still add
 9 MB to the release for one command, so `depot certs` runs **the JDK's `keytool`**, once for each certificate. The price is a processor
 second each (100 hosts took 10.6 s), and that keys must be PKCS#8, which one line tells an operator how to convert.
 
@@ -54,7 +54,7 @@ load of 160, and took 24.5 s against 10.9, and 3.09 s against 1.70 for its first
 
 **Small machines feel it more.** Three nodes on one shared core formed a cluster in 29 s against 20, took 3 million drops in 30 s
 against 15, and gave a first plan in 4.7 s against 3.2 (one run each). On all the cores, the same small load cost the nodes 13 to 14
-processor seconds against 9 to 10. I guessed that the cipher was waiting for the optimising compiler, which alone uses the processor's AES
+processor seconds against 9 to 10. We guessed that the cipher was waiting for the optimising compiler, which alone uses the processor's AES
 instructions. Having it compiled a hundred times sooner gave 10 to 13, but added 3 to the start, so that was dropped.
 
 **A new connection costs a node 10 to 23 ms of processor,** against 1 to 2, over its first 500 full handshakes. Idle connections

@@ -2,7 +2,6 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.plan.Suspect;
@@ -13,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -30,15 +27,12 @@ public final class Verifier {
   private final Plan plan;
   private final Ruler ruler;
   private final VantageTree sites;
-  private final Set<Integer> missing;
-  private final Set<Integer> only;
   private final Territory within;
   private final Territory exclude;
   private final Sought certificateRows;
   private final Sought sitesAtDrops;
   private final Sought farthestDrop;
-  private final Map<Integer, Long> dropsByPartition = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> leftOutByPartition = new ConcurrentHashMap<>();
+  private final CoverageCheck coverage;
 
   /// One for each thread that has been here at once.
   private final Queue<Tally> idleTallies = new ConcurrentLinkedQueue<>();
@@ -47,9 +41,8 @@ public final class Verifier {
     this.plan = plan;
     ruler = new Ruler(plan.space());
     sites = new VantageTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
-    missing = Set.copyOf(plan.missing());
+    coverage = new CoverageCheck(plan);
     Scope scope = plan.question().scope();
-    only = Set.copyOf(scope.only());
     within = new Territory(scope.within());
     exclude = new Territory(scope.exclude());
     Points none = Points.of(plan.space());
@@ -80,12 +73,8 @@ public final class Verifier {
     var tally = new Tally(plan.sites().size());
     other.served().forEach(tally::add);
     idleTallies.add(tally);
-    other
-        .drops()
-        .forEach((partition, drops) -> dropsByPartition.merge(partition, drops, Long::sum));
-    other
-        .leftOut()
-        .forEach((partition, drops) -> leftOutByPartition.merge(partition, drops, Long::sum));
+    other.drops().forEach(coverage::addServed);
+    other.leftOut().forEach(coverage::addLeftOut);
     certificateRows.crossOff(other.rowsSeen());
     sitesAtDrops.crossOff(other.sitesSeen());
     farthestDrop.crossOff(other.farthestSeen());
@@ -98,8 +87,8 @@ public final class Verifier {
             .map(it ->
                 new Evidence.Served(it.getKey(), it.getValue().drops(), it.getValue().radius()))
             .toList(),
-        Map.copyOf(dropsByPartition),
-        Map.copyOf(leftOutByPartition),
+        coverage.served(),
+        coverage.leftOut(),
         certificateRows.matched(),
         sitesAtDrops.matched(),
         farthestDrop.matched());
@@ -112,7 +101,7 @@ public final class Verifier {
     Map<List<Integer>, Tally.Group> groups = groups();
     double radius = groups.values().stream().mapToDouble(Tally.Group::radius).max().orElse(0);
     var faults = new Faults();
-    checkCoverage(partitions, faults);
+    coverage.report(partitions, faults);
     checkRadius(radius, faults);
     Plan.Service service = plan.service();
     if (service != null && !plan.sites().isEmpty()) {
@@ -127,7 +116,9 @@ public final class Verifier {
     checkRows(faults);
     new AnswerCheck(plan, threads).report(faults);
     return new Verdict(
-        dropsByPartition.values().stream().mapToLong(drops -> drops).sum(), radius, faults.lines());
+        coverage.served().values().stream().mapToLong(drops -> drops).sum(),
+        radius,
+        faults.lines());
   }
 
   /// The faults in the suspects that a plan's document lists. They follow from the plan, so it does
@@ -148,14 +139,14 @@ public final class Verifier {
           "partition %s is of space %s, but the plan is of space %s"
               .formatted(partition, places.space(), plan.space()));
     }
-    if (missing.contains(partition) || !isInScope(partition)) {
+    if (!coverage.concerns(partition)) {
       return;
     }
     int[] inArea =
         IntStream.range(0, places.size()).filter(place -> admits(places, place)).toArray();
     long kept = IntStream.of(inArea).mapToLong(counts).sum();
-    leftOutByPartition.merge(
-        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept, Long::sum);
+    coverage.addLeftOut(
+        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept);
     serve(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
   }
 
@@ -163,10 +154,6 @@ public final class Verifier {
     var groups = new HashMap<List<Integer>, Tally.Group>();
     idleTallies.forEach(tally -> tally.addTo(groups));
     return groups;
-  }
-
-  private boolean isInScope(int partition) {
-    return only.isEmpty() || only.contains(partition);
   }
 
   private boolean admits(Points places, int place) {
@@ -187,7 +174,7 @@ public final class Verifier {
       drops += counts.applyAsLong(place);
     }
     idleTallies.add(tally);
-    dropsByPartition.merge(partition, drops, Long::sum);
+    coverage.addServed(partition, drops);
     certificateRows.crossOff(places);
     sitesAtDrops.crossOff(places);
     Plan.Service service = plan.service();
@@ -202,36 +189,6 @@ public final class Verifier {
       least = Math.min(least, ruler.distance(places, place, plan.sites(), site));
     }
     return least;
-  }
-
-  private void checkCoverage(Set<Integer> partitions, Faults faults) {
-    var unaccounted = new TreeSet<>(only.isEmpty() ? partitions : only);
-    unaccounted.addAll(dropsByPartition.keySet());
-    unaccounted.removeAll(missing);
-    for (Coverage.Entry entry : plan.coverage().entries()) {
-      int partition = entry.partition();
-      long seen = dropsByPartition.getOrDefault(partition, 0L);
-      unaccounted.remove(partition);
-      faults.require(
-          !missing.contains(partition), "partition %s is both covered and missing", partition);
-      faults.require(
-          seen == entry.drops(),
-          "partition %s has %s drops, not %s",
-          partition,
-          seen,
-          entry.drops());
-      faults.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
-      long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
-      long stated = plan.leftOut().getOrDefault(partition, 0L);
-      faults.require(
-          leftOut == stated,
-          "partition %s has %s drops left out, not %s",
-          partition,
-          leftOut,
-          stated);
-    }
-    unaccounted.forEach(partition ->
-        faults.require(false, "partition %s is neither covered nor listed as missing", partition));
   }
 
   private void checkRadius(double radius, Faults faults) {

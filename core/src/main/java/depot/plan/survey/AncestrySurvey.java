@@ -2,7 +2,6 @@ package depot.plan.survey;
 
 import depot.geometry.Space;
 import depot.plan.Coverage;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -10,9 +9,14 @@ import java.util.List;
 /// the fault model brings that about, and the versions are then made again from other batches.
 ///
 /// @param earlier none is ahead of the cut that is asked
-public record AncestrySurvey(Space space, List<Coverage> earlier) implements Survey<BitSet> {
+public record AncestrySurvey(Space space, List<Coverage> earlier) implements YesNoSurvey {
   public AncestrySurvey {
     earlier = List.copyOf(earlier);
+  }
+
+  @Override
+  public int questions() {
+    return earlier.size();
   }
 
   @Override
@@ -36,27 +40,7 @@ public record AncestrySurvey(Space space, List<Coverage> earlier) implements Sur
   }
 
   @Override
-  public BitSet nothing() {
-    return new BitSet();
-  }
-
-  @Override
-  public BitSet combine(BitSet left, BitSet right) {
-    return Bits.union(left, right);
-  }
-
-  @Override
   public byte[] encode() {
     return SurveyFormat.encode(this);
-  }
-
-  @Override
-  public byte[] encodeResult(BitSet result) {
-    return result.toByteArray();
-  }
-
-  @Override
-  public BitSet decodeResult(ByteBuffer bytes) {
-    return Bits.decode(bytes, earlier.size());
   }
 }

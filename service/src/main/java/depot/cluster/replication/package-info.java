@@ -8,5 +8,5 @@
 /// - **Running**: `Requests` in, `Feeder` to each follower's `Intake`, `Applier` out; `Trimmer`,
 ///   `Watchdog` and `MemberChange` tend it.
 /// - **Between nodes**: a `Dialer` makes each `Call` to a `Listener`; `RatisTransport` plugs them
-///   in.
+///   into Ratis, and the `Pulse` carries the heartbeats of all groups together.
 package depot.cluster.replication;

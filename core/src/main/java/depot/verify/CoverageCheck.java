@@ -1,0 +1,79 @@
+package depot.verify;
+
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/// Counts each partition's drops, and holds the counts against the plan's. Safe for any number of
+/// threads.
+final class CoverageCheck {
+  private final Plan plan;
+  private final Set<Integer> missing;
+  private final Set<Integer> only;
+  private final Map<Integer, Long> dropsByPartition = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> leftOutByPartition = new ConcurrentHashMap<>();
+
+  CoverageCheck(Plan plan) {
+    this.plan = plan;
+    this.missing = Set.copyOf(plan.missing());
+    this.only = Set.copyOf(plan.question().scope().only());
+  }
+
+  /// Whether the plan answers for a partition's drops.
+  boolean concerns(int partition) {
+    return !missing.contains(partition) && isInScope(partition);
+  }
+
+  void addServed(int partition, long drops) {
+    dropsByPartition.merge(partition, drops, Long::sum);
+  }
+
+  void addLeftOut(int partition, long drops) {
+    leftOutByPartition.merge(partition, drops, Long::sum);
+  }
+
+  Map<Integer, Long> served() {
+    return Map.copyOf(dropsByPartition);
+  }
+
+  Map<Integer, Long> leftOut() {
+    return Map.copyOf(leftOutByPartition);
+  }
+
+  void report(Set<Integer> partitions, Faults faults) {
+    var unaccounted = new TreeSet<>(only.isEmpty() ? partitions : only);
+    unaccounted.addAll(dropsByPartition.keySet());
+    unaccounted.removeAll(missing);
+    for (Coverage.Entry entry : plan.coverage().entries()) {
+      int partition = entry.partition();
+      long seen = dropsByPartition.getOrDefault(partition, 0L);
+      unaccounted.remove(partition);
+      faults.require(
+          !missing.contains(partition), "partition %s is both covered and missing", partition);
+      faults.require(
+          seen == entry.drops(),
+          "partition %s has %s drops, not %s",
+          partition,
+          seen,
+          entry.drops());
+      faults.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
+      long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
+      long stated = plan.leftOut().getOrDefault(partition, 0L);
+      faults.require(
+          leftOut == stated,
+          "partition %s has %s drops left out, not %s",
+          partition,
+          leftOut,
+          stated);
+    }
+    unaccounted.forEach(partition ->
+        faults.require(false, "partition %s is neither covered nor listed as missing", partition));
+  }
+
+  private boolean isInScope(int partition) {
+    return only.isEmpty() || only.contains(partition);
+  }
+}
