@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 ///
 /// The members stand on three rings, in three scrambled orders, and a node's partners are the next
 /// on each. So every node calls three and is called by three, however large the cluster, and over
-/// the same links all day. News goes to all three at once, and reaches n nodes in about log n
+/// the same links all day. News goes to one in each round, and reaches n nodes in about log n
 /// rounds. The catalog takes no more calls than any other node. See journal/many-machines.md.
 public final class Gossip {
   private static final int RINGS = 3;
@@ -21,7 +21,9 @@ public final class Gossip {
   private final MapCache cache;
   private final RandomGenerator random;
   private List<Member> partners = List.of();
-  private long toldEpoch;
+  private long newestEpoch;
+  private int untold;
+  private int turn;
   private int quietRounds;
 
   public Gossip(MapCache cache, RandomGenerator random) {
@@ -35,12 +37,15 @@ public final class Gossip {
       exchangeWithOneOf(cache.map().members());
     }
     Atlas map = cache.map();
-    if (map.epoch() > toldEpoch) {
-      toldEpoch = map.epoch();
+    if (map.epoch() > newestEpoch) {
+      newestEpoch = map.epoch();
       partners = partnersIn(map);
-      partners.forEach(this::exchangeWith);
-    } else if (++quietRounds % QUIET_ROUNDS == 0 && !partners.isEmpty()) {
-      exchangeWith(partners.get(quietRounds / QUIET_ROUNDS % partners.size()));
+      untold = partners.size();
+    }
+    if (!partners.isEmpty() && (untold > 0 || ++quietRounds % QUIET_ROUNDS == 0)) {
+      untold = Math.max(0, untold - 1);
+      turn = (turn + 1) % partners.size();
+      exchangeWith(partners.get(turn));
     }
   }
 

@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.Charter;
 import depot.cluster.catalog.Gossip;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.wire.Wire;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 /// A node's part in keeping the cluster's shape, from when it has found the cluster.
 public final class Membership implements AutoCloseable {
   private static final Duration ROUND = Duration.ofSeconds(1);
+
+  private static final int RECORDS_SAVED_A_SECOND = 100;
 
   /// What a node has by the time it has found its cluster.
   public record Parts(
@@ -53,9 +56,15 @@ public final class Membership implements AutoCloseable {
             new Chore("joining", ROUND, attendance::check),
             new Chore("relocating", ROUND, parts.relocations()::announce),
             new Chore("gossip", ROUND, new Gossip(cache, new Random())::round),
-            new Chore("saving-the-map", ROUND, cache::save));
+            new Chore("saving-the-map", betweenSaves(cache.map().charter()), cache::save));
     cache.onChange(() -> prompt.forEach(Chore::wake));
     chores = Stream.concat(prompt.stream(), steady.stream()).toList();
+  }
+
+  /// A save costs in proportion to the map, and a large map changes more often. Saved every second,
+  /// that of 3,000 nodes took half their time. An old map on disk costs only some gossip.
+  private static Duration betweenSaves(Charter charter) {
+    return ROUND.multipliedBy(1 + (charter.nodesToForm() + charter.partitions()) / RECORDS_SAVED_A_SECOND);
   }
 
   public Reports reports() {
