@@ -64,7 +64,8 @@ public final class Membership implements AutoCloseable {
   /// A save costs in proportion to the map, and a large map changes more often. Saved every second,
   /// that of 3,000 nodes took half their time. An old map on disk costs only some gossip.
   private static Duration betweenSaves(Charter charter) {
-    return ROUND.multipliedBy(1 + (charter.nodesToForm() + charter.partitions()) / RECORDS_SAVED_A_SECOND);
+    return ROUND.multipliedBy(
+        1 + (charter.nodesToForm() + charter.partitions()) / RECORDS_SAVED_A_SECOND);
   }
 
   public Reports reports() {
