@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Its /readyz says why."
       - alert: DepotGroupWithoutLeader
-        expr: max(depot_groups) - (sum(depot_replicas{phase="leading"}) or vector(0)) > 0
+        expr: max(last_over_time(depot_groups[1h])) - (sum(depot_replicas{phase="leading"}) or vector(0)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -7,15 +7,18 @@ const zoomed = (far, near) => ['interpolate', ['linear'], ['zoom'], 3, far, 10, 
 
 const dot = (scale) => zoomed(['*', scale, ['get', 'pixels']], 4.5 * scale);
 
+const shaded = (palest) => ['interpolate', ['linear'], ['get', 'shade'], 0, palest, 0.55, '#f5a04a', 1, '#8f1d4c'];
+
 const ring = (color, radius, width) => ({'circle-opacity': 0, 'circle-radius': radius, 'circle-stroke-color': color, 'circle-stroke-width': width});
 
 /** Pixels: the more sites, the finer they are drawn. */
-const dotSize = (plan) => Math.max(1.2, Math.min(4.5, 50 / Math.sqrt(plan.sites.length)));
+const dotSize = (sites) => Math.max(1.2, Math.min(4.5, 50 / Math.sqrt(sites.length)));
 
 /** Bottom to top. Each layer draws the source of its own name. */
 const LAYERS = [
   ['land', 'fill', {'fill-color': '#fbfbf8', 'fill-outline-color': '#9aa7b3'}],
-  ['density', 'fill', {'fill-antialias': false, 'fill-color': ['interpolate', ['linear'], ['get', 'shade'], 0, '#fbeccb', 0.55, '#f5a04a', 1, '#8f1d4c']}],
+  ['density', 'fill', {'fill-antialias': false, 'fill-color': shaded('#fbeccb')}],
+  ['specks', 'circle', {'circle-color': shaded('#f3c27c'), 'circle-radius': ['get', 'pixels']}],
   ['borders', 'line', {'line-color': '#9aa7b3', 'line-width': 0.6}],
   ['reach', 'line', {'line-color': '#12408a', 'line-opacity': zoomed(['*', 0.12, ['get', 'pixels']], 0.6), 'line-width': zoomed(0.7, 1.2)}],
   ['area', 'line', {'line-color': '#1d2733', 'line-width': 1.5, 'line-dasharray': [3, 2]}],
@@ -56,12 +59,17 @@ class Chart {
     this.popup.remove();
     if (first) this.frame(plan);
     const {projection} = this;
-    const steps = plan.sites.length > 5000 ? 12 : 48;
     this.draw('sites', this.dots(plan));
-    this.draw('reach', plan.sites.map((site) => feature('LineString', projection.circle(site.at, site.radius ?? plan.radius, steps), {pixels: dotSize(plan)})));
+    this.drawReach(isFlat(plan) ? plan.sites : []);
     this.draw('suspects', (plan.suspects ?? []).map((suspect) => feature('Point', projection.toMap(suspect.at))));
     this.draw('area', ringsOf(plan).map((corners) => feature('LineString', corners.map(projection.toMap))));
     this.draw('farthest', plan.farthestDrop ? [feature('Point', projection.toMap(plan.farthestDrop.at))] : []);
+  }
+
+  drawReach(sites) {
+    const steps = sites.length > 5000 ? 12 : sites.length > 100 ? 48 : 144;
+    this.draw('reach', sites.map((site) =>
+      feature('LineString', this.projection.circle(site.at, site.radius ?? this.plan.radius, steps), {pixels: dotSize(sites)})));
   }
 
   compareWith(other) {
@@ -74,6 +82,10 @@ class Chart {
       const corners = [[a, b], [a + side, b], [a + side, b + side], [a, b + side], [a, b]];
       return feature('Polygon', [corners.map(this.projection.toMap)], {shade: Math.log(drops) / Math.log(densest)});
     }));
+    // Squares that hold a few drops each are too small and too pale to be seen.
+    const pixels = Math.max(1, Math.min(4, 100 / Math.sqrt(squares.length)));
+    this.draw('specks', (densest > 20 ? [] : squares).map(([a, b, drops]) =>
+      feature('Point', this.projection.toMap([a + side / 2, b + side / 2]), {pixels, shade: Math.log(drops) / Math.log(densest)})));
     $('densest').textContent = count(densest);
     $('density-key').hidden = squares.length === 0;
   }
@@ -111,11 +123,12 @@ class Chart {
     const [nearest] = this.map.queryRenderedFeatures([[x - 12, y - 12], [x + 12, y + 12]], {layers: ['sites']})
       .sort((a, b) => pixels(a) - pixels(b));
     this.popup.remove();
+    if (!isFlat(this.plan)) this.drawReach(nearest ? [this.plan.sites[nearest.properties.index]] : []);
     if (nearest) this.popup.setLngLat(nearest.geometry.coordinates).setText(siteWords(this.plan, nearest.properties.index)).addTo(this.map);
   }
 
   dots(plan) {
-    const pixels = dotSize(plan);
+    const pixels = dotSize(plan.sites);
     return plan.sites.map((site, index) => feature('Point', this.projection.toMap(site.at), {index, pixels, fixed: Boolean(site.fixed)}));
   }
 

@@ -83,10 +83,10 @@ async function connect() {
 
 $('question').onchange = () => showFieldsOfGoal($('question'));
 $('stop-comparing').onclick = () => compareWith(null);
-$('health-badge').onclick = attempt(async () => {
-  await checkHealth();
+$('health-badge').onclick = () => {
   Object.assign($('health'), {open: true}).scrollIntoView();
-});
+  checkHealth();
+};
 $('question').onsubmit = attempt(whatIf);
 $('login').onsubmit = attempt(({target}) => {
   sessionStorage.setItem('token', target.elements.token.value);

@@ -84,5 +84,8 @@ function describeHealth(status) {
     `${counted(status.nodes.length, 'node')}. ${ailing.slice(0, 20).map((group) => `Partition ${group.partition} is ${group.state}.`).join(' ')}`;
   const worstFirst = status.nodes.toSorted((a, b) => (a.state === 'ready') - (b.state === 'ready')).slice(0, 100);
   fillTable('nodes', ['Node', 'State', 'Replicas', 'Stored'],
-    worstFirst.map((node) => [node.id, node.state, count(node.replicas), `${count(Math.round(node.storedBytes / 1e6))} MB`]));
+    worstFirst.map((node) => [
+      node.id, node.state === 'ready' ? node.state : element('b', {className: 'ailing'}, node.state),
+      ...(node.state === 'unreachable' ? ['–', '–'] : [count(node.replicas), `${count(Math.ceil(node.storedBytes / 1e6))} MB`]),
+    ]));
 }

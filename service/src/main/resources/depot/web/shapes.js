@@ -38,6 +38,9 @@ function plane(plan) {
   };
 }
 
+/** Otherwise the shadows of all the sites' balls would bury the plot. */
+const isFlat = (plan) => !/[34]$/.test(plan.space);
+
 const projectionOf = (plan) => (plan.space === 'geo' ? sphere : plane(plan));
 
 /** The corners of the points' box, leaving out a share of the points at each edge. */

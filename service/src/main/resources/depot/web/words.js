@@ -41,7 +41,7 @@ function notes(plan) {
   if (!plan.exact) lines.push('Made in one round: the radius is only an upper bound.');
   const fixed = plan.sites.filter((site) => site.fixed).length;
   if (fixed) lines.push(`${count(fixed)} of the depots were given, and are drawn in black.`);
-  if (/[34]$/.test(plan.space)) lines.push('The plot shows x and y alone; distances are in all the dimensions.');
+  if (!isFlat(plan)) lines.push('The plot shows x and y alone; distances are in all the dimensions. Click a depot for its reach.');
   if (plan.movement) {
     lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius since plan ${plan.movement.fromPlan}.`);
   }

@@ -23,8 +23,11 @@ import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// The map in headless Chromium. Screenshots are left in `target/screenshots`.
+@Execution(ExecutionMode.CONCURRENT)
 class MapIT {
   private interface Visit {
     void look(Page page) throws IOException;
@@ -107,6 +110,7 @@ class MapIT {
             assertThat(page.locator("#warnings .alarm")).containsText("PARTIAL PLAN");
             page.locator("#health-badge").click();
             assertThat(page.locator("#health-words")).containsText("is unavailable");
+            assertThat(page.locator("#nodes")).isInViewport();
             screenshot(page, 2, "health");
           });
     }

@@ -2,6 +2,7 @@ package depot.plan.planner;
 
 import depot.geometry.Nearest;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import depot.plan.Question;
 import depot.plan.cut.Cut;
@@ -9,6 +10,8 @@ import depot.plan.planner.Approach.UnanswerableException;
 import depot.search.Sampler;
 import depot.search.Siting;
 import depot.solver.FarthestFirst;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -55,7 +58,7 @@ final class Reach {
       if (sites.size() > Question.MOST_SITES) {
         throw new UnanswerableException(
             "no %s sites were found to reach a radius of %s"
-                .formatted(Question.MOST_SITES, question.radius()));
+                .formatted(Question.MOST_SITES, text(question.radius())));
       }
       Points worst = cut.audit(fixed.concat(sites), within()).worst();
       var nearest = new Nearest(fixed.concat(sites));
@@ -106,9 +109,14 @@ final class Reach {
       if (!isMetBy(gap)) {
         throw new UnanswerableException(
             "no choice of sites reaches a radius of %s: the drop at %s is %s from the nearest"
-                .formatted(question.radius(), Arrays.toString(drops.at(drop)), gap));
+                .formatted(text(question.radius()), Arrays.toString(drops.at(drop)), text(gap)));
       }
     }
     return Greedy.candidatesFor(drops, among);
+  }
+
+  private String text(double length) {
+    String digits = new BigDecimal(length, new MathContext(7)).stripTrailingZeros().toPlainString();
+    return fixed.space() == Space.GEO ? digits + " m" : digits;
   }
 }
