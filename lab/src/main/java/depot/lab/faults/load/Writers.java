@@ -49,7 +49,7 @@ final class Writers {
   }
 
   /// Sends one batch of the schedule.
-  void write(long number, SplittableRandom random, Executor helpers) throws InterruptedException {
+  void write(long number, SplittableRandom random, Executor senders) throws InterruptedException {
     Traffic.Batch batch = traffic.batch(number);
     Semaphore permits = room.get(batch.partition());
     if (!permits.tryAcquire()) {
@@ -60,7 +60,7 @@ final class Writers {
       sent.add(request);
       if (batch.sentTwice()) {
         var node = clients.anyNode(random);
-        helpers.execute(() -> clients.send(node, request));
+        senders.execute(() -> clients.send(node, request));
       }
       clients.insist(request, () -> clients.anyNode(random));
       if (random.nextDouble() < SHARE_SPOILT) {
