@@ -4,6 +4,7 @@ import depot.lab.benchmark.AtRest;
 import depot.lab.benchmark.Crowd;
 import depot.lab.benchmark.Failover;
 import depot.lab.benchmark.FirstPlan;
+import depot.lab.benchmark.PlannerMemory;
 import depot.lab.benchmark.Fleet;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.Reach;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Command;
       Reach.class,
       Failover.class,
       FirstPlan.class,
+      PlannerMemory.class,
       AtRest.class,
       Crowd.class,
       Fleet.class,

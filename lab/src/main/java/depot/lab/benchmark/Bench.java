@@ -133,6 +133,10 @@ final class Bench implements AutoCloseable {
     return new Timed(new Plans(connection).get(id), waited);
   }
 
+  Roster roster() {
+    return roster;
+  }
+
   ClusterStatus status() throws IOException {
     return ClusterStatus.fetch(connection);
   }
