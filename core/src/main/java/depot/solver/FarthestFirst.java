@@ -82,14 +82,23 @@ public final class FarthestFirst {
       return;
     }
     double[] coordinates = points.coordinates();
+    double[] values = pickVectors.values();
+    int offset = pickVectors.offset(pick);
     int farthest = (node - runs) * RUN;
+    double greatest = -1;
     for (int point = farthest, end = Math.min(point + RUN, squares.length); point < end; point++) {
-      double square = vectors.squaredChord(point, pickVectors.values(), pickVectors.offset(pick));
-      square =
-          space.sharpen(
-              square, coordinates, points.offset(point), picks.coordinates(), picks.offset(pick));
-      squares[point] = Math.min(squares[point], square);
-      farthest = farther(farthest, point);
+      double square = vectors.squaredChord(point, values, offset);
+      if (space.isBlurred(square)) {
+        square =
+            space.sharpen(
+                square, coordinates, points.offset(point), picks.coordinates(), picks.offset(pick));
+      }
+      square = Math.min(squares[point], square);
+      squares[point] = square;
+      if (square > greatest) {
+        greatest = square;
+        farthest = point;
+      }
     }
     farthestUnder[node] = farthest;
   }
@@ -99,14 +108,21 @@ public final class FarthestFirst {
   }
 
   private double squaredGap(int node, Vectors pickVectors, int pick) {
-    double sum = 0;
-    for (int component = 0; component < components; component++) {
-      double value = pickVectors.values()[pick * components + component];
-      int at = node * components + component;
-      double gap = Math.max(low[at] - value, value - high[at]) - 2 * space.embeddingError();
-      sum += gap > 0 ? gap * gap : 0;
+    double[] values = pickVectors.values();
+    int from = pick * components;
+    int at = node * components;
+    double sum = squaredGap(at, values[from]) + squaredGap(at + 1, values[from + 1]);
+    for (int component = 2; component < components; component++) {
+      sum += squaredGap(at + component, values[from + component]);
     }
     return sum;
+  }
+
+  private double squaredGap(int at, double value) {
+    double gap = Math.max(low[at] - value, value - high[at]) - 2 * space.embeddingError();
+    // Twice the gap, or zero, without a branch.
+    double twice = gap + Math.abs(gap);
+    return twice * twice / 4;
   }
 
   private void buildBoxes() {

@@ -54,13 +54,10 @@ public final class NetMemory {
   }
 
   private synchronized NavigableMap<Integer, Known> notAheadOf(Coverage cut) {
-    for (Known known : List.copyOf(byLevel.values())) {
+    for (Known known : nets()) {
       if (MOST_GROWTH * known.coverage().drops() < cut.drops()) {
         byLevel.remove(known.net().level());
-        outgrownCells =
-            Arrays.stream(known.cellsByLevel(), 0, known.net().level() + 1)
-                .takeWhile(cells -> cells <= known.coverage().drops() / DROPS_THAT_FILL_A_CELL)
-                .toArray();
+        noteScale(known);
       }
     }
     var usable = new TreeMap<>(byLevel);
@@ -70,6 +67,22 @@ public final class NetMemory {
 
   private synchronized void forget(List<Known> lost) {
     byLevel.values().removeAll(lost);
+  }
+
+  /// Learns the scale of the drops from another memory's nets, without keeping them.
+  public void noteScaleOf(NetMemory other) {
+    other.nets().forEach(this::noteScale);
+  }
+
+  private synchronized List<Known> nets() {
+    return List.copyOf(byLevel.values());
+  }
+
+  private synchronized void noteScale(Known known) {
+    outgrownCells =
+        Arrays.stream(known.cellsByLevel(), 0, known.net().level() + 1)
+            .takeWhile(cells -> cells <= known.coverage().drops() / DROPS_THAT_FILL_A_CELL)
+            .toArray();
   }
 
   /// The finest level at which an outgrown net left a third of a budget for cells that have been

@@ -67,7 +67,7 @@ public final class Nets implements Sampler {
 
   /// For a search that has no time to wait: what is remembered serves as it is, whatever it lacks.
   /// Finding even a day's new cells takes a walk of every partition.
-  public Nets asRemembered() {
+  public static Nets asRemembered(Cut cut, NetMemory memory, int mostCells) {
     return new Nets(cut, memory, mostCells, Double.POSITIVE_INFINITY);
   }
 

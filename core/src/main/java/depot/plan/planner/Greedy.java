@@ -18,7 +18,7 @@ record Greedy(Points sites, Certificate certificate) {
   private static final int SITES_FOR_EACH_HELD_BACK = 10;
 
   /// Sites that were held back go to the worst served of this part of the drops.
-  private static final int RIM_PART = 4;
+  private static final int RIM_PART = 8;
 
   static Greedy on(Points drops, Problem problem) {
     Points picks = FarthestFirst.traverse(drops, problem.fixed(), problem.k() + 1, 0);

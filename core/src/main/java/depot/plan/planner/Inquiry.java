@@ -83,7 +83,7 @@ final class Inquiry implements Approach {
       return;
     }
     boolean brief = start.seasoned() && deadline.secondsLeft() < BRIEF_SECONDS;
-    Nets nets = brief ? nets(cut).asRemembered() : nets(cut);
+    Nets nets = brief ? Nets.asRemembered(cut, memory, mostCells) : nets(cut);
     // A rehearsal of the final audit tells how much time to leave for it.
     Verdict tally = cut.tally(start.network());
     double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
@@ -134,7 +134,8 @@ final class Inquiry implements Approach {
 
   private Draft draftOn(Cut cut) {
     if (draft == null && question.seconds() == 0) {
-      Sampler.Sample net = nets(cut).asRemembered().sample(0, Sampler.coarseBudget(problem.k()));
+      Sampler.Sample net =
+          Nets.asRemembered(cut, memory, mostCells).sample(0, Sampler.coarseBudget(problem.k()));
       stopwatch.charge("summarise");
       draft = Draft.solveUnsearched(problem, net, cut);
       stopwatch.charge("solve");

@@ -72,7 +72,10 @@ public final class PlannerMemory implements Callable<Integer> {
     set(command, "--id", NAME);
     set(command, "--machine", NAME);
     set(command, "--roles", "planner");
-    return new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
   }
 
   private static void set(List<String> command, String option, Object value) {

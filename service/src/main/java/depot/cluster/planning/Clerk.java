@@ -44,9 +44,11 @@ public final class Clerk implements Desk.Work {
   public Outcome runDry(int k, Deadline now) {
     archive.publisherFor("dry-run").awaitTurn(now.fromNow(1)).ifPresent(Publisher.Turn::close);
     var question = new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
+    var scratch = new NetMemory();
     Outcome outcome =
-        new Planner(tree.drops(), Publisher.ALONE, nets, DRY_HEAP_BYTES, calendar, 0)
+        new Planner(tree.drops(), Publisher.ALONE, scratch, DRY_HEAP_BYTES, calendar, 0)
             .answer(question, now, null, _ -> {});
+    nets.noteScaleOf(scratch);
     log.info(
         "A dry run of {} gave {}",
         question,
