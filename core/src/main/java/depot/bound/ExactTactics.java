@@ -22,6 +22,8 @@ final class ExactTactics implements Tactics {
   /// The part of the rows that is replaced in each round.
   private static final double TURNOVER = 0.16;
 
+  private static final double FASTEST_GROWTH = 1.5;
+  private static final double PACE = 0.7;
   private static final int POOL_FOR_A_ROW = 16;
 
   /// The part of the rows that is swept in a round, and the overload that is let pass.
@@ -74,7 +76,7 @@ final class ExactTactics implements Tactics {
 
   @Override
   public double pace() {
-    return 0.7;
+    return PACE;
   }
 
   @Override
@@ -83,7 +85,7 @@ final class ExactTactics implements Tactics {
     int rows = programme.rows().size();
     double share = rows < FEWEST_ROWS * problem.k() ? 2 * SHARE : SHARE;
     Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + tolerance());
-    double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + 0.7 * rows);
+    double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + FASTEST_GROWTH * rows);
     Points drops = supply.pool().leastCovered((int) wanted, programme, radius, workers);
     programme.advance(drops, (int) capacity, found.balls(), radius, pace);
     double haste = secondsForARound / Math.max(1e-9, round.secondsElapsed());

@@ -45,10 +45,21 @@ final class Descent {
     latest = sites;
   }
 
-  /// Goes straight for a radius that is thought to be within reach, and settles there.
-  void goFor(double target) {
+  /// Goes straight for a radius that is thought to be within reach, and settles from there.
+  ///
+  /// @param hope a shorter one, towards which the sites are squeezed while there is time
+  void goFor(double target, double hope) {
     fit = settling.cover(fit.sites(), target, fit.radius(), search);
-    settle(Stride.SHORT, false);
+    settle(Math.min(hope, fit.radius()), Settling.TOLERANCE, true);
+  }
+
+  /// Descends until the deadline with no audit, on a net that a finer one is about to replace.
+  double[][] runRoughly() {
+    var stride = new Stride(Stride.LONGEST, deadline.secondsLeft());
+    while (!deadline.passed() && fit.radius() > 0) {
+      lower(stride, deadline.fromNow(deadline.secondsLeft()));
+    }
+    return fit.sites();
   }
 
   /// Descends until the deadline, and returns the last sites that covered the known drops.
@@ -69,7 +80,7 @@ final class Descent {
         lower(stride, deadline.fromNow(work > 0 ? work : deadline.secondsLeft() / 4));
       } else {
         // While steps are long, the next will undo any finer work.
-        settle(Math.max(Settling.TOLERANCE, stride.length() / 3), last);
+        settle(before, Math.max(Settling.TOLERANCE, stride.length() / 3), last);
         stride =
             new Stride(
                 Math.max(stride.length(), shareRegained(before) / 2), deadline.secondsLeft());
@@ -83,7 +94,7 @@ final class Descent {
   private double turnSeconds(Deadline sinceSettling) {
     return Math.max(
         deadline.secondsElapsed() - sinceSettling.secondsElapsed(),
-        WORK_FOR_A_SETTLING * Math.max(settlingSeconds, 3 * auditSeconds()));
+        WORK_FOR_A_SETTLING * Math.max(settlingSeconds, settling.leastSeconds()));
   }
 
   /// Of the time that the latest settling left, all but the last one's, which is seldom over half.
@@ -130,9 +141,9 @@ final class Descent {
     }
   }
 
-  private void settle(double tolerance, boolean last) {
+  private void settle(double hope, double tolerance, boolean last) {
     double from = deadline.secondsElapsed();
-    fit = settling.run(fit, search, tolerance, last);
+    fit = settling.run(fit, hope, search, tolerance, last);
     latest = fit.sites();
     settled = true;
     settlingSeconds = deadline.secondsElapsed() - from;

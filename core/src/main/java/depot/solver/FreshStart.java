@@ -23,12 +23,8 @@ final class FreshStart {
   static void run(Venture venture, double[][] rough, Deadline deadline) {
     double[][] sites = rough;
     if (venture.awaitsFineNet()) {
-      sites =
-          descend(
-              venture,
-              sites,
-              Stride.LONGEST,
-              share(COARSE_SHARE, deadline).orWhen(venture::canRefine));
+      Deadline meanwhile = share(COARSE_SHARE, deadline).orWhen(venture::canRefine);
+      sites = descent(venture, sites, meanwhile).runRoughly();
     }
     double relaxed =
         shareOfRelaxation(venture.known().dimension()) * (venture.isAnywhere() ? 1 : 0.6);
@@ -40,7 +36,7 @@ final class FreshStart {
     } else {
       var _ = venture.refine(share(WAITING_SHARE, deadline));
     }
-    descend(venture, sites, seconds > 0 ? Stride.LONGEST / 4 : Stride.LONGEST, deadline);
+    descent(venture, sites, deadline).run(seconds > 0 ? Stride.LONGEST / 4 : Stride.LONGEST);
   }
 
   /// From races on even and clumpy drops in two to four dimensions.
@@ -48,10 +44,8 @@ final class FreshStart {
     return dimension < 1.92 ? 0 : Math.min(0.85, 0.55 * (dimension - 1.45));
   }
 
-  private static double[][] descend(
-      Venture venture, double[][] sites, double step, Deadline deadline) {
-    return new Descent(venture, sites, Manner.BOLD, Concessions.READY, _ -> true, deadline)
-        .run(step);
+  private static Descent descent(Venture venture, double[][] sites, Deadline deadline) {
+    return new Descent(venture, sites, Manner.BOLD, Concessions.READY, _ -> true, deadline);
   }
 
   private static Deadline share(double share, Deadline deadline) {

@@ -25,6 +25,7 @@ final class Settling {
   /// a share of all the time.
   private static final int AUDITS_TO_COVER = 40;
 
+  private static final int LEAST_ROUNDS = 10;
   private static final int ROUNDS_TO_EASE = 9;
   private static final double SHARE_TO_EASE = 0.2;
 
@@ -56,6 +57,11 @@ final class Settling {
     this.deadline = deadline;
   }
 
+  /// The time that a settling takes if all goes well.
+  double leastSeconds() {
+    return (venture.canEase() ? LEAST_ROUNDS : 2) * roundSeconds();
+  }
+
   /// The time that the last settling can put to use.
   double secondsWanted() {
     return venture.canEase()
@@ -63,19 +69,20 @@ final class Settling {
         : AUDITS_TO_COVER * auditSeconds();
   }
 
+  /// @param hope the radius that the net promised
   /// @param last whether all the time that is left is for this
-  Fit run(Fit flattered, CoverSearch search, double tolerance, boolean last) {
-    Fit fit = flattered;
-    while (fit.radius() < venture.referee().bestRadius() || squeezes(fit, flattered, last)) {
+  Fit run(Fit start, double hope, CoverSearch search, double tolerance, boolean last) {
+    Fit fit = start;
+    while (fit.radius() < venture.referee().bestRadius() || (last && hasRoom(fit, hope))) {
       double truth = audit(fit);
-      boolean squeezing = squeezes(fit, flattered, last);
-      if (deadline.passed()
-          || venture.canRefine()
-          || (truth <= fit.radius() * (1 + tolerance) && !squeezing)) {
+      boolean holds = truth <= fit.radius() * (1 + tolerance);
+      boolean squeezing =
+          last && hasRoom(fit, hope) && roundsLeft() > (holds ? 1 : CALM_ROUNDS);
+      if (deadline.passed() || venture.canRefine() || (holds && !squeezing)) {
         return new Fit(fit.sites(), Math.max(fit.radius(), truth));
       }
       if (venture.canEase()) {
-        double dip = squeezing ? SQUEEZE * (fit.radius() - flattered.radius()) : 0;
+        double dip = squeezing ? SQUEEZE * (fit.radius() - hope) : 0;
         boolean strict = !last || roundsLeft() < STRICT_ROUNDS;
         fit = ease(new Fit(fit.sites(), fit.radius() - dip), search, strict);
       } else {
@@ -89,11 +96,8 @@ final class Settling {
     return fit;
   }
 
-  private boolean squeezes(Fit fit, Fit flattered, boolean last) {
-    return last
-        && venture.canEase()
-        && roundsLeft() > CALM_ROUNDS
-        && fit.radius() > flattered.radius() * (1 + TOLERANCE);
+  private boolean hasRoom(Fit fit, double hope) {
+    return venture.canEase() && fit.radius() > hope * (1 + TOLERANCE);
   }
 
   private double audit(Fit fit) {

@@ -20,15 +20,19 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
   /// However few the sites, a net of this size is cheap and saves audits.
   private static final int CHEAP_NET = 200_000;
 
-  /// The drops of a net that one thread has use for in a second. A warm start has use for more: it
-  /// does little work, all of it at a fine scale, on a net that a planner usually remembers.
-  private static final int FRESH_PACE = 150_000;
+  /// The cells that one thread has use for in one second. Four times the work has use for twice as
+  /// many: a finer net is slower to search, and leaves less to settle.
+  private static final int CELLS_FOR_A_SECOND = 400_000;
 
-  private static final int WARM_PACE = 1_500_000;
+  /// A warm start does little work, all of it at a fine scale. It takes so many times the cells, if
+  /// they are at hand.
+  private static final int WARM_CELLS = 8;
 
   /// A net that must be fetched has at most so many times the cells of the one before. What a net
   /// costs depends on the links and on how partitions overlap, and only fetching one tells.
   private static final int MOST_GROWTH = 8;
+
+  private static final double LEAST_GROWTH = 2.5;
 
   /// A finer net is sent for only if it should come within this share of the time left.
   private static final double TIMELY = 0.4;
@@ -42,10 +46,12 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
   static Optional<Supplies> fetch(
       Problem problem, double radius, boolean warm, Sampler sampler, Effort effort) {
     int depots = problem.k() + problem.fixed().size();
-    double pace = warm ? WARM_PACE : FRESH_PACE;
-    double affordable = pace * effort.threads() * effort.deadline().secondsLeft();
     double useful = CHEAP_NET + (double) FINE_DROPS_FOR_A_DEPOT * depots;
-    var carrier = new Carrier(sampler, depots, radius, (int) Math.min(useful, affordable), effort);
+    double work = effort.threads() * effort.deadline().secondsLeft();
+    double affordable = Math.max(CHEAP_NET, CELLS_FOR_A_SECOND * Math.sqrt(work));
+    double remembered = warm ? Math.min(sampler.cellsAtHand(), WARM_CELLS * affordable) : 0;
+    int mostCells = (int) Math.min(useful, Math.max(affordable, remembered));
+    var carrier = new Carrier(sampler, depots, radius, mostCells, effort);
     return new Background<>(() -> carrier.supplies(problem.siting())).await(effort.deadline());
   }
 
@@ -67,7 +73,7 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
       double growth = (double) finer / sample.points().size();
       // Much of a trip's time does not depend on the size of its net.
       boolean timely = trip.secondsElapsed() * Math.sqrt(growth) < TIMELY * trip.secondsLeft();
-      boolean wanted = sample.error() > 0 && finer > budget && growth >= 2;
+      boolean wanted = sample.error() > 0 && finer > budget && growth >= LEAST_GROWTH;
       Background<Delivery> next = wanted && timely ? new Background<>(() -> deliver(finer)) : null;
       return new Delivery(index(sample.points()), next);
     }

@@ -14,7 +14,7 @@ final class Thrift implements Consumer<Layout> {
   static final double MOVED = 0.1;
 
   /// The share of the radius that moving every site must gain.
-  private static final double PRICE = 0.01;
+  private static final double PRICE = 0.02;
 
   /// So many moves are free, so that a plan of a few sites still reaches its optimum.
   private static final int FREE_MOVES = 5;

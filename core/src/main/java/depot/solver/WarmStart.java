@@ -13,11 +13,23 @@ final class WarmStart {
   /// The share of the cells that may have outgrown the earlier radius.
   private static final double OUTGROWN = 0.05;
 
-  /// At the earlier radius itself, every cell is tight, and mending one stirs up hundreds.
+  /// Stray drops are first covered at this multiple of the earlier radius. At that radius itself,
+  /// every cell is tight, and mending one stirs up hundreds.
   private static final double ELBOW_ROOM = 1.003;
 
-  /// The share of the sites that may move, for each second allowed and at least one.
-  private static final double MOVES_A_SECOND = 0.08;
+  /// The sites are then squeezed towards this multiple of it.
+  private static final double AMBITION = 0.997;
+
+  /// The share of the sites that careful work may move.
+  private static final double MOST_MOVES = 0.08;
+
+  /// Careful work gets this share of the time, and at least so many seconds.
+  private static final double CAREFUL_SHARE = 0.3;
+
+  private static final double CAREFUL_SECONDS = 2;
+
+  /// The share of that time for which it waits for a finer net.
+  private static final double WAITING_SHARE = 0.4;
 
   /// Sites whose radius careful moves bring down to this share were never good, and are let go.
   private static final double BEATEN = 0.995;
@@ -35,8 +47,9 @@ final class WarmStart {
   }
 
   void run(Deadline deadline) {
-    double mostMoves =
-        Math.ceil(earlier.length * MOVES_A_SECOND * Math.max(1, deadline.secondsLeft()));
+    double mostMoves = Math.ceil(MOST_MOVES * earlier.length);
+    double left = deadline.secondsLeft();
+    Deadline careful = deadline.fromNow(Math.min(left, Math.max(CAREFUL_SECONDS, CAREFUL_SHARE * left)));
     // A few drops underrate the cells, so an audit beyond that figure finds all the large ones.
     double large = earlierRadius(venture.known().onePerBucket(), 0);
     double target =
@@ -44,7 +57,7 @@ final class WarmStart {
             .audit(earlier, large)
             .map(found -> earlierRadius(Arrows.unpack(found.worst().embed()), large))
             .orElse(large);
-    var _ = venture.refine(deadline.fromNow(deadline.secondsLeft() / 2));
+    var _ = venture.refine(careful.fromNow(WAITING_SHARE * careful.secondsLeft()));
     var descent =
         new Descent(
             venture,
@@ -52,10 +65,9 @@ final class WarmStart {
             Manner.GENTLE,
             Concessions.GRUDGING,
             layout -> moves(layout, Thrift.MOVED * target) <= mostMoves,
-            deadline
-                .fromNow(deadline.secondsLeft())
+            careful
                 .orWhen(() -> venture.referee().bestRadius() < BEATEN * target));
-    descent.goFor(ELBOW_ROOM * target);
+    descent.goFor(ELBOW_ROOM * target, AMBITION * target);
     double[][] sites = descent.run(Stride.SHORT);
     if (!deadline.passed()) {
       FreshStart.run(venture, sites, deadline);

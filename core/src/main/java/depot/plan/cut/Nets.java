@@ -48,27 +48,28 @@ public final class Nets implements Sampler {
   /// With nothing remembered and every partition asked, so that every sample's error holds for all
   /// of the cut.
   public Nets(Cut cut) {
-    this(cut, new NetMemory(), NetSurvey.MOST_CELLS, 0);
+    this(cut, new NetMemory(), NetSurvey.MOST_CELLS, 0, Map.of());
   }
 
   /// For searches, to which a net is a hint.
   public Nets(Cut cut, NetMemory memory, int mostCells) {
-    this(cut, memory, mostCells, NEGLIGIBLE_GROWTH);
+    this(cut, memory, mostCells, NEGLIGIBLE_GROWTH, memory.within(cut));
   }
 
-  private Nets(Cut cut, NetMemory memory, int mostCells, double toleratedGrowth) {
+  private Nets(
+      Cut cut, NetMemory memory, int mostCells, double toleratedGrowth, Map<Integer, Known> known) {
     this.cut = cut;
     this.toleratedGrowth = toleratedGrowth;
     this.space = cut.drops().space();
     this.memory = memory;
     this.mostCells = mostCells;
-    this.known = new ConcurrentSkipListMap<>(memory.within(cut));
+    this.known = new ConcurrentSkipListMap<>(known);
   }
 
   /// For a search that has no time to wait: what is remembered serves as it is, whatever it lacks.
   /// Finding even a day's new cells takes a walk of every partition.
   public static Nets asRemembered(Cut cut, NetMemory memory, int mostCells) {
-    return new Nets(cut, memory, mostCells, Double.POSITIVE_INFINITY);
+    return new Nets(cut, memory, mostCells, Double.POSITIVE_INFINITY, memory.within(cut));
   }
 
   @Override

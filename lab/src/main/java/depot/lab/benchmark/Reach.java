@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +27,9 @@ public final class Reach implements Callable<Integer> {
 
   @Option(names = "--threads", description = "The planner's.")
   private int threads = 16;
+
+  @Option(names = "--steps", description = "Also prints where each plan's time went.")
+  private boolean showSteps;
 
   @Parameters(
       paramLabel = "PLAN",
@@ -90,7 +94,7 @@ public final class Reach implements Callable<Integer> {
     Plan.Movement movement = plan.movement();
     System.out.printf(
         Locale.ROOT,
-        "%s %s: %.2f s, %.5g / %.5g = %.4f%s, verified in %.0f s%n",
+        "%s %s: %.2f s, %.5g / %.5g = %.4f%s, verified in %.0f s%s%n",
         setting.workload,
         asked,
         timed.seconds(),
@@ -98,6 +102,13 @@ public final class Reach implements Callable<Integer> {
         plan.lowerBound(),
         plan.factor(),
         movement == null ? "" : ", " + movement.moved() + " moved",
-        verifySeconds);
+        verifySeconds,
+        showSteps ? steps(plan) : "");
+  }
+
+  private static String steps(Plan plan) {
+    return plan.steps().stream()
+        .map(step -> String.format(Locale.ROOT, "%s %.2f", step.name(), step.seconds()))
+        .collect(Collectors.joining(", ", " (", ")"));
   }
 }
