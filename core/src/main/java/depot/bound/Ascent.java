@@ -9,7 +9,7 @@ import depot.search.Deadline;
 /// and the pace falls, so that the overloaded balls are found faster than new ones arise. Last,
 /// whatever overload is left is *shaved* off. If more than k remains, that is a certificate.
 final class Ascent {
-  private static final double STAGE_RATIO = 4;
+  private static final double STAGE_RATIO = 6;
   private static final double SHORTEST_STAGE_SECONDS = 0.35;
 
   /// The part of a stage for growing, and of the rest for settling before the first proof.

@@ -21,8 +21,6 @@ public final class BoundSearch {
   /// The size of the first net, for each site.
   private static final int FIRST_POOL = 50;
 
-  private static final double FIRST_GUESS = 1.08;
-
   private BoundSearch() {}
 
   /// Raises the bound until the deadline. Every certificate passed to `better` has been checked for
@@ -101,7 +99,7 @@ public final class BoundSearch {
       return;
     }
     // Weights beat a greedy packing by about this much, and the steering corrects the guess.
-    double radius = ledger.lowest() * (warm ? 1.001 : space.axes() == 2 ? FIRST_GUESS : 1.3);
+    double radius = ledger.lowest() * (warm ? 1.001 : space.axes() == 2 ? 1.08 : 1.3);
     var programme = new Programme(space, ledger.clearance(), workers);
     programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
     Tactics tactics = tactics(problem, programme, supply, radius, workers);

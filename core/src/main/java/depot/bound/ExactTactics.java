@@ -3,6 +3,7 @@ package depot.bound;
 import depot.geometry.Points;
 import depot.search.Deadline;
 import depot.search.Problem;
+import depot.search.Sampler;
 
 /// In the plane, on the sphere and among candidate sites, where an exact [Oracle] is cheap: rows
 /// come by pricing, as many as the time allows, and the weights are fitted to the balls that it
@@ -22,9 +23,14 @@ final class ExactTactics implements Tactics {
   /// The part of the rows that is replaced in each round.
   private static final double TURNOVER = 0.16;
 
+  /// The most rows that a round adds for each that there is.
   private static final double FASTEST_GROWTH = 1.5;
-  private static final double PACE = 0.7;
+
   private static final int POOL_FOR_A_ROW = 16;
+
+  /// A pool of over so many coarse nets gains too little to be worth a trip, which would hold up
+  /// audits. It is taken only if it is at hand.
+  private static final int FETCHED_NETS = 6;
 
   /// The part of the rows that is swept in a round, and the overload that is let pass.
   private static final double SHARE = 0.3;
@@ -76,7 +82,7 @@ final class ExactTactics implements Tactics {
 
   @Override
   public double pace() {
-    return PACE;
+    return 0.7;
   }
 
   @Override
@@ -90,7 +96,8 @@ final class ExactTactics implements Tactics {
     programme.advance(drops, (int) capacity, found.balls(), radius, pace);
     double haste = secondsForARound / Math.max(1e-9, round.secondsElapsed());
     capacity = allowed(programme.rows().size() * Math.clamp(Math.pow(haste, 0.3), 0.93, 1.2));
-    supply.request(POOL_FOR_A_ROW * capacity, radius);
+    double cheap = Math.max(supply.cellsAtHand(), FETCHED_NETS * Sampler.coarseBudget(problem.k()));
+    supply.request(Math.min(POOL_FOR_A_ROW * capacity, cheap), radius);
     return found;
   }
 

@@ -7,8 +7,6 @@ package depot.bound;
 /// the step is held within a *trust*, which grows while the direction stays and halves when it
 /// turns, as in Riedmiller's Rprop.
 final class Steering {
-  private static final double FIRST_TRUST = 0.02;
-  private static final double LEAST_TRUST = 0.01;
   private static final double MOST_TRUST = 0.05;
   private static final double FINEST_STEP = 1e-6;
   private static final double DAMPING = 0.5;
@@ -18,8 +16,8 @@ final class Steering {
 
   private final Ledger ledger;
   private double radius;
-  private double trust = FIRST_TRUST;
-  private double leastTrust = LEAST_TRUST;
+  private double trust = 0.02;
+  private double leastTrust = 0.01;
 
   /// How far above the proved bound the radius may go, as a part of it.
   private double ambition = Double.POSITIVE_INFINITY;

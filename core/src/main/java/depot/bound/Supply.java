@@ -12,6 +12,9 @@ final class Supply {
   /// Cells smaller than this part of the radius would add nothing that a proof could use.
   private static final double FINEST = 1e-4;
 
+  /// A request must be for so many times the last one to be worth tiling.
+  private static final double FINER = 1.6;
+
   private final Space space;
   private final Sampler sampler;
   private final Workers workers;
@@ -30,10 +33,16 @@ final class Supply {
   /// Starts to fetch a net of up to this many drops, unless one is on its way or it is hardly
   /// finer.
   void request(double wanted, double radius) {
-    if (next.isDone() && Math.min(wanted, MOST) >= Math.min(2.0 * budget, MOST) && budget < MOST) {
+    if (next.isDone()
+        && Math.min(wanted, MOST) >= Math.min(FINER * budget, MOST)
+        && budget < MOST) {
       current = next;
       next = fetch(wanted, radius);
     }
+  }
+
+  int cellsAtHand() {
+    return sampler.cellsAtHand();
   }
 
   /// The finest net that has arrived. Waits only for the first, and passes on the sampler's

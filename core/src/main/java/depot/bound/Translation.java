@@ -36,9 +36,17 @@ record Translation(double[] origin) {
   }
 
   Sampler there(Sampler sampler) {
-    return (error, budget) -> {
-      Sampler.Sample sample = sampler.sample(error, budget);
-      return new Sampler.Sample(there(sample.points()), sample.error());
+    return new Sampler() {
+      @Override
+      public Sample sample(double error, int budget) {
+        Sample sample = sampler.sample(error, budget);
+        return new Sample(there(sample.points()), sample.error());
+      }
+
+      @Override
+      public int cellsAtHand() {
+        return sampler.cellsAtHand();
+      }
     };
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 /// edge of their balls, and the gaps between three balls in which drops lie thick.
 record Rim(List<Drop> drops, List<Gap> gaps) {
   /// Drops lie thick in a gap if a known one is within this share of the rim's width of its corner.
-  private static final double THICK = 0.5;
+  private static final double THICK = 0.75;
 
   /// The drops of a gap fall short of its corner. This share of their shortfall is counted on when
   /// the corner has moved among other drops.

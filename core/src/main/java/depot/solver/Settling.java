@@ -16,7 +16,7 @@ final class Settling {
   /// Audits also fetch the drops this near the rim, which the next move would uncover.
   private static final double NEAR_THE_RIM = 0.995;
 
-  private static final double NEAR_FOR_EASING = 0.98;
+  private static final double NEAR_FOR_EASING = 0.97;
 
   /// With time for fewer audits than this, a cover search alone no longer insists on the radius.
   private static final int FEW_AUDITS = 25;
@@ -73,11 +73,11 @@ final class Settling {
   /// @param last whether all the time that is left is for this
   Fit run(Fit start, double hope, CoverSearch search, double tolerance, boolean last) {
     Fit fit = start;
-    while (fit.radius() < venture.referee().bestRadius() || (last && hasRoom(fit, hope))) {
+    while (!deadline.passed()
+        && (fit.radius() < venture.referee().bestRadius() || (last && hasRoom(fit, hope)))) {
       double truth = audit(fit);
       boolean holds = truth <= fit.radius() * (1 + tolerance);
-      boolean squeezing =
-          last && hasRoom(fit, hope) && roundsLeft() > (holds ? 1 : CALM_ROUNDS);
+      boolean squeezing = last && hasRoom(fit, hope) && roundsLeft() > (holds ? 1 : CALM_ROUNDS);
       if (deadline.passed() || venture.canRefine() || (holds && !squeezing)) {
         return new Fit(fit.sites(), Math.max(fit.radius(), truth));
       }

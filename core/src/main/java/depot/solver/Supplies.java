@@ -22,7 +22,7 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
 
   /// The cells that one thread has use for in one second. Four times the work has use for twice as
   /// many: a finer net is slower to search, and leaves less to settle.
-  private static final int CELLS_FOR_A_SECOND = 400_000;
+  private static final int CELLS_FOR_A_SECOND = 280_000;
 
   /// A warm start does little work, all of it at a fine scale. It takes so many times the cells, if
   /// they are at hand.

@@ -49,7 +49,8 @@ final class WarmStart {
   void run(Deadline deadline) {
     double mostMoves = Math.ceil(MOST_MOVES * earlier.length);
     double left = deadline.secondsLeft();
-    Deadline careful = deadline.fromNow(Math.min(left, Math.max(CAREFUL_SECONDS, CAREFUL_SHARE * left)));
+    Deadline careful =
+        deadline.fromNow(Math.min(left, Math.max(CAREFUL_SECONDS, CAREFUL_SHARE * left)));
     // A few drops underrate the cells, so an audit beyond that figure finds all the large ones.
     double large = earlierRadius(venture.known().onePerBucket(), 0);
     double target =
@@ -65,8 +66,7 @@ final class WarmStart {
             Manner.GENTLE,
             Concessions.GRUDGING,
             layout -> moves(layout, Thrift.MOVED * target) <= mostMoves,
-            careful
-                .orWhen(() -> venture.referee().bestRadius() < BEATEN * target));
+            careful.orWhen(() -> venture.referee().bestRadius() < BEATEN * target));
     descent.goFor(ELBOW_ROOM * target, AMBITION * target);
     double[][] sites = descent.run(Stride.SHORT);
     if (!deadline.passed()) {

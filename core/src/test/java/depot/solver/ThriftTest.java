@@ -16,8 +16,9 @@ class ThriftTest {
     thrift.accept(layout(20, 100));
     thrift.accept(layout(800, 99.8));
     thrift.accept(layout(25, 99.7));
-    thrift.accept(layout(1_000, 98));
-    assertThat(passed).containsExactly(100.0, 99.7, 98.0);
+    thrift.accept(layout(800, 98.7));
+    thrift.accept(layout(1_000, 97));
+    assertThat(passed).containsExactly(100.0, 99.7, 97.0);
   }
 
   /// A thousand sites in a row, of which some have left it.
