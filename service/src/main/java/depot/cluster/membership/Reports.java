@@ -12,13 +12,11 @@ import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
 /// Nodes' reports on themselves. They are sent only when asked for.
 public final class Reports {
-  private static final String WHOLE = "node.report";
   private static final String ONE_REPLICA = "node.replica";
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -29,6 +27,7 @@ public final class Reports {
   private final LocalReplicas replicas;
   private final Tenant tenant;
   private final Path directory;
+  private final Census census;
 
   Reports(Wire wire, MapCache cache, LocalReplicas replicas, Tenant tenant, Path directory) {
     this.wire = wire;
@@ -36,7 +35,7 @@ public final class Reports {
     this.replicas = replicas;
     this.tenant = tenant;
     this.directory = directory;
-    wire.handle(WHOLE, _ -> Codec.encode(own()));
+    this.census = new Census(wire, this::own);
     wire.handle(
         ONE_REPLICA,
         group -> Codec.encode(new OneReplica(status(Codec.decode(group, Integer.class)))));
@@ -98,29 +97,18 @@ public final class Reports {
   /// Asks every member.
   public ClusterStatus cluster() {
     Atlas map = cache.map();
-    List<Member> members = map.members();
-    List<Optional<NodeReport>> answers = Fanout.map(members, this::of);
-    var reports = new HashMap<String, NodeReport>();
-    for (int i = 0; i < members.size(); i++) {
-      String id = members.get(i).id();
-      answers.get(i).ifPresent(report -> reports.put(id, report));
-    }
-    return ClusterStatus.of(map, reports, wire::url);
+    return ClusterStatus.of(map, census.of(map.members()), wire::url);
   }
 
   Optional<NodeReport> of(Member node) {
-    return ask(node, WHOLE, new byte[0], NodeReport.class);
+    return census.of(node);
   }
 
   /// Empty if the node is silent or does not host the group.
   Optional<ReplicaStatus> of(Member node, int group) {
-    return ask(node, ONE_REPLICA, Codec.encode(group), OneReplica.class)
-        .flatMap(OneReplica::status);
-  }
-
-  private <T> Optional<T> ask(Member node, String method, byte[] request, Class<T> type) {
     try {
-      return Optional.of(Codec.decode(wire.call(node.endpoint(), method, request, PATIENCE), type));
+      byte[] reply = wire.call(node.endpoint(), ONE_REPLICA, Codec.encode(group), PATIENCE);
+      return Codec.decode(reply, OneReplica.class).status();
     } catch (WireException silent) {
       return Optional.empty();
     }
