@@ -43,6 +43,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Sharing a planner](sharing-a-planner.md) | Seats with a fixed share of the heap |
 | [A nightly plan that runs once](nightly-schedule.md) | Every planner asks, under one id |
 | [The map is one document](map-page.md) | Vendored libraries, and no Node in the build |
+| [The example alerts and the unit, run for real](running-the-examples.md) | One alert was false, and one was missing |
 
 ## Measuring and breaking it
 

@@ -53,3 +53,6 @@ sample its stretches of 16 places (3 in a tiny file): the first, the last, and t
 not its own is refused before anything is saved. Short stretches will not do for all: if a quarter of the addresses are visited each day and
 files are sorted, we reckon that stretches of four would refuse most honest files within a year. `IngestIT` loads 40 such days.
 `restore --resume` asks the same question, and goes on only where version 1 carries this backup's mark.
+
+The hashing costs the client: 20 million drops into one node took 17.5 and 19.8 s of its processor, against 14.5 and 15.2 before, and
+4.9 and 5.3 s of waiting against 4.6 and 5.1 (two runs each, on 14 cores of an overloaded machine, with other changes between the builds).

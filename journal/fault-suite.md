@@ -159,3 +159,13 @@ So a kill meets both targets, and a freeze missed the plan's once in twelve, by 
 
 At 100,000 drops a second, eight nodes on *one* 8-core machine were overloaded with no fault at all: a plan was refused, naming 21 of
 24 partitions. Pins have no precedence over batches.
+
+## The other questions
+
+What-ifs come from a second stream with its own seed, so the first is as it was. A plan is now also held to the question that was
+asked, since the verifier checks it against the question that it repeats. On 14 cores shared with other work, `FaultsIT` checked 89
+what-ifs under 21 faults, and a 4-D cluster 45 under none, with no violation.
+
+Seeds 7100 and 7101, side by side at a load average of 220, **both missed the 60 s rule**, within six seconds of each other; a node
+then took over 20 s from listening to serving. We take that for starvation, and have not shown it. Only 7101's history was checked. Its last plan was
+reported inexact, by just the batches that the timed-out final resend had left in doubt; its other 233 plans were right.
