@@ -12,9 +12,9 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
   /// Drops lie thick in a gap if a known one is within this share of the rim's width of its corner.
   private static final double THICK = 0.75;
 
-  /// The drops of a gap fall short of its corner. This share of their shortfall is counted on when
-  /// the corner has moved among other drops.
-  private static final double TRUST = 0.7;
+  /// The drops of a gap fall short of its corner. This share of their shortfall is counted on,
+  /// although the corner will move among other drops.
+  private static final double TRUST = 0.95;
 
   /// @param sites those that could come to cover it, nearest first
   record Drop(double[] at, int[] sites) {

@@ -33,8 +33,8 @@ final class Settling {
   /// only so many rounds are left. In the very last, easing leaves no site strained.
   private static final double SQUEEZE = 0.3;
 
-  private static final double CALM_ROUNDS = 3.5;
-  private static final double STRICT_ROUNDS = 2.5;
+  private static final double CALM_ROUNDS = 4;
+  private static final double STRICT_ROUNDS = 3;
 
   /// The share of the sites that easing may leave to a cover search, and of the time that this
   /// gets.
@@ -111,10 +111,8 @@ final class Settling {
     Fit fit = venture.ease(wanted, tolerated);
     double standing = venture.radiusOf(fit.sites());
     if (standing > fit.radius() * (1 + TOLERANCE)) {
-      fit = cover(fit.sites(), fit.radius(), standing, search);
       // Long moves open gaps among unknown drops, which need no audit to be closed.
-      Fit again = venture.ease(fit, tolerated);
-      fit = strict ? new Fit(again.sites(), venture.radiusOf(again.sites())) : again;
+      fit = venture.ease(cover(fit.sites(), fit.radius(), standing, search), tolerated);
     }
     easingSeconds = deadline.secondsElapsed() - from;
     return fit;

@@ -22,7 +22,7 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
 
   /// The cells that one thread has use for in one second. Four times the work has use for twice as
   /// many: a finer net is slower to search, and leaves less to settle.
-  private static final int CELLS_FOR_A_SECOND = 280_000;
+  private static final int CELLS_FOR_A_SECOND = 450_000;
 
   /// A warm start does little work, all of it at a fine scale. It takes so many times the cells, if
   /// they are at hand.
@@ -33,6 +33,11 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
   private static final int MOST_GROWTH = 8;
 
   private static final double LEAST_GROWTH = 2.5;
+
+  /// A net of more than this dimension gets only a share of the cells.
+  private static final double SOLID = 1.75;
+
+  private static final double SHARE_IF_SOLID = 0.4;
 
   /// A finer net is sent for only if it should come within this share of the time left.
   private static final double TIMELY = 0.4;
@@ -68,14 +73,27 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
     private Delivery deliver(int budget) {
       Deadline trip = effort.deadline().fromNow(effort.deadline().secondsLeft());
       Sampler.Sample sample = sampler.sample(0, budget);
+      int cells = sample.points().size();
       double fetchable = MOST_GROWTH * (double) budget;
-      int finer = (int) Math.min(mostCells, Math.max(fetchable, sampler.cellsAtHand()));
-      double growth = (double) finer / sample.points().size();
+      int finer = (int) Math.min(mostCells(sample), Math.max(fetchable, sampler.cellsAtHand()));
+      double growth = (double) finer / cells;
       // Much of a trip's time does not depend on the size of its net.
       boolean timely = trip.secondsElapsed() * Math.sqrt(growth) < TIMELY * trip.secondsLeft();
       boolean wanted = sample.error() > 0 && finer > budget && growth >= LEAST_GROWTH;
       Background<Delivery> next = wanted && timely ? new Background<>(() -> deliver(finer)) : null;
       return new Delivery(index(sample.points()), next);
+    }
+
+    /// Where drops fill a surface solidly, an [Easing] knows what lies between the cells.
+    private double mostCells(Sampler.Sample sample) {
+      Points net = sample.points();
+      if (net.space().axes() > 2 || net.size() <= Sampler.coarseBudget(depots)) {
+        return mostCells;
+      }
+      try (var crew = new Crew(effort.threads())) {
+        boolean solid = new NetLevels(net, crew).dimension(net.size()) > SOLID;
+        return solid ? SHARE_IF_SOLID * mostCells : mostCells;
+      }
     }
 
     private WorkingSet index(Points sorted) {
