@@ -19,6 +19,7 @@ import depot.lab.fuzz.FuzzCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.solver.RadiusCurve;
+import depot.lab.solver.Shapes;
 import depot.lab.solver.Tsplib;
 import depot.lab.store.RunCountBench;
 import depot.lab.store.StoreBench;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
       CommandLine.HelpCommand.class,
       FactorCurve.class,
       RadiusCurve.class,
+      Shapes.class,
       Tsplib.class,
       BoundCurve.class,
       FilesBench.class,

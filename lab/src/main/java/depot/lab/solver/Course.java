@@ -1,7 +1,11 @@
 package depot.lab.solver;
 
 import depot.plan.survey.Drops;
+import depot.geometry.Space;
+import depot.plan.survey.Holding;
+import depot.plan.survey.LocalDrops;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,6 +30,15 @@ public final class Course {
   public long seed;
 
   public Drops dropsOf(String workload) {
-    return Terrain.dropsOf(workload, points, seed, ks.getFirst());
+    return dropsOf(holdingsOf(workload));
+  }
+
+  List<Holding> holdingsOf(String workload) {
+    return Terrain.holdingsOf(workload, points, seed, ks.getFirst());
+  }
+
+  static Drops dropsOf(List<Holding> holdings) {
+    Space space = holdings.getFirst().segments().getFirst().space();
+    return new LocalDrops(space, holdings, ForkJoinPool.commonPool());
   }
 }

@@ -2,6 +2,7 @@ package depot.lab.solver;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Vectors;
 import depot.index.Segment;
 import depot.lab.plans.Generated;
 import depot.plan.survey.Drops;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /// Made-up shapes of data, unlike the standard workloads, on which a search that was tuned to those
@@ -36,7 +38,29 @@ public enum Terrain {
   /// The same in four.
   CLUMPS_4D(Space.EUCLIDEAN_4),
   /// A rolled-up sheet in four dimensions.
-  SHEET_4D(Space.EUCLIDEAN_4);
+  SHEET_4D(Space.EUCLIDEAN_4),
+  /// Towns of very unequal sizes all over the sphere, at both poles and across the antimeridian.
+  WORLD(Space.GEO),
+  /// One city on the antimeridian: a grid of streets 200 m apart, which thins out from the middle.
+  CITY(Space.GEO),
+  /// Winding roads between the towns of a country.
+  ROADS(Space.GEO),
+  /// Squares side by side, each a tenth as wide as the last and with as many drops.
+  SCALES(Space.EUCLIDEAN_2),
+  /// The nodes of a square lattice, 300 a side, where every distance has ties.
+  LATTICE_2D(Space.EUCLIDEAN_2),
+  /// The same in four dimensions, 20 a side.
+  LATTICE_4D(Space.EUCLIDEAN_4),
+  /// 50,000 addresses in a cube, a few of which have most of the drops.
+  DUPLICATES_3D(Space.EUCLIDEAN_3),
+  /// A cube, and one drop in 100,000 up to a million times as far away.
+  STRAYS_3D(Space.EUCLIDEAN_3),
+  /// A trefoil knot.
+  CURVE_3D(Space.EUCLIDEAN_3),
+  /// The surface of a ball.
+  SHELL_3D(Space.EUCLIDEAN_3),
+  /// One Gaussian, each of whose axes is half as wide as the last.
+  GAUSSIAN_4D(Space.EUCLIDEAN_4);
 
   private static final int CLUMPS = 300;
   private static final int PARTITIONS = 16;
@@ -47,25 +71,23 @@ public enum Terrain {
     this.space = space;
   }
 
-  /// The drops of a terrain, named as in `heavy-tail`, or else of a standard workload.
-  public static Drops dropsOf(String name, int points, long seed, int k) {
+  /// The partitions of a terrain, named as in `heavy-tail`, or else of a standard workload.
+  static List<Holding> holdingsOf(String name, int points, long seed, int k) {
     if (Workload.NAMES.contains(name)) {
-      return Generated.drops(Workload.named(name, points, 96, seed, k));
+      return Generated.holdings(Workload.named(name, points, 96, seed, k));
     }
     Terrain terrain = valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
-    List<Holding> holdings =
-        IntStream.range(0, PARTITIONS)
-            .parallel()
-            .mapToObj(partition -> {
-              var random = new SplittableRandom(seed * PARTITIONS + partition);
-              Points drawn = terrain.draw(points / PARTITIONS, random);
-              return Holding.of(partition, 1, List.of(Segment.of(drawn)));
-            })
-            .toList();
-    return new LocalDrops(terrain.space, holdings, ForkJoinPool.commonPool());
+    return IntStream.range(0, PARTITIONS)
+        .parallel()
+        .mapToObj(partition -> {
+          var random = new SplittableRandom(seed * PARTITIONS + partition);
+          Points drawn = terrain.draw(points / PARTITIONS, random);
+          return Holding.of(partition, 1, List.of(Segment.of(drawn)));
+        })
+        .toList();
   }
 
-  public Points draw(int count, SplittableRandom random) {
+  private Points draw(int count, SplittableRandom random) {
     var drops = new Points.Builder(space, count);
     for (int drop = 0; drop < count; drop++) {
       drops.add(next(random), 0);
@@ -87,6 +109,63 @@ public enum Terrain {
       case FAR_SQUARE -> new double[] {1e15 + 500 * u, 1e15 + 500 * v};
       case CLUMPS_3D, CLUMPS_4D -> inClump(random);
       case SHEET_4D -> new double[] {u * Math.cos(12 * u), u * Math.sin(12 * u), v, v * v};
+      case WORLD -> inTown(random);
+      case CITY -> onStreet(random);
+      case ROADS -> onRoad(new SplittableRandom(random.nextInt(CLUMPS)), u);
+      case SCALES -> scaled(Math.pow(10, -random.nextInt(8)), 1 + u, v);
+      case LATTICE_2D -> random.ints(2, 0, 300).asDoubleStream().toArray();
+      case LATTICE_4D -> random.ints(4, 0, 20).asDoubleStream().toArray();
+      case DUPLICATES_3D -> new SplittableRandom((int) Math.pow(50_000, u)).doubles(3).toArray();
+      case STRAYS_3D ->
+          scaled(random.nextInt(100_000) == 0 ? Math.pow(1e6, u) : 1, random.doubles(3).toArray());
+      case CURVE_3D -> trefoil(2 * Math.PI * u);
+      case SHELL_3D -> {
+        double[] ring = polar(2 * Math.sqrt(u * (1 - u)), v);
+        yield new double[] {ring[0], ring[1], 2 * u - 1};
+      }
+      case GAUSSIAN_4D -> DoubleStream.of(8, 4, 2, 1).map(w -> w * random.nextGaussian()).toArray();
+    };
+  }
+
+  private static double[] scaled(double factor, double... point) {
+    return DoubleStream.of(point).map(value -> factor * value).toArray();
+  }
+
+  private static double[] trefoil(double angle) {
+    return new double[] {
+      Math.sin(angle) + 2 * Math.sin(2 * angle),
+      Math.cos(angle) - 2 * Math.cos(2 * angle),
+      Math.sin(3 * angle)
+    };
+  }
+
+  private static double[] inTown(SplittableRandom random) {
+    int rank = (int) Math.pow(5_000, random.nextDouble());
+    var town = new SplittableRandom(rank);
+    var vector = new double[3];
+    for (int axis = 0; axis < 3; axis++) {
+      vector[axis] = town.nextGaussian();
+    }
+    double[][] awkward = {{0, 0, 1}, {0, 0, -1}, {-1, 0, 0}};
+    double[] middle = rank <= awkward.length ? awkward[rank - 1] : vector;
+    double width = 0.05 / Math.sqrt(rank) * Math.hypot(middle[0], Math.hypot(middle[1], middle[2]));
+    double[] drop = DoubleStream.of(middle).map(x -> x + width * random.nextGaussian()).toArray();
+    return new Vectors(3, drop).locate(Space.GEO).coordinates();
+  }
+
+  private static double[] onStreet(SplittableRandom random) {
+    double[] offset = polar(0.02 * (random.nextExponential() + random.nextExponential()), random.nextDouble());
+    int across = random.nextInt(2);
+    offset[across] = Math.rint(offset[across] / 0.0018) * 0.0018;
+    return new double[] {offset[0] - 17, offset[1] - Math.copySign(180, offset[1])};
+  }
+
+  private static double[] onRoad(SplittableRandom road, double along) {
+    double[] way = polar(road.nextDouble(0.2, 3), road.nextDouble());
+    double bend = 0.05 * Math.sin(road.nextDouble(5, 30) * along);
+    return new double[] {
+      road.nextDouble(45, 55) + along * way[0] + bend * way[1],
+      road.nextDouble(0, 20) + along * way[1] - bend * way[0]
     };
   }
 
