@@ -1,0 +1,115 @@
+package depot.audit;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Vectors;
+import depot.index.Leaf;
+import depot.index.Node;
+import depot.index.Segment;
+import depot.index.SegmentReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// Finds the nearest drop in each orthant around some points, as far as a *reach*. Those are the
+/// drops that a site could stand at instead of the point.
+///
+/// A finding's distance is how far it lies *inside* the reach, as a chord. So [Verdict#merge],
+/// which keeps the greatest, keeps the nearest.
+public final class NearestDrops {
+  private final Points points;
+  private final Space space;
+  private final Vectors vectors;
+  private final double reach;
+  private final int axes;
+  private final double[] place;
+
+  /// For each point and orthant: the squared chord to beat, and the drop that set it.
+  private final double[] squares;
+
+  private final double[] drops;
+
+  private NearestDrops(Points points, double reach) {
+    this.points = points;
+    this.space = points.space();
+    this.vectors = points.embed();
+    this.reach = reach;
+    this.axes = space.axes();
+    this.place = new double[space.components()];
+    this.squares = new double[points.size() << axes];
+    this.drops = new double[squares.length * axes];
+    Arrays.fill(squares, reach * reach);
+  }
+
+  public static Verdict of(Points points, double within, int partition, List<Segment> segments) {
+    var nearest = new NearestDrops(points, points.space().toChord(within));
+    int[] all = IntStream.range(0, points.size()).toArray();
+    for (Segment segment : segments) {
+      SegmentReader reader = segment.reader();
+      reader.root().ifPresent(root -> nearest.visit(reader, root, all));
+    }
+    return nearest.verdict(partition);
+  }
+
+  private void visit(SegmentReader reader, Node node, int[] inherited) {
+    int[] near = near(Ball.around(node, space), inherited);
+    if (near.length == 0) {
+      return;
+    }
+    if (node.isLeaf()) {
+      scan(reader.places(node), near);
+    } else {
+      visit(reader, reader.left(node), near);
+      visit(reader, reader.right(node), near);
+    }
+  }
+
+  private int[] near(Ball ball, int[] inherited) {
+    double limit = (reach + ball.chord()) * (reach + ball.chord());
+    var near = new int[inherited.length];
+    int count = 0;
+    for (int point : inherited) {
+      near[count] = point;
+      count += vectors.squaredChord(point, ball.centre(), 0) <= limit ? 1 : 0;
+    }
+    return Arrays.copyOf(near, count);
+  }
+
+  private void scan(Leaf leaf, int[] near) {
+    double[] places = leaf.coordinates();
+    for (int offset = 0; offset < leaf.size() * axes; offset += axes) {
+      space.embed(places, offset, place, 0);
+      for (int point : near) {
+        double square = vectors.squaredChord(point, place, 0);
+        if (square < reach * reach) {
+          offer(point, square, places, offset);
+        }
+      }
+    }
+  }
+
+  private void offer(int point, double square, double[] places, int offset) {
+    int slot = point;
+    for (int axis = 0; axis < axes; axis++) {
+      slot = slot << 1 | (places[offset + axis] < points.coordinate(point, axis) ? 1 : 0);
+    }
+    if (square < squares[slot]) {
+      squares[slot] = square;
+      System.arraycopy(places, offset, drops, slot * axes, axes);
+    }
+  }
+
+  private Verdict verdict(int partition) {
+    var findings = new ArrayList<Verdict.Finding>();
+    for (int slot = 0; slot < squares.length; slot++) {
+      if (squares[slot] < reach * reach) {
+        double depth = Math.max(0, reach - Math.sqrt(squares[slot]));
+        double[] drop = Arrays.copyOfRange(drops, slot * axes, (slot + 1) * axes);
+        int orthant = slot & ((1 << axes) - 1);
+        findings.add(new Verdict.Finding(slot >> axes, orthant, depth, drop, partition, 0));
+      }
+    }
+    return new Verdict(findings);
+  }
+}
