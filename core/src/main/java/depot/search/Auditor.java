@@ -8,6 +8,12 @@ public interface Auditor {
   /// @param beyond drops no farther than this from their nearest site are of no interest
   Findings audit(Points sites, double beyond);
 
+  /// Drops that could stand in for some points: around each, the nearest in several directions, as
+  /// far as they are within a distance. It costs about as much as an audit, and is only a hint.
+  default Points nearest(Points points, double within) {
+    return Points.of(points.space());
+  }
+
   /// What an audit found.
   ///
   /// @param radius the exact radius over all drops, or `beyond` if that is greater

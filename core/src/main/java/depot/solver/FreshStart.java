@@ -18,6 +18,17 @@ final class FreshStart {
   /// A relaxation leaves time for so many audits.
   private static final int LAST_AUDITS = 5;
 
+  /// The first step of a descent from sites that have been worked on.
+  private static final double SHORTER = Stride.LONGEST / 4;
+
+  /// For sites at drops: the share of a relaxation in which they move freely. Without a relaxation,
+  /// the shares of the time for a first descent, and for finding where better drops would be.
+  private static final double FREE_SHARE = 0.55;
+
+  private static final double ROUGH_SHARE = 0.4;
+  private static final double FREEING_SHARE = 0.1;
+  private static final int FREEING_SWEEPS = 20;
+
   private FreshStart() {}
 
   static void run(Venture venture, double[][] rough, Deadline deadline) {
@@ -26,17 +37,42 @@ final class FreshStart {
       Deadline meanwhile = share(COARSE_SHARE, deadline).orWhen(venture::canRefine);
       sites = descent(venture, sites, meanwhile).runRoughly();
     }
-    double relaxed =
-        shareOfRelaxation(venture.known().dimension()) * (venture.isAnywhere() ? 1 : 0.6);
+    boolean amongCandidates = !venture.isAnywhere() && !venture.isAtDrops();
+    double relaxed = shareOfRelaxation(venture.known().dimension()) * (amongCandidates ? 0.6 : 1);
     double spare = deadline.secondsLeft() - LAST_AUDITS * venture.referee().auditSeconds();
     double seconds = Math.min(relaxed * deadline.secondsLeft(), spare);
     if (seconds > 0) {
-      sites = new Relaxation(venture, sites).run(deadline.fromNow(seconds));
-      sites = Arrows.unpack(venture.locate(sites).embed());
-    } else {
-      var _ = venture.refine(share(WAITING_SHARE, deadline));
+      descent(venture, relax(venture, sites, deadline.fromNow(seconds)), deadline).run(SHORTER);
+      return;
     }
-    descent(venture, sites, deadline).run(seconds > 0 ? Stride.LONGEST / 4 : Stride.LONGEST);
+    var _ = venture.refine(share(WAITING_SHARE, deadline));
+    if (venture.isAtDrops()) {
+      sites = descent(venture, sites, share(ROUGH_SHARE, deadline)).runRoughly();
+      venture.learnAround(freed(venture, sites, share(FREEING_SHARE, deadline)));
+    }
+    descent(venture, sites, deadline).run(venture.isAtDrops() ? SHORTER : Stride.LONGEST);
+  }
+
+  /// Sites that must be drops first move freely, and then from drop to drop.
+  private static double[][] relax(Venture venture, double[][] rough, Deadline span) {
+    Deadline freely = share(venture.isAtDrops() ? FREE_SHARE : 1, span);
+    double[][] sites = new Relaxation(venture, venture.newHeavyBall(rough)).run(freely);
+    if (venture.isAtDrops()) {
+      venture.learnAround(sites);
+    }
+    sites = Arrows.unpack(venture.locate(sites).embed());
+    return venture.isAtDrops() && !span.passed()
+        ? new Relaxation(venture, venture.newConditionalModes(sites)).run(share(1, span))
+        : sites;
+  }
+
+  /// Where sites would go, by short moves, if they need not be drops.
+  private static double[][] freed(Venture venture, double[][] sites, Deadline span) {
+    HeavyBall ball = venture.newHeavyBall(sites);
+    for (double done = 0; done < 1; done = Math.max(done + 1.0 / FREEING_SWEEPS, span.fraction())) {
+      ball.sweep(venture.known(), ball.bandAt((1 + done) / 2), span);
+    }
+    return ball.sites();
   }
 
   /// From races on even and clumpy drops in two to four dimensions.

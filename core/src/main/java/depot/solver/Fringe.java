@@ -38,6 +38,18 @@ final class Fringe {
     return rivals.get(drop * RIVALS + rank);
   }
 
+  /// For each site, the drops of which it is a rival.
+  Ints[] byRival(int siteCount) {
+    var lists = new Ints[siteCount];
+    Arrays.setAll(lists, _ -> new Ints());
+    for (int at = 0; at < rivals.size(); at++) {
+      if (rivals.get(at) >= 0) {
+        lists[rivals.get(at)].add(at / RIVALS);
+      }
+    }
+    return lists;
+  }
+
   void clear() {
     rivals.clear();
   }

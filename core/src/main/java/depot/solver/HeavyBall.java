@@ -1,6 +1,5 @@
 package depot.solver;
 
-import depot.geometry.KdTree;
 import depot.geometry.Space;
 import depot.search.Deadline;
 import java.util.Arrays;
@@ -13,7 +12,10 @@ import java.util.stream.Stream;
 /// The drops that pull are those in a *band* below the radius. Where they are too many, each sweep
 /// draws a fresh sample. The noise of that shakes sites out of poor arrangements while the band is
 /// wide, and dies away as it narrows.
-final class HeavyBall {
+final class HeavyBall implements Annealer {
+  private static final double WIDEST = 0.35;
+  private static final double NARROWEST = 0.012;
+  private static final int FIRST_STRIDE = 16;
   private static final int STEPS_IN_A_SWEEP = 16;
   private static final int DROPS_FOR_A_SITE = 150;
 
@@ -28,15 +30,9 @@ final class HeavyBall {
 
   private static final double LEASH = 0.5;
 
-  /// The band lies below the radius that this share of the cells keep.
-  private static final double MOST_CELLS = 0.7;
-
-  private static final int BUCKETS_IN_A_RUN = 64;
-
   private final int movable;
   private final Crew crew;
-  private final SplittableRandom random;
-  private final Fringe[] fringes;
+  private final Outskirts outskirts;
   private final Pulls[] pulls;
 
   /// Four components for each site.
@@ -46,8 +42,6 @@ final class HeavyBall {
   private double[][] sites;
   private double radius;
 
-  /// One in so many known drops is sampled.
-  private int stride = 16;
 
   /// @param sites those that may move, then the fixed depots
   HeavyBall(double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
@@ -55,29 +49,30 @@ final class HeavyBall {
     this.movable = movable;
     this.radius = radius;
     this.crew = crew;
-    this.random = random;
-    fringes =
-        Stream.generate(() -> new Fringe(sites[0].length))
-            .limit(crew.size())
-            .toArray(Fringe[]::new);
+    outskirts = new Outskirts(DROPS_FOR_A_SITE, FIRST_STRIDE, sites[0].length, crew, random);
     pulls = Stream.generate(() -> new Pulls(sites.length)).limit(crew.size()).toArray(Pulls[]::new);
     positions = new double[4 * sites.length];
     velocities = new double[4 * sites.length];
   }
 
-  /// The sites that may move.
-  double[][] sites() {
+  @Override
+  public double bandAt(double fraction) {
+    return WIDEST * Math.pow(NARROWEST / WIDEST, fraction * fraction);
+  }
+
+  @Override
+  public double[][] sites() {
     return Arrays.copyOf(sites, movable);
   }
 
-  /// A radius that most cells keep.
-  double radius() {
+  @Override
+  public double radius() {
     return radius;
   }
 
-  /// @param band its width, as a share of the radius
-  void sweep(WorkingSet known, double band, Deadline deadline) {
-    collect(known, radius * (1 - band * (1 + MARGIN)));
+  @Override
+  public void sweep(WorkingSet known, double band, Deadline deadline) {
+    Fringe[] fringes = outskirts.collect(known, sites, radius * (1 - band * (1 + MARGIN)));
     for (int site = 0; site < sites.length; site++) {
       System.arraycopy(sites[site], 0, positions, 4 * site, sites[site].length);
     }
@@ -101,32 +96,8 @@ final class HeavyBall {
         reaches[site] = Math.max(reaches[site], Math.sqrt(share.squaredReach(site)));
       }
     }
-    Arrays.sort(reaches);
     sites = moved;
-    // Where a few sites decide the radius, the rest must not drag the band away from them.
-    radius =
-        Math.max(
-            reaches[(int) (MOST_CELLS * reaches.length)],
-            Math.max(radius * (1 - band), reaches[reaches.length - 1] * (1 - 2 * band)));
-  }
-
-  private void collect(WorkingSet known, double beyond) {
-    var tree = new KdTree(Arrows.pack(sites));
-    long seed = random.nextLong();
-    crew.forEach(
-        fringes.length,
-        share -> {
-          var own = new SplittableRandom(seed + share);
-          fringes[share].clear();
-          for (int bucket = 0; bucket < known.bucketCount(); bucket++) {
-            if (bucket / BUCKETS_IN_A_RUN % fringes.length == share) {
-              fringes[share].collect(
-                  known.bucket(bucket), own.nextInt(stride), stride, beyond, sites, tree);
-            }
-          }
-        });
-    double all = (double) stride * Arrays.stream(fringes).mapToInt(Fringe::size).sum();
-    stride = 1 + (int) (all / (DROPS_FOR_A_SITE * sites.length));
+    radius = Outskirts.nextRadius(radius, band, reaches);
   }
 
   private void advance(int site, double leash) {

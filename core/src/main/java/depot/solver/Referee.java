@@ -53,6 +53,11 @@ final class Referee implements AutoCloseable {
     return new Background<>(() -> audit(sites, beyond));
   }
 
+  /// See [Auditor#nearest].
+  Background<Points> startNearest(Points points, double within) {
+    return new Background<>(() -> auditor.nearest(points, space.toDistance(within)));
+  }
+
   private Auditor.Findings audit(Points sites, double beyond) {
     double from = deadline.secondsElapsed();
     try {

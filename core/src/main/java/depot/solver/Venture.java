@@ -6,6 +6,7 @@ import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.Siting;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,25 @@ final class Venture {
 
   HeavyBall newHeavyBall(double[][] sites) {
     return new HeavyBall(withFixed(sites), sites.length, radiusOf(sites), crew, random);
+  }
+
+  ConditionalModes newConditionalModes(double[][] sites) {
+    return new ConditionalModes(withFixed(sites), sites.length, radiusOf(sites), crew, random);
+  }
+
+  boolean isAtDrops() {
+    return problem.siting() instanceof Siting.AtDrops;
+  }
+
+  /// Learns the drops that lie nearest to some points. A net holds only one in each cell, and seldom
+  /// the best for a site to stand at.
+  void learnAround(double[][] points) {
+    double[] reaches =
+        Arrays.stream(points).mapToDouble(at -> known.nearest(at).bucket().reach()).sorted().toArray();
+    referee
+        .startNearest(Arrows.pack(points).locate(problem.space()), reaches[reaches.length / 2] / 2)
+        .await(referee.deadline())
+        .ifPresent(this::learn);
   }
 
   boolean canEase() {

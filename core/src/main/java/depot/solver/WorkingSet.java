@@ -5,7 +5,9 @@ import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.DoubleAccumulator;
@@ -87,6 +89,25 @@ final class WorkingSet {
   /// The known drop nearest to a vector.
   Place nearest(double[] vector) {
     return nearest(vector, buckets[centres.nearest(vector, 0)].farthestFrom(vector));
+  }
+
+  /// A vector, and then the known drops nearest to it: at most so many in all, within a chord.
+  double[][] around(double[] vector, double chord, int most) {
+    var near = new Ints();
+    bucketsNear(vector, chord, near);
+    var found = new ArrayList<double[]>();
+    found.add(vector);
+    for (int i = 0; i < near.size(); i++) {
+      Bucket bucket = buckets[near.get(i)];
+      for (int drop = bucket.nearestTo(vector) > chord ? bucket.size() : 0; drop < bucket.size(); drop++) {
+        double square = bucket.squaredChord(drop, vector);
+        if (square > 0 && square <= chord * chord) {
+          found.add(Arrows.at(bucket.vectors(), drop));
+        }
+      }
+    }
+    found.sort(Comparator.comparingDouble(drop -> Arrows.squaredChord(drop, vector)));
+    return found.subList(0, Math.min(most, found.size())).toArray(double[][]::new);
   }
 
   /// The known drop nearest to a vector, if it is within a chord; otherwise any.

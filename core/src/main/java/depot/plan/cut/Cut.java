@@ -9,6 +9,7 @@ import depot.plan.survey.AuditSurvey;
 import depot.plan.survey.CensusSurvey;
 import depot.plan.survey.Covered;
 import depot.plan.survey.Drops;
+import depot.plan.survey.NearestSurvey;
 import depot.plan.survey.Survey;
 import depot.search.Auditor;
 import depot.search.Deadline;
@@ -84,7 +85,24 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
 
   /// Audits new sites together with some fixed depots.
   public Auditor beside(Points fixed) {
-    return fixed.isEmpty() ? this : (sites, beyond) -> audit(fixed.concat(sites), beyond);
+    return fixed.isEmpty() ? this : new Beside(this, fixed);
+  }
+
+  private record Beside(Cut cut, Points fixed) implements Auditor {
+    @Override
+    public Findings audit(Points sites, double beyond) {
+      return cut.audit(fixed.concat(sites), beyond);
+    }
+
+    @Override
+    public Points nearest(Points points, double within) {
+      return cut.nearest(points, within);
+    }
+  }
+
+  @Override
+  public Points nearest(Points points, double within) {
+    return ask(new NearestSurvey(points, within)).worst(drops.space());
   }
 
   public Verdict tally(Points sites) {

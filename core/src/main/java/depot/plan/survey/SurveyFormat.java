@@ -23,11 +23,13 @@ import java.util.List;
 /// The bytes of surveys, little-endian, with the fields of [SurveyBytes].
 ///
 /// ```
-/// survey   = version:1 kind:1 space:1 (net | density | audit | rollCall | census | ancestry | area)
+/// survey   = version:1 kind:1 space:1 (net | density | audit | nearest | rollCall | census |
+///            ancestry | area)
 /// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
 /// density  = side:8 budget:4
 /// audit    = beyond:8 points
+/// nearest  = within:8 points
 /// rollCall = points
 /// census   = nothing
 /// ancestry = (count:4 entry*)*
@@ -43,6 +45,7 @@ final class SurveyFormat {
   private static final byte CENSUS = 4;
   static final byte AREA = 5;
   private static final byte ANCESTRY = 6;
+  private static final byte NEAREST = 7;
   private static final byte DENSITY = 9;
 
   private SurveyFormat() {}
@@ -81,6 +84,11 @@ final class SurveyFormat {
     return endWith(header(AUDIT, sites.space(), 8 + size(sites)).putDouble(audit.beyond()), sites);
   }
 
+  static byte[] encode(NearestSurvey survey) {
+    Points points = survey.points();
+    return endWith(header(NEAREST, points.space(), 8 + size(points)).putDouble(survey.within()), points);
+  }
+
   static byte[] encode(RollCallSurvey survey) {
     return endWith(
         header(ROLL_CALL, survey.points().space(), size(survey.points())), survey.points());
@@ -112,6 +120,10 @@ final class SurveyFormat {
             case AUDIT -> {
               double beyond = bytes.getDouble();
               yield new AuditSurvey(new Audit(points(bytes, space, bytes.remaining()), beyond));
+            }
+            case NEAREST -> {
+              double within = bytes.getDouble();
+              yield new NearestSurvey(points(bytes, space, bytes.remaining()), within);
             }
             case ROLL_CALL -> new RollCallSurvey(points(bytes, space, bytes.remaining()));
             case CENSUS -> new CensusSurvey(space);

@@ -15,6 +15,7 @@ import depot.plan.survey.CensusSurvey;
 import depot.plan.survey.DensitySurvey;
 import depot.plan.survey.HiddenSurveys;
 import depot.plan.survey.Holding;
+import depot.plan.survey.NearestSurvey;
 import depot.plan.survey.NetSurvey;
 import depot.plan.survey.RollCallSurvey;
 import depot.plan.survey.Survey;
@@ -66,6 +67,7 @@ public final class SurveyTargets {
       surveys.add(new AncestrySurvey(space, List.of(known, Coverage.NONE)));
       surveys.add(new AuditSurvey(Audit.tally(points)));
       surveys.add(new AuditSurvey(Audit.beyond(points, 0.5)));
+      surveys.add(new NearestSurvey(points, 0.5));
       surveys.add(new RollCallSurvey(points.concat(Samples.extremes(space))));
       var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
       var area = new Area(space, List.of(), List.of(triangle));

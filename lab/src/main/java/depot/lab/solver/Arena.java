@@ -42,11 +42,21 @@ final class Arena {
           LockSupport.parkNanos(budget > coarse ? AUDITS_FOR_A_NET * 1_000_000L * lagMillis : 0);
           return nets.sample(error, budget);
         };
-    auditor =
-        (layout, beyond) -> {
-          LockSupport.parkNanos(1_000_000L * lagMillis);
-          return cut.audit(layout, beyond);
-        };
+    auditor = new Lagging(cut, lagMillis);
+  }
+
+  private record Lagging(Auditor prompt, int lagMillis) implements Auditor {
+    @Override
+    public Findings audit(Points sites, double beyond) {
+      LockSupport.parkNanos(1_000_000L * lagMillis);
+      return prompt.audit(sites, beyond);
+    }
+
+    @Override
+    public Points nearest(Points points, double within) {
+      LockSupport.parkNanos(1_000_000L * lagMillis);
+      return prompt.nearest(points, within);
+    }
   }
 
   Layout start() {
