@@ -11,8 +11,8 @@ import java.util.SplittableRandom;
 ///
 /// To round every site to its nearest drop would add the longest such step to the radius. Here
 /// neighbours make up for each other's steps. A far drop costs the eighth power of its excess (see
-/// [Pulls]), and noise on the costs lets a site out of a place that is only just the best.
-/// Threads move sites without locks.
+/// [Pulls]), and noise on the costs lets a site out of a place that is only just the best. Threads
+/// move sites without locks.
 final class ConditionalModes implements Annealer {
   private static final int PLACES_FOR_A_SITE = 16;
   private static final int PASSES_IN_A_SWEEP = 6;
@@ -37,7 +37,8 @@ final class ConditionalModes implements Annealer {
   private double radius;
 
   /// @param sites those that may move, each at a known drop, then the fixed depots
-  ConditionalModes(double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
+  ConditionalModes(
+      double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
     this.sites = sites.clone();
     this.movable = movable;
     this.radius = radius;
@@ -108,7 +109,7 @@ final class ConditionalModes implements Annealer {
           double own = square(fringe, drops.get(i), places[place]);
           double excess = Math.max(0, Math.min(own, others) - freeSquare) * scale;
           double fourth = excess * excess * excess * excess;
- costs[place] += fourth * fourth;
+          costs[place] += fourth * fourth;
           squaredReaches[place] = Math.max(squaredReaches[place], own < others ? own : 0);
         }
       }

@@ -42,7 +42,6 @@ final class HeavyBall implements Annealer {
   private double[][] sites;
   private double radius;
 
-
   /// @param sites those that may move, then the fixed depots
   HeavyBall(double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
     this.sites = sites;
@@ -112,7 +111,9 @@ final class HeavyBall implements Annealer {
       for (Pulls share : pulls) {
         force += share.force(site, component);
       }
-      velocities[at] = MOMENTUM * velocities[at] + GAIN * force / stiffness;
+      // At a radius near zero, the rounding of a position is an infinite excess.
+      double step = GAIN * force / stiffness;
+      velocities[at] = MOMENTUM * velocities[at] + (Double.isFinite(step) ? step : 0);
       square += Math.pow(positions[at] + velocities[at] - anchor[component], 2);
     }
     double kept = square > leash * leash ? leash / Math.sqrt(square) : 1;

@@ -21,12 +21,14 @@ final class Outskirts {
   /// One in so many known drops is sampled.
   private int stride;
 
-  Outskirts(int dropsForASite, int firstStride, int components, Crew crew, SplittableRandom random) {
+  Outskirts(
+      int dropsForASite, int firstStride, int components, Crew crew, SplittableRandom random) {
     this.dropsForASite = dropsForASite;
     this.stride = firstStride;
     this.crew = crew;
     this.random = random;
-    fringes = Stream.generate(() -> new Fringe(components)).limit(crew.size()).toArray(Fringe[]::new);
+    fringes =
+        Stream.generate(() -> new Fringe(components)).limit(crew.size()).toArray(Fringe[]::new);
   }
 
   /// The top of the next band, given how far each site reaches. Where a few sites decide the

@@ -84,11 +84,14 @@ final class Venture {
     return problem.siting() instanceof Siting.AtDrops;
   }
 
-  /// Learns the drops that lie nearest to some points. A net holds only one in each cell, and seldom
-  /// the best for a site to stand at.
+  /// Learns the drops that lie nearest to some points. A net holds only one in each cell, and
+  /// seldom the best for a site to stand at.
   void learnAround(double[][] points) {
     double[] reaches =
-        Arrays.stream(points).mapToDouble(at -> known.nearest(at).bucket().reach()).sorted().toArray();
+        Arrays.stream(points)
+            .mapToDouble(at -> known.nearest(at).bucket().reach())
+            .sorted()
+            .toArray();
     referee
         .startNearest(Arrows.pack(points).locate(problem.space()), reaches[reaches.length / 2] / 2)
         .await(referee.deadline())

@@ -99,7 +99,9 @@ final class WorkingSet {
     found.add(vector);
     for (int i = 0; i < near.size(); i++) {
       Bucket bucket = buckets[near.get(i)];
-      for (int drop = bucket.nearestTo(vector) > chord ? bucket.size() : 0; drop < bucket.size(); drop++) {
+      for (int drop = bucket.nearestTo(vector) > chord ? bucket.size() : 0;
+          drop < bucket.size();
+          drop++) {
         double square = bucket.squaredChord(drop, vector);
         if (square > 0 && square <= chord * chord) {
           found.add(Arrows.at(bucket.vectors(), drop));

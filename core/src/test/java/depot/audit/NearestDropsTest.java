@@ -43,7 +43,9 @@ class NearestDropsTest {
       }
       if (drops.distance(drop, point, 0) < within) {
         byOrthant.merge(
-            orthant, drop, (a, b) -> drops.distance(a, point, 0) < drops.distance(b, point, 0) ? a : b);
+            orthant,
+            drop,
+            (a, b) -> drops.distance(a, point, 0) < drops.distance(b, point, 0) ? a : b);
       }
     }
     return byOrthant;

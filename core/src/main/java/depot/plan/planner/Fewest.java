@@ -46,9 +46,10 @@ final class Fewest implements Approach {
     }
     // A rehearsal of the final audits tells how much time to leave for them.
     cut.tally(question.fixedIn(cut.drops().space()).concat(start.sites()));
-    double reserve = 2 * (Math.min(pinSeconds, 0.2) + stopwatch.charge("audit"));
+    double tallySeconds = stopwatch.charge("audit");
+    double reserve = 2 * (Math.min(pinSeconds, 0.2) + tallySeconds);
     try {
-      new Narrowing(question, start, cut, nets(cut))
+      new Narrowing(question, start, cut, nets(cut), tallySeconds)
           .run(new Effort(question.threadsHere(), deadline.extendedBy(-reserve), planner.seed()));
     } finally {
       stopwatch.charge("search");

@@ -15,18 +15,36 @@ import java.util.OptionalInt;
 
 /// Narrows a [Bracket] from both ends, with the two searches for a given k.
 ///
-/// In d dimensions the radius goes as k^(-1/d). So each round searches at one k, sees what radius
-/// or bound comes of it, and from that estimates the k that would just have met the question's.
-/// Adding sites to a layout keeps its work and removing them undoes it, so the estimates start low.
-/// See journal/fewest-sites.md.
+/// Where drops have dimension d, the radius goes as k^(-1/d). So each round searches at one k, sees
+/// what radius or bound comes of it, and from that estimates the k that would just have met the
+/// question's. A round that misses by a little is worth nothing. So each is longer than the last,
+/// and can expect to do better than the one that its estimate came from. See
+/// journal/fewest-sites.md.
 final class Narrowing {
-  /// @param share of the time left
-  /// @param growth the part of the estimated shortfall of sites that the next round adds: less than
-  ///   all while the search is still improving fast, and more before the last
-  private record Round(double share, double growth) {}
+  /// Each round's share of the time left. Few sites need little time and more tries.
+  private static final List<Double> ROUNDS = List.of(0.15, 0.35, 1.0);
 
-  private static final List<Round> ROUNDS =
-      List.of(new Round(0.3, 0.6), new Round(0.5, 1), new Round(0.6, 1.3), new Round(1, 1));
+  private static final List<Double> ROUNDS_FOR_FEW = List.of(0.1, 0.13, 0.18, 0.26, 0.44, 1.0);
+  private static final int FEW = 200;
+
+  /// A round shorter than so many tallies would tell less than the first guess does. The last two
+  /// are always tried, since that guess alone would often miss.
+  private static final int TALLIES_IN_A_ROUND = 12;
+
+  private static final double ALWAYS_TRIED = 0.35;
+
+  /// What searches reach, as parts of the gap between farthest-first's picks. The radius grows with
+  /// the dimension, by a step for each.
+  private static final double BOUND_FOR_A_GAP = 0.6;
+
+  private static final double RADIUS_FOR_A_GAP = 0.5;
+  private static final double RADIUS_STEP = 0.12;
+
+  /// After a miss, the next round aims this much beyond the radius.
+  private static final double CAUTION = 0.015;
+
+  /// A searched layout is tight in every cell, so it can be patched only if it misses by less.
+  private static final double PATCHABLE = 1.002;
 
   /// About how much longer the radius of a first plan is than that of a searched one.
   private static final double USUAL_GAIN = 1.3;
@@ -37,16 +55,20 @@ final class Narrowing {
   private final Sampler nets;
   private final Space space;
   private final Reach reach;
-  private final double firstGuess;
+  private final double tallySeconds;
+  private final double dimension;
 
-  Narrowing(Question question, Bracket bracket, Cut cut, Sampler nets) {
+  Narrowing(Question question, Bracket bracket, Cut cut, Sampler nets, double tallySeconds) {
     this.question = question;
     this.bracket = bracket;
     this.cut = cut;
     this.nets = nets;
     this.space = cut.drops().space();
     this.reach = new Reach(question, cut);
-    this.firstGuess = 0.9 * Math.sqrt((double) bracket.sites().size() * bracket.leastSites());
+    this.tallySeconds = tallySeconds;
+    // The bracket starts as a greedy cover at the radius, and a packing at twice that.
+    double doubling = (double) bracket.sites().size() / Math.max(1, bracket.leastSites());
+    this.dimension = Math.clamp(Math.log(doubling) / Math.log(2), 1, space.axes());
   }
 
   void run(Effort effort) {
@@ -56,22 +78,44 @@ final class Narrowing {
   }
 
   private void shedSites(Effort effort) {
-    double guess = Math.min(firstGuess, guessFromTheFewest(effort));
+    double guess =
+        Math.min(picks(RADIUS_FOR_A_GAP + RADIUS_STEP * dimension), guessFromTheFewest(effort));
     Draft last = null;
-    for (Round round : ROUNDS) {
+    for (double round : rounds(guess, effort)) {
       OptionalInt k = open(Math.ceil(guess), effort);
       if (k.isEmpty()) {
         return;
       }
-      Searches searches =
-          searches(last == null ? fresh(k.getAsInt()) : resized(last, k.getAsInt()));
+      // Adding sites to a layout keeps its work, but removing them undoes it.
+      boolean grown = last != null && last.problem().k() <= k.getAsInt();
+      Searches searches = searches(grown ? grown(last, k.getAsInt()) : fresh(k.getAsInt()));
       searches.shrinkRadius(share(effort, round));
       last = searches.best();
       boolean met = reach.isMetBy(searches.radius());
-      bracket.offer(met ? last.sites() : reach.completed(last.sites()));
-      double exponent = space.axes() * (met ? 1 : round.growth());
-      guess = k.getAsInt() * Math.pow(searches.radius() / question.radius(), exponent);
+      if (met || reach.isMetBy(searches.radius() / PATCHABLE)) {
+        bracket.offer(met ? last.sites() : reach.completed(last.sites()));
+      }
+      guess = estimate(k.getAsInt(), searches.radius() * (met ? 1 : 1 + CAUTION));
     }
+  }
+
+  private List<Double> rounds(double guess, Effort effort) {
+    double least = TALLIES_IN_A_ROUND * tallySeconds / effort.deadline().secondsLeft();
+    return (guess < FEW ? ROUNDS_FOR_FEW : ROUNDS)
+        .stream().filter(share -> share >= Math.min(ALWAYS_TRIED, least)).toList();
+  }
+
+  /// How many picks farthest-first makes before the question's radius is this part of their gap.
+  private int picks(double part) {
+    double gap = question.radius() / part;
+    return FarthestFirst.traverse(
+            reach.net(nets), question.fixedIn(space), Question.MOST_SITES, gap)
+        .size();
+  }
+
+  /// The k for the question's radius, if this one gave that radius or bound.
+  private double estimate(int k, double radius) {
+    return k * Math.pow(radius / question.radius(), dimension);
   }
 
   /// Where drops lie in clumps that one site each can serve, the greedy cover is far too large, and
@@ -81,14 +125,13 @@ final class Narrowing {
     if (k.isEmpty()) {
       return 0;
     }
-    double radius = cut.tally(fresh(k.getAsInt()).network()).radius() / USUAL_GAIN;
-    return k.getAsInt() * Math.pow(radius / question.radius(), space.axes());
+    return estimate(k.getAsInt(), cut.tally(fresh(k.getAsInt()).network()).radius() / USUAL_GAIN);
   }
 
   private void proveMore(Effort effort) {
-    double guess = firstGuess;
+    double guess = picks(BOUND_FOR_A_GAP);
     Draft last = null;
-    for (Round round : ROUNDS) {
+    for (double round : rounds(guess, effort)) {
       OptionalInt k = open(Math.floor(guess), effort);
       if (k.isEmpty()) {
         return;
@@ -98,14 +141,15 @@ final class Narrowing {
       if (last != null && k.getAsInt() <= last.problem().k()) {
         start = start.with(last.certificate());
       }
-      Searches searches = searches(start);
+      var searches = new Searches(start, 2 * question.radius(), cut, nets, 1, _ -> {});
       searches.raiseBound(share(effort, round));
       last = searches.best();
       double bound = last.certificate().lowerBound();
-      if (bound >= reach.beyond()) {
+      boolean proved = bound >= reach.beyond();
+      if (proved) {
         bracket.offer(last.certificate(), k.getAsInt());
       }
-      guess = k.getAsInt() * Math.pow(bound / reach.beyond(), space.axes());
+      guess = estimate(k.getAsInt(), bound * (proved ? 1 : 1 - CAUTION));
     }
   }
 
@@ -124,8 +168,8 @@ final class Narrowing {
     return Draft.solve(problem, Draft.coarseNet(problem, nets), cut);
   }
 
-  /// Leaves out the sites that stand nearest to others, or adds some where drops are worst served.
-  private Draft resized(Draft last, int k) {
+  /// Adds sites where drops are worst served.
+  private Draft grown(Draft last, int k) {
     Points sites = FarthestFirst.traverse(last.sites(), k);
     Points worst =
         sites.size() < k
@@ -143,9 +187,9 @@ final class Narrowing {
     return new Searches(start, cut.tally(start.network()).radius(), cut, nets, 1, _ -> {});
   }
 
-  private static Effort share(Effort effort, Round round) {
+  private static Effort share(Effort effort, double round) {
     Deadline deadline = effort.deadline();
     return new Effort(
-        effort.threads(), deadline.fromNow(round.share() * deadline.secondsLeft()), effort.seed());
+        effort.threads(), deadline.fromNow(round * deadline.secondsLeft()), effort.seed());
   }
 }

@@ -86,7 +86,8 @@ final class SurveyFormat {
 
   static byte[] encode(NearestSurvey survey) {
     Points points = survey.points();
-    return endWith(header(NEAREST, points.space(), 8 + size(points)).putDouble(survey.within()), points);
+    return endWith(
+        header(NEAREST, points.space(), 8 + size(points)).putDouble(survey.within()), points);
   }
 
   static byte[] encode(RollCallSurvey survey) {

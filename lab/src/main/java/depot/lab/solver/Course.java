@@ -1,7 +1,7 @@
 package depot.lab.solver;
 
-import depot.plan.survey.Drops;
 import depot.geometry.Space;
+import depot.plan.survey.Drops;
 import depot.plan.survey.Holding;
 import depot.plan.survey.LocalDrops;
 import java.util.List;

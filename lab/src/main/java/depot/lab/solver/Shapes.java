@@ -69,7 +69,19 @@ public final class Shapes implements Runnable {
       String label, List<Holding> holdings, int k, double radius, double seconds, Siting siting) {
     var question =
         new Question(
-            k, seconds, 1, Question.DEFAULT_EPSILON, siting, false, true, false, course.threads, null, null, radius, Scope.EVERYTHING);
+            k,
+            seconds,
+            1,
+            Question.DEFAULT_EPSILON,
+            siting,
+            false,
+            true,
+            false,
+            course.threads,
+            null,
+            null,
+            radius,
+            Scope.EVERYTHING);
     Drops drops = Course.dropsOf(holdings);
     var deadline = Deadline.after(seconds, System::nanoTime);
     Outcome outcome =

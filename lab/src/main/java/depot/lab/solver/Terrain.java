@@ -5,14 +5,11 @@ import depot.geometry.Space;
 import depot.geometry.Vectors;
 import depot.index.Segment;
 import depot.lab.plans.Generated;
-import depot.plan.survey.Drops;
 import depot.plan.survey.Holding;
-import depot.plan.survey.LocalDrops;
 import depot.workload.Workload;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.concurrent.ForkJoinPool;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
@@ -154,7 +151,8 @@ public enum Terrain {
   }
 
   private static double[] onStreet(SplittableRandom random) {
-    double[] offset = polar(0.02 * (random.nextExponential() + random.nextExponential()), random.nextDouble());
+    double[] offset =
+        polar(0.02 * (random.nextExponential() + random.nextExponential()), random.nextDouble());
     int across = random.nextInt(2);
     offset[across] = Math.rint(offset[across] / 0.0018) * 0.0018;
     return new double[] {offset[0] - 17, offset[1] - Math.copySign(180, offset[1])};
