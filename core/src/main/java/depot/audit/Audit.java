@@ -1,9 +1,11 @@
 package depot.audit;
 
+import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Vectors;
 import depot.index.Segment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Sites to hold against the drops, and what to find out.
 public final class Audit {
@@ -13,6 +15,7 @@ public final class Audit {
   private final Points sites;
   private final Vectors vectors;
   private final double beyond;
+  private @Nullable KdTree tree;
 
   /// A negative `beyond` asks for a [#tally].
   public Audit(Points sites, double beyond) {
@@ -49,6 +52,14 @@ public final class Audit {
     var walk = new AuditWalk(this, farthest);
     segments.forEach(walk::visit);
     return farthest.verdict(partition);
+  }
+
+  /// Over the sites' vectors. Built once, by whoever needs it first.
+  synchronized KdTree tree() {
+    if (tree == null) {
+      tree = new KdTree(vectors);
+    }
+    return tree;
   }
 
   Vectors vectors() {

@@ -1,5 +1,6 @@
 package depot.audit;
 
+import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
@@ -15,7 +16,14 @@ import java.util.Arrays;
 /// some place under it. A node is left unopened if no place in it can set a record and, in a tally,
 /// one candidate has them all. So only leaves on the border between sites, or on the rim of one,
 /// are ever read.
+///
+/// Where a segment's drops are sparser than the sites, filtering stops paying, and each drop looks
+/// its site up in a tree of them all.
 final class AuditWalk {
+  /// A look-up costs about as much as trying so many candidates.
+  private static final int MANY_CANDIDATES = 256;
+
+  private final Audit audit;
   private final Points sites;
   private final Space space;
   private final double[] vectors;
@@ -29,6 +37,7 @@ final class AuditWalk {
   private int[] candidates;
 
   AuditWalk(Audit audit, FarthestDrops farthest) {
+    this.audit = audit;
     this.sites = audit.sites();
     this.space = sites.space();
     this.vectors = audit.vectors().values();
@@ -51,6 +60,8 @@ final class AuditWalk {
     int nearest = candidates[from];
     if ((!counts || to - from == 1) && !maySetRecord(ball, from, to)) {
       farthest.count(nearest, node.drops());
+    } else if (to - from > MANY_CANDIDATES && (node.isLeaf() || to - from > node.drops())) {
+      lookUp(reader, node, from, to);
     } else if (node.isLeaf()) {
       scan(reader.places(node), from, to);
     } else {
@@ -130,14 +141,36 @@ final class AuditWalk {
           site = candidates[i];
         }
       }
-      if (space.isBlurred(least)) {
-        site = nearestByDistance(places, offset, from, to);
-        least = space.sharpen(least, places, offset, sites.coordinates(), sites.offset(site));
-      }
-      if (least > floor) {
-        farthest.offer(site, least, places, offset);
-        farthest.count(site, leaf.count(index));
-      }
+      note(leaf, index, site, least, from, to);
+    }
+  }
+
+  private void lookUp(SegmentReader reader, Node node, int from, int to) {
+    if (!node.isLeaf()) {
+      lookUp(reader, reader.left(node), from, to);
+      lookUp(reader, reader.right(node), from, to);
+      return;
+    }
+    KdTree tree = audit.tree();
+    Leaf leaf = reader.places(node);
+    for (int index = 0; index < leaf.size(); index++) {
+      space.embed(leaf.coordinates(), index * space.axes(), place, 0);
+      int site = tree.nearEnough(place, 0, farthest.floor());
+      note(leaf, index, site, square(site, place), from, to);
+    }
+  }
+
+  /// Takes the place in hand, with the site that chords make the nearest.
+  private void note(Leaf leaf, int index, int site, double least, int from, int to) {
+    double[] places = leaf.coordinates();
+    int offset = index * space.axes();
+    if (space.isBlurred(least)) {
+      site = nearestByDistance(places, offset, from, to);
+      least = space.sharpen(least, places, offset, sites.coordinates(), sites.offset(site));
+    }
+    if (least > farthest.floor()) {
+      farthest.offer(site, least, places, offset);
+      farthest.count(site, leaf.count(index));
     }
   }
 

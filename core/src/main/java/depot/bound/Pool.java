@@ -23,8 +23,9 @@ record Pool(Points drops, Tiling tiling) {
   private static final double WORTHLESS = 1.05;
 
   static Pool of(Points drops, double chord) {
-    return new Pool(
-        drops, new Tiling(drops.embed(), chord * (drops.space().axes() - 1) / 2.0, TILE_SIZE));
+    // In a volume, tiles as narrow as on a surface would hold a single drop each.
+    double width = chord * (drops.space().axes() == 2 ? 0.5 : drops.space().axes());
+    return new Pool(drops, new Tiling(drops.embed(), width, TILE_SIZE));
   }
 
   /// The least covered drop in each of about `count` random tiles, unless it is well covered or a

@@ -30,7 +30,14 @@ public final class KdTree {
 
   /// The index of the nearest vector other than `excluded`, or -1 if there is none.
   public int nearestExcept(double[] query, int offset, int excluded) {
-    var search = new NearestSearch(query, offset, excluded);
+    var search = new NearestSearch(query, offset, excluded, -1);
+    search.visit(0, vectorAtSlot.length);
+    return search.nearest;
+  }
+
+  /// The index of any vector within a squared chord; if there is none, that of the nearest.
+  public int nearEnough(double[] query, int offset, double squaredChord) {
+    var search = new NearestSearch(query, offset, -1, squaredChord);
     search.visit(0, vectorAtSlot.length);
     return search.nearest;
   }
@@ -140,10 +147,16 @@ public final class KdTree {
     private final double[] query;
     private final int offset;
     private final int excluded;
+    private final double enough;
+
+    /// On each component, how far the query lies outside the cell that is being visited.
+    private final double[] gaps = new double[4];
+
     private int nearest = -1;
     private double leastSquare = Double.POSITIVE_INFINITY;
 
-    NearestSearch(double[] query, int offset, int excluded) {
+    NearestSearch(double[] query, int offset, int excluded, double enough) {
+      this.enough = enough;
       this.query = query;
       this.offset = offset;
       this.excluded = excluded;
@@ -159,10 +172,21 @@ public final class KdTree {
       int middle = (from + to) >>> 1;
       double beyond = beyondSplit(middle, query, offset);
       visit(beyond < 0 ? from : middle + 1, beyond < 0 ? middle : to);
-      if (beyond * beyond < leastSquare) {
-        consider(middle);
-        visit(beyond < 0 ? middle + 1 : from, beyond < 0 ? to : middle);
+      if (beyond * beyond < leastSquare && leastSquare > enough) {
+        int component = componentAtSlot[middle];
+        double before = gaps[component];
+        gaps[component] = beyond;
+        if (squaredGap() < leastSquare) {
+          consider(middle);
+          visit(beyond < 0 ? middle + 1 : from, beyond < 0 ? to : middle);
+        }
+        gaps[component] = before;
       }
+    }
+
+    /// Summed in the order of a squared chord, so that rounding cannot take it above one.
+    private double squaredGap() {
+      return gaps[0] * gaps[0] + gaps[1] * gaps[1] + gaps[2] * gaps[2] + gaps[3] * gaps[3];
     }
 
     private void consider(int slot) {

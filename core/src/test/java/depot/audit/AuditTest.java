@@ -60,6 +60,24 @@ class AuditTest {
     assertThat(counts).containsOnly(0);
   }
 
+  /// With more sites than drops, these are looked up in a tree and not filtered.
+  @Property(seed = "4", tries = 20)
+  void findsTheRadiusAmongManySites(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Points both = Shapes.awkward(Shapes.anySpace(random), 3_000, random);
+    Points drops = both.select(random.ints(300, 0, both.size()).toArray());
+    Points sites = both.select(random.ints(2_000, 0, both.size()).toArray());
+    double radius = Shapes.radius(drops, sites);
+
+    Verdict tally = run(Audit.tally(sites), drops, random);
+    Verdict worst = run(Audit.beyond(sites, radius / 2), drops, random);
+
+    assertThat(tally.radius()).isCloseTo(radius, withinPercentage(4e-6));
+    assertThat(worst.radius()).isCloseTo(radius, withinPercentage(4e-6));
+    assertThat(tally.findings().stream().mapToLong(Verdict.Finding::drops).sum())
+        .isEqualTo(drops.size());
+  }
+
   @Property(seed = "3", tries = 100)
   void aRollCallFindsExactlyTheDrops(@ForAll long seed) {
     var random = new SplittableRandom(seed);

@@ -87,15 +87,16 @@ final class Narrowing {
         return;
       }
       // Adding sites to a layout keeps its work, but removing them undoes it.
-      boolean grown = last != null && last.problem().k() <= k.getAsInt();
-      Searches searches = searches(grown ? grown(last, k.getAsInt()) : fresh(k.getAsInt()));
+      int sites = k.getAsInt();
+      Searches searches =
+          searches(last != null && last.problem().k() <= sites ? grown(last, sites) : fresh(sites));
       searches.shrinkRadius(share(effort, round));
       last = searches.best();
       boolean met = reach.isMetBy(searches.radius());
       if (met || reach.isMetBy(searches.radius() / PATCHABLE)) {
         bracket.offer(met ? last.sites() : reach.completed(last.sites()));
       }
-      guess = estimate(k.getAsInt(), searches.radius() * (met ? 1 : 1 + CAUTION));
+      guess = estimate(sites, searches.radius() * (met ? 1 : 1 + CAUTION));
     }
   }
 
