@@ -23,6 +23,9 @@ final class AuditWalk {
   /// A look-up costs about as much as trying so many candidates.
   private static final int MANY_CANDIDATES = 256;
 
+  /// With more for each of its drops, filtering down a subtree would cost more still.
+  private static final int CANDIDATES_FOR_A_DROP = 4;
+
   private final Audit audit;
   private final Points sites;
   private final Space space;
@@ -60,7 +63,8 @@ final class AuditWalk {
     int nearest = candidates[from];
     if ((!counts || to - from == 1) && !maySetRecord(ball, from, to)) {
       farthest.count(nearest, node.drops());
-    } else if (to - from > MANY_CANDIDATES && (node.isLeaf() || to - from > node.drops())) {
+    } else if (to - from > MANY_CANDIDATES
+        && (node.isLeaf() || to - from > CANDIDATES_FOR_A_DROP * node.drops())) {
       lookUp(reader, node, from, to);
     } else if (node.isLeaf()) {
       scan(reader.places(node), from, to);

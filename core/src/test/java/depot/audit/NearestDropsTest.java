@@ -7,6 +7,7 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
@@ -34,7 +35,7 @@ class NearestDropsTest {
     assertThat(verdict.worst(space)).isEqualTo(expected.build());
   }
 
-  private static TreeMap<Integer, Integer> scan(Points drops, Points point, double within) {
+  private static SortedMap<Integer, Integer> scan(Points drops, Points point, double within) {
     var byOrthant = new TreeMap<Integer, Integer>();
     for (int drop = 0; drop < drops.size(); drop++) {
       int orthant = 0;
