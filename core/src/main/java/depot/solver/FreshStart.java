@@ -47,7 +47,7 @@ final class FreshStart {
     }
     var _ = venture.refine(share(WAITING_SHARE, deadline));
     if (venture.isAtDrops()) {
-      sites = descent(venture, sites, share(ROUGH_SHARE, deadline)).runRoughly();
+      sites = descent(venture, sites, share(ROUGH_SHARE, deadline)).run(Stride.LONGEST);
       venture.learnAround(freed(venture, sites, share(FREEING_SHARE, deadline)));
     }
     descent(venture, sites, deadline).run(venture.isAtDrops() ? SHORTER : Stride.LONGEST);
