@@ -7,6 +7,7 @@ import depot.lab.benchmark.FirstPlan;
 import depot.lab.benchmark.Fleet;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.PlannerMemory;
+import depot.lab.benchmark.Peak;
 import depot.lab.benchmark.Reach;
 import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Command;
       MainBenchmark.class,
       Reach.class,
       Failover.class,
+      Peak.class,
       FirstPlan.class,
       PlannerMemory.class,
       AtRest.class,

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,12 +45,16 @@ final class Bench implements AutoCloseable {
   private static final int REPLICAS = 3;
   private static final Duration LATEST_PLAN = Duration.ofMinutes(10);
 
+  /// A client reads its replies on one thread, which must not be what is measured.
+  private static final int DROPS_A_SECOND_FOR_A_CLIENT = 20_000;
+
   /// @param seconds from the request to the last byte of the answer
   record Timed(Plan plan, double seconds) {}
 
   private record Saved(int partition, long version, Points drops) {}
 
   private final List<Saved> days = new CopyOnWriteArrayList<>();
+  private final List<Connection> senders = new ArrayList<>();
   private final Setting setting;
   private final long seed;
   private final Workload workload;
@@ -105,7 +110,12 @@ final class Bench implements AutoCloseable {
 
   LiveTraffic startTraffic() {
     var traffic = new Traffic(workload, setting.trafficDropsPerSecond, seed);
-    return new LiveTraffic(new PartitionClient(connection), traffic);
+    var clients = new ArrayList<PartitionClient>();
+    do {
+      senders.add(roster.connect(Connection.USUAL_PATIENCE));
+      clients.add(new PartitionClient(senders.getLast()));
+    } while (clients.size() * DROPS_A_SECOND_FOR_A_CLIENT < setting.trafficDropsPerSecond);
+    return new LiveTraffic(clients, traffic);
   }
 
   /// A plan that starts from no earlier one. If the node that was asked dies, another is.
@@ -135,6 +145,24 @@ final class Bench implements AutoCloseable {
 
   Roster roster() {
     return roster;
+  }
+
+  /// How many requests the nodes have answered with a status, by their own metrics.
+  long answered(int status) throws IOException {
+    long count = 0;
+    for (Roster.Entry node : roster.nodes()) {
+      byte[] page =
+          connection.send(Request.get("/metrics").preferring(URI.create(node.url()))).body();
+      count +=
+          new String(page, StandardCharsets.UTF_8)
+              .lines()
+              .filter(line ->
+                  line.startsWith("depot_http_requests_total")
+                      && line.contains("\"%d\"".formatted(status)))
+              .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+              .sum();
+    }
+    return count;
   }
 
   ClusterStatus status() throws IOException {
@@ -227,6 +255,7 @@ final class Bench implements AutoCloseable {
   @Override
   public void close() throws IOException {
     connection.close();
+    senders.forEach(Connection::close);
     try {
       LocalCluster.down(directory);
     } catch (InterruptedException interruption) {

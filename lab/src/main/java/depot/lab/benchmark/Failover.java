@@ -39,7 +39,7 @@ public final class Failover implements Callable<Integer> {
           .filter(write -> partitions.contains(write.partition()))
           .filter(write -> write.savedNanos() >= atNanos)
           .filter(write -> write.dueNanos() <= atNanos + AFTERMATH.toNanos())
-          .mapToDouble(Failover::seconds);
+          .mapToDouble(Write::seconds);
     }
   }
 
@@ -72,7 +72,7 @@ public final class Failover implements Callable<Integer> {
             "writes with no death",
             writes.stream()
                 .filter(write -> write.dueNanos() >= calmNanos && write.savedNanos() < stormNanos)
-                .mapToDouble(Failover::seconds));
+                .mapToDouble(Write::seconds));
         report(deaths, writes);
       }
     }
@@ -120,9 +120,5 @@ public final class Failover implements Callable<Integer> {
         .filter(group -> group.replicas().stream().anyMatch(copy -> copy.node().equals(node)))
         .flatMap(group -> group.partition().stream())
         .collect(Collectors.toSet());
-  }
-
-  private static double seconds(Write write) {
-    return (write.savedNanos() - write.dueNanos()) / 1e9;
   }
 }

@@ -74,7 +74,8 @@ final class FleetPlans implements Callable<Integer> {
         var writer = new Connection(urls, token, WRITE_PATIENCE);
         var traffic =
             new LiveTraffic(
-                new PartitionClient(writer), new Traffic(fleet.workload(), dropsPerSecond, seed))) {
+                List.of(new PartitionClient(writer)),
+                new Traffic(fleet.workload(), dropsPerSecond, seed))) {
       var _ = new PartitionClient(reader).shape();
       for (String plan : plans) {
         Thread.sleep((long) (pauseSeconds * 1e3));

@@ -19,19 +19,23 @@ final class LiveTraffic implements AutoCloseable {
   private static final int MOST_IN_FLIGHT = 8_000;
 
   /// @param number in the [Traffic]
-  record Write(long number, int partition, long version, long dueNanos, long savedNanos) {}
+  record Write(long number, int partition, long version, long dueNanos, long savedNanos) {
+    double seconds() {
+      return (savedNanos - dueNanos) / 1e9;
+    }
+  }
 
-  private final PartitionClient client;
+  private final List<PartitionClient> clients;
   private final Traffic traffic;
-  private final long startNanos = System.nanoTime();
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final Queue<IOException> failures = new ConcurrentLinkedQueue<>();
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile double pace = 1;
   private volatile boolean stopping;
   private final Thread schedule;
 
-  LiveTraffic(PartitionClient client, Traffic traffic) {
-    this.client = client;
+  LiveTraffic(List<PartitionClient> clients, Traffic traffic) {
+    this.clients = clients;
     this.traffic = traffic;
     schedule = Thread.ofPlatform().daemon().start(this::keepSchedule);
   }
@@ -54,6 +58,11 @@ final class LiveTraffic implements AutoCloseable {
     return List.copyOf(writes);
   }
 
+  /// Runs the schedule so many times as fast, from now. What is overdue is put off, not left out.
+  void setPace(double times) {
+    pace = times;
+  }
+
   Traffic.Batch batch(Write write) {
     return traffic.batch(write.number);
   }
@@ -66,14 +75,21 @@ final class LiveTraffic implements AutoCloseable {
 
   private void keepSchedule() {
     var room = new Semaphore(MOST_IN_FLIGHT);
+    double paceSoFar = pace;
+    long originNanos = System.nanoTime();
     try {
       for (long next = 0; !stopping; next++) {
         long number = next;
         Traffic.Batch batch = traffic.batch(number);
-        TimeUnit.NANOSECONDS.sleep(startNanos + batch.dueNanos() - System.nanoTime());
+        if (pace != paceSoFar) {
+          paceSoFar = pace;
+          originNanos = System.nanoTime() - (long) (batch.dueNanos() / paceSoFar);
+        }
+        long dueNanos = originNanos + (long) (batch.dueNanos() / paceSoFar);
+        TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
         room.acquire();
         senders.execute(() -> {
-          send(number, batch);
+          send(number, batch, dueNanos);
           room.release();
         });
       }
@@ -82,16 +98,11 @@ final class LiveTraffic implements AutoCloseable {
     }
   }
 
-  private void send(long number, Traffic.Batch batch) {
+  private void send(long number, Traffic.Batch batch, long dueNanos) {
+    PartitionClient client = clients.get((int) (number % clients.size()));
     try {
       long version = client.save(batch.partition(), batch.id(), batch.drops()).version();
-      writes.add(
-          new Write(
-              number,
-              batch.partition(),
-              version,
-              startNanos + batch.dueNanos(),
-              System.nanoTime()));
+      writes.add(new Write(number, batch.partition(), version, dueNanos, System.nanoTime()));
       if (batch.sentTwice()) {
         client.save(batch.partition(), batch.id(), batch.drops());
       }

@@ -17,7 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /// This node's replica of one partition.
-record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes) {
+record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes, Door door) {
   /// A follower hears of a commit a little after the leader has answered.
   private static final Duration CATCH_UP = Duration.ofMillis(200);
 
@@ -34,13 +34,28 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes)
       return Answer.of(Kind.ELSEWHERE, status.leader().map(Peer::id).orElse(""));
     }
     if (command instanceof Command.Save) {
-      if (roomBytes.getAsLong() < 0) {
-        return Answer.of(Kind.REFUSED, "the disk of its leader is nearly full");
-      }
-      if (machine.store().filter(store -> store.liveRuns() > MOST_RUNS).isPresent()) {
-        return Answer.of(Kind.BUSY, "its leader must compact first");
-      }
+      return save(encoded, timeout);
     }
+    Answer answer = commit(encoded, timeout);
+    replica.announceCommits();
+    return answer;
+  }
+
+  private Answer save(byte[] encoded, Duration timeout) throws InterruptedException {
+    if (roomBytes.getAsLong() < 0) {
+      return Answer.of(Kind.REFUSED, "the disk of its leader is nearly full");
+    }
+    if (machine.store().filter(store -> store.liveRuns() > MOST_RUNS).isPresent()) {
+      return Answer.of(Kind.BUSY, "its leader must compact first");
+    }
+    long startNanos = System.nanoTime();
+    Door.Submission inTurn =
+        () -> commit(encoded, timeout.minusNanos(System.nanoTime() - startNanos));
+    return door.pass(encoded.length, timeout.dividedBy(2), inTurn)
+        .orElseGet(() -> answer(new Reply.Overloaded()));
+  }
+
+  private Answer commit(byte[] encoded, Duration timeout) throws InterruptedException {
     try {
       return answer(replica.submit(encoded, timeout).get());
     } catch (ExecutionException impossible) {

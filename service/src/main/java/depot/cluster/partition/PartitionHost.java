@@ -76,7 +76,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
               var _ = replica.thenAccept(damaged -> damaged.reportDamage(reason));
             });
     replica.complete(replicate.apply(machine));
-    hosted.put(partition, new Hosted(machine, replica.join(), roomBytes));
+    hosted.put(partition, new Hosted(machine, replica.join(), roomBytes, new Door()));
     return replica.join();
   }
 

@@ -32,8 +32,9 @@ final class Feeder extends LogAppenderBase {
   /// Even while the pulse is answered, the two logs are compared this often.
   private static final Duration LONGEST_REST = Duration.ofSeconds(20);
 
-  /// How long a new commit index waits for an entry to travel with.
-  private static final Duration COMMIT_LINGER = Duration.ofMillis(2);
+  /// How long a new commit index waits for an entry to travel with. To send each at once would
+  /// double the appends of small batches.
+  private static final Duration COMMIT_LINGER = Duration.ofMillis(100);
 
   private static final Duration RETRY = Duration.ofMillis(150);
   private static final Duration HEARTBEAT_PATIENCE = Duration.ofSeconds(2);

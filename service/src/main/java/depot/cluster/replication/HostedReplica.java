@@ -230,6 +230,13 @@ final class HostedReplica implements Replica {
   }
 
   @Override
+  public void announceCommits() {
+    facade
+        .running()
+        .ifPresent(running -> running.applier().feeders().values().forEach(Feeder::rouse));
+  }
+
+  @Override
   public ReplicaStatus status() {
     return facade.status();
   }

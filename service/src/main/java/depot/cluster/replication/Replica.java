@@ -18,6 +18,10 @@ public interface Replica {
   /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
   CompletableFuture<Reply> submit(byte[] command, Duration timeout);
 
+  /// On the leader: tells the followers now what is committed, because they are about to be read.
+  /// Otherwise they hear within a tenth of a second. Returns at once.
+  void announceCommits();
+
   /// Never blocks.
   ReplicaStatus status();
 

@@ -87,6 +87,9 @@ final class FakeGroup {
     public void requestCheckpoint() {}
 
     @Override
+    public void announceCommits() {}
+
+    @Override
     public CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout) {
       throw new AssertionError("partitions leave leadership alone");
     }
