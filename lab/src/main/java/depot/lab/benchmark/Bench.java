@@ -108,7 +108,7 @@ final class Bench implements AutoCloseable {
         });
   }
 
-  LiveTraffic startTraffic() {
+  LiveTraffic startTraffic() throws IOException {
     var traffic = new Traffic(workload, setting.trafficDropsPerSecond, seed);
     var clients = new ArrayList<PartitionClient>();
     do {
