@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import depot.cluster.catalog.Member;
@@ -9,7 +8,6 @@ import depot.cluster.partition.Answer.Kind;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import depot.search.Deadline;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -28,9 +27,6 @@ import java.util.function.IntFunction;
 final class Leaders {
   static final String SUBMIT = "partition.submit";
 
-  /// Answers with the id of the node that the replica follows, or its own, or nothing.
-  static final String WHO_LEADS = "partition.leader";
-
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration SUSPICION = Duration.ofMillis(300);
@@ -38,7 +34,11 @@ final class Leaders {
   private final Topology topology;
   private final Wire wire;
   private final IntFunction<Optional<Hosted>> local;
+  private final Rumours rumours;
   private final Map<Integer, String> lastLeader = new ConcurrentHashMap<>();
+
+  /// Partitions in which a round of attempts found no leader, and none has answered since.
+  private final Set<Integer> leaderless = ConcurrentHashMap.newKeySet();
 
   /// @param local this node's own replica of a partition
   Leaders(Topology topology, Wire wire, IntFunction<Optional<Hosted>> local) {
@@ -46,9 +46,7 @@ final class Leaders {
     this.wire = wire;
     this.local = local;
     wire.handle(SUBMIT, command -> submitHere(command, COMMIT_TIMEOUT).encode());
-    wire.handle(
-        WHO_LEADS,
-        request -> believedLeader(ByteBuffer.wrap(request).getInt()).orElse("").getBytes(UTF_8));
+    this.rumours = new Rumours(wire, this::believedLeader);
   }
 
   /// Returns a leader's answer, or [Kind#UNKNOWN] once the deadline has passed.
@@ -75,9 +73,11 @@ final class Leaders {
           trouble = answer.text();
         } else {
           lastLeader.put(command.partition(), node);
+          leaderless.remove(command.partition());
           return answer.from(node);
         }
       }
+      leaderless.add(command.partition());
       topology.doubt();
       Thread.sleep(PAUSE);
     }
@@ -98,9 +98,16 @@ final class Leaders {
       return submitHere(command, deadline.timeLeft());
     }
     Optional<Member> member = topology.map().member(node);
-    return member.isPresent()
-        ? forward(partition, member.get(), command, deadline)
-        : Answer.of(Kind.ELSEWHERE, "");
+    if (member.isEmpty()) {
+      return Answer.of(Kind.ELSEWHERE, "");
+    }
+    Optional<String> other =
+        leaderless.contains(partition)
+            ? rumours.from(member.get(), partition).filter(leader -> !leader.equals(node))
+            : Optional.empty();
+    return other.isPresent()
+        ? Answer.of(Kind.ELSEWHERE, other.get())
+        : forward(partition, member.get(), command, deadline);
   }
 
   private Answer submitHere(byte[] encoded, Duration timeout) throws InterruptedException {
@@ -157,18 +164,8 @@ final class Leaders {
     List<Member> replicas = topology.map().replicas(partition);
     return replicas.stream()
         .filter(other -> !other.id().equals(node.id()) && !deadline.passed())
-        .filter(other -> leads(other, partition))
+        .filter(other -> rumours.from(other, partition).equals(Optional.of(other.id())))
         .map(Member::id)
         .findFirst();
-  }
-
-  private boolean leads(Member node, int partition) {
-    byte[] question = ByteBuffer.allocate(Integer.BYTES).putInt(partition).array();
-    try {
-      byte[] leader = wire.call(node.endpoint(), WHO_LEADS, question, SUSPICION);
-      return new String(leader, UTF_8).equals(node.id());
-    } catch (WireException silent) {
-      return false;
-    }
   }
 }

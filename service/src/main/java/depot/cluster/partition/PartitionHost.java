@@ -38,6 +38,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   private final InstantSource clock;
   private final LongSupplier roomBytes;
   private final Map<Integer, Hosted> hosted = new ConcurrentHashMap<>();
+  private final Admission admission = new Admission();
   private final Leaders leaders;
   private final RightOfWay plans = new RightOfWay(System::nanoTime, LockSupport::parkNanos);
   private final Upkeep upkeep;
@@ -121,6 +122,18 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   ///
   /// @param patience for each part of the batch
   public Answer save(int partition, Batch batch, Duration patience) throws InterruptedException {
+    if (!admission.tryEnter(partition)) {
+      return Answer.of(Kind.BUSY, "this node has too many batches under way");
+    }
+    try {
+      return saveParts(partition, batch, patience);
+    } finally {
+      admission.leave(partition);
+    }
+  }
+
+  private Answer saveParts(int partition, Batch batch, Duration patience)
+      throws InterruptedException {
     int count = batch.blocks().size();
     Answer answer = Answer.of(Kind.INCOMPLETE, "it has no drops");
     for (int index = 0; index < count && answer.kind() == Kind.INCOMPLETE; index++) {

@@ -25,10 +25,13 @@ final class Dialer implements AutoCloseable {
   private static final long REDIAL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long DEAD_LINE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
+
   private final Peer self;
   private final byte[] credential;
   private final ChannelCredentials encryption;
   private final Network network;
+  private final Tempo tempo = new Tempo(System::nanoTime);
   private final Map<String, String> advertised = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
   private final Map<String, Line> lines = new ConcurrentHashMap<>();
@@ -116,6 +119,18 @@ final class Dialer implements AutoCloseable {
     } catch (StatusRuntimeException e) {
       throw failure(id, line, e.getStatus());
     }
+  }
+
+  /// A call that the peer answers at once. It is patient, since its time tells the [Tempo].
+  <Q, R> R probe(String id, Call<Q, R> call, Q request) throws IOException {
+    long askedAtNanos = System.nanoTime();
+    R reply = call(id, call, request, tempo.stretch(PROBE_PATIENCE));
+    tempo.noteArrival(askedAtNanos);
+    return reply;
+  }
+
+  Tempo tempo() {
+    return tempo;
   }
 
   IOException failure(String id, Line line, Status status) {

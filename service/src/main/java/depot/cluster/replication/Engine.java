@@ -57,6 +57,7 @@ final class Engine implements AutoCloseable {
             .setStateMachineRegistry(applierOf::apply)
             .build();
     server.start();
+    RatisInternals.stopPauseMonitor(server);
   }
 
   /// One at a time, since each group is pointed at its directory through the shared properties.

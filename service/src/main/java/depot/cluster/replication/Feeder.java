@@ -100,6 +100,14 @@ final class Feeder extends LogAppenderBase {
     news.release();
   }
 
+  /// Ratis would give up office after one election timeout without an answer. While the follower is
+  /// only slow and no call has failed, that verdict is left to the [Watchdog].
+  void vouchForFollower() {
+    if (beat.isPresent()) {
+      getFollower().updateLastRpcResponseTime();
+    }
+  }
+
   void noteAnswer() {
     heardAtNanos = answeredAtNanos = System.nanoTime();
     getFollower().updateLastRpcResponseTime();
@@ -235,7 +243,7 @@ final class Feeder extends LogAppenderBase {
       throws IOException, InterruptedException {
     waiting = true;
     try {
-      return appends.ask(request, patience);
+      return appends.ask(request, dialer.tempo().stretch(patience));
     } finally {
       waiting = false;
     }

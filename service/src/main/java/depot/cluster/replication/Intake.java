@@ -25,11 +25,17 @@ final class Intake {
   private static final Duration TURN = Duration.ofSeconds(1);
   private static final Duration SYNC = Duration.ofSeconds(60);
 
+  private record Contact(long term, long atNanos) {}
+
+  private final Tempo tempo;
   private final RaftServer.Division division;
   private final Applier applier;
   private final ReentrantLock turn = new ReentrantLock();
 
-  Intake(RaftServer.Division division, Applier applier) {
+  private volatile Contact lastContact = new Contact(-1, System.nanoTime());
+
+  Intake(RaftServer.Division division, Applier applier, Tempo tempo) {
+    this.tempo = tempo;
     this.division = division;
     this.applier = applier;
   }
@@ -42,6 +48,7 @@ final class Intake {
       try {
         AppendEntriesReplyProto reply = appendNew(withoutStoredEntries(request));
         if (reply.getResult() == AppendResult.SUCCESS) {
+          noteContact(request.getLeaderTerm());
           withholdUntilSynced(request.getPreviousLog().getIndex() + request.getEntriesCount());
         }
         return reply;
@@ -56,10 +63,33 @@ final class Intake {
   /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,
   /// so a beat cannot hide a disk that went back.
   boolean accept(Beat beat) {
-    return division.getInfo().getCurrentTerm() == beat.term()
-        && division.getInfo().getLeaderId() != null
-        && division.getRaftLog().getLastCommittedIndex() >= beat.commitIndex()
-        && RatisInternals.postponeElection(division);
+    boolean accepted =
+        division.getInfo().getCurrentTerm() == beat.term()
+            && division.getInfo().getLeaderId() != null
+            && division.getRaftLog().getLastCommittedIndex() >= beat.commitIndex()
+            && RatisInternals.postponeElection(division);
+    if (accepted) {
+      noteContact(beat.term());
+    }
+    return accepted;
+  }
+
+  private void noteContact(long term) {
+    Contact before = lastContact;
+    lastContact = new Contact(term, System.nanoTime());
+    if (before.term == term) {
+      tempo.noteArrival(before.atNanos + Pulse.PERIOD.toNanos());
+    }
+  }
+
+  /// Where live leaders have been falling silent, waits longer before replacing this one.
+  void bearWithLeader() {
+    Contact last = lastContact;
+    Duration grace = tempo.stretch(Pulse.PERIOD).minus(Pulse.PERIOD);
+    if (last.term == division.getInfo().getCurrentTerm()
+        && System.nanoTime() - last.atNanos < grace.toNanos()) {
+      RatisInternals.postponeElection(division);
+    }
   }
 
   /// Guard 3. Ratis acknowledges an entry that it already has in memory, synced or not.

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,10 +27,12 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 final class Pulse implements AutoCloseable {
   static final Duration PERIOD = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(2);
 
-  /// A peer that is merely slow is given two seconds, since rousing would add to its load.
-  private static final int MOST_UNANSWERED = 5;
+  /// A peer that is merely slow is given time, since rousing would add to its load.
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private record Sleeper(Feeder feeder, Beat beat) {}
+
+  private record Message(List<Sleeper> sleepers, long sentAtNanos) {}
 
   private final Dialer dialer;
   private final Set<Feeder> feeders = ConcurrentHashMap.newKeySet();
@@ -59,6 +60,7 @@ final class Pulse implements AutoCloseable {
     var byPeer = new HashMap<String, List<Sleeper>>();
     for (Feeder feeder : feeders) {
       List<Sleeper> sleepers = byPeer.computeIfAbsent(feeder.peer(), _ -> new ArrayList<>());
+      feeder.vouchForFollower();
       feeder.beat().ifPresent(beat -> sleepers.add(new Sleeper(feeder, beat)));
     }
     veins.values().removeIf(vein -> vein.endUnless(byPeer.containsKey(vein.peer)));
@@ -80,11 +82,11 @@ final class Pulse implements AutoCloseable {
   }
 
   /// The stream to one peer.
-  private static final class Vein extends ClientCall.Listener<byte[]> {
+  private final class Vein extends ClientCall.Listener<byte[]> {
     private final String peer;
     private final Dialer.Line line;
     private final ClientCall<byte[], byte[]> stream;
-    private final Queue<List<Sleeper>> unanswered = new ConcurrentLinkedQueue<>();
+    private final Queue<Message> unanswered = new ConcurrentLinkedQueue<>();
     private volatile boolean broken;
 
     Vein(String peer, Dialer.Line line) {
@@ -97,13 +99,13 @@ final class Pulse implements AutoCloseable {
     }
 
     void send(List<Sleeper> sleepers) {
-      unanswered.add(sleepers);
+      unanswered.add(new Message(sleepers, System.nanoTime()));
       stream.sendMessage(Beat.encode(sleepers.stream().map(Sleeper::beat).toList()));
     }
 
     /// Returns whether it has ended, as it also does if it is late, broken or on a dropped line.
     boolean endUnless(boolean wanted) {
-      if (wanted && !broken && unanswered.size() < MOST_UNANSWERED && !line.channel.isShutdown()) {
+      if (wanted && !broken && !late() && !line.channel.isShutdown()) {
         return false;
       }
       rouseUnanswered();
@@ -111,11 +113,19 @@ final class Pulse implements AutoCloseable {
       return true;
     }
 
+    private boolean late() {
+      Message oldest = unanswered.peek();
+      return oldest != null
+          && System.nanoTime() - oldest.sentAtNanos > dialer.tempo().stretch(PATIENCE).toNanos();
+    }
+
     @Override
     public void onMessage(byte[] reply) {
       line.prove();
       BitSet accepted = BitSet.valueOf(reply);
-      List<Sleeper> sleepers = Objects.requireNonNullElse(unanswered.poll(), List.of());
+      Message answered = unanswered.remove();
+      dialer.tempo().noteArrival(answered.sentAtNanos);
+      List<Sleeper> sleepers = answered.sleepers;
       for (int i = 0; i < sleepers.size(); i++) {
         if (accepted.get(i)) {
           sleepers.get(i).feeder.noteAnswer();
@@ -132,7 +142,9 @@ final class Pulse implements AutoCloseable {
     }
 
     private void rouseUnanswered() {
-      unanswered.stream().flatMap(List::stream).forEach(sleeper -> sleeper.feeder.rouse());
+      unanswered.stream()
+          .flatMap(message -> message.sleepers.stream())
+          .forEach(sleeper -> sleeper.feeder.rouse());
     }
   }
 

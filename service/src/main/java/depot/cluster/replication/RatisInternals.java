@@ -11,8 +11,10 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.util.AwaitForSignal;
+import org.apache.ratis.util.JvmPauseMonitor;
+import org.apache.ratis.util.TimeDuration;
 
-/// The three private parts of Ratis that we touch. None has a say in what is committed.
+/// The private parts of Ratis that we touch. None has a say in what is committed.
 final class RatisInternals {
   private static final String PACKAGE = "org.apache.ratis.server.impl.";
   private static final Method RESET_ELECTION_TIMER;
@@ -56,15 +58,25 @@ final class RatisInternals {
     }
   }
 
+  /// It makes every leader here resign after a stall of two seconds. One that was replaced
+  /// meanwhile hears so from its first beat, and the others should stay.
+  static void stopPauseMonitor(RaftServer server) {
+    ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
+  }
+
+  /// The lower bound stays, since Ratis reads the two one after the other.
+  static void setMaxElectionTimeout(RaftServer.Division division, Duration timeout) {
+    write(
+        division.properties(),
+        "rpcTimeoutMax",
+        TimeDuration.valueOf(timeout.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
   /// Ratis's applying thread misses a commit that comes just before it waits, and makes up for that
   /// by looking ten times a second. This gives it a signal that is never missed.
   static void wakeOnlyForCommits(RaftServer.Division division) {
     Object updater = ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
-    try {
-      field(updater, "awaitForSignal").set(updater, new KeptSignal());
-    } catch (ReflectiveOperationException e) {
-      throw changed(e);
-    }
+    write(updater, "awaitForSignal", new KeptSignal());
   }
 
   private static final class KeptSignal extends AwaitForSignal {
@@ -92,6 +104,14 @@ final class RatisInternals {
   private static Object read(Object owner, String name) {
     try {
       return field(owner, name).get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw changed(e);
+    }
+  }
+
+  private static void write(Object owner, String name, Object value) {
+    try {
+      field(owner, name).set(owner, value);
     } catch (ReflectiveOperationException e) {
       throw changed(e);
     }

@@ -14,7 +14,7 @@ final class RatisSettings {
   /// A follower looks at the clock only once a timeout, so it may take two to miss its leader.
   static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(800);
 
-  private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1200);
+  static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1200);
 
   /// The largest command, and the entry around it.
   static final int MAX_APPEND_BYTES = Replica.MAX_COMMAND_BYTES + 1024;
@@ -35,11 +35,9 @@ final class RatisSettings {
     set.accept("rpc.timeout.max", MAX_ELECTION_TIMEOUT.toMillis() + "ms");
     // Pre-vote keeps an eager newcomer from disturbing a leader.
     set.accept("rpc.first-election.timeout.min", "150ms");
-    set.accept("rpc.first-election.timeout.max", "600ms");
+    hurryFirstElections(properties, MAX_ELECTION_TIMEOUT);
     // The deposed leader may be the only one that can win the next election.
     set.accept("leader.step-down.wait-time", "2s");
-    // By default a pause of a minute closes the server for good, and leaves the process running.
-    set.accept("close.threshold", "36500d");
     set.accept("staging.catchup.gap", 64);
 
     set.accept("log.unsafe-flush.enabled", false);
@@ -58,6 +56,12 @@ final class RatisSettings {
     set.accept("retrycache.expirytime", "1s");
     set.accept("threadpool.server.size", 1);
     return properties;
+  }
+
+  /// Ratis reads this anew at each round of a group's first election.
+  static void hurryFirstElections(RaftProperties properties, Duration maxElectionTimeout) {
+    properties.set(
+        "raft.server.rpc.first-election.timeout.max", maxElectionTimeout.toMillis() / 2 + "ms");
   }
 
   /// Ratis reads these as it starts a group. It caches about two log files of each, so they are

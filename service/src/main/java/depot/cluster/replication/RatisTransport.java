@@ -83,7 +83,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       // Ratis has renamed its new term into place, but syncs no directory.
       Disk.sync(applier.home().log());
     }
-    return dialer.call(header.getReplyId().toStringUtf8(), Call.VOTE, request, PATIENCE);
+    return dialer.probe(header.getReplyId().toStringUtf8(), Call.VOTE, request);
   }
 
   @Override

@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 /// together, and always leave after they were asked: no answer is stale.
 final class RollCall {
   private static final Duration GATHERING = Duration.ofMillis(20);
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
   private static final int MAX_PEERS = 64;
 
   private record Batch(Set<String> groups, CompletableFuture<Map<String, Standing>> answers) {}
@@ -86,7 +85,7 @@ final class RollCall {
     Batch batch = take(id);
     try {
       var question = new Call.Groups(List.copyOf(batch.groups));
-      Map<String, Standing> answers = dialer.call(id, Call.STANDINGS, question, PATIENCE).byGroup();
+      Map<String, Standing> answers = dialer.probe(id, Call.STANDINGS, question).byGroup();
       // An emptied node has nothing to tell, so the operator's word about its disk still stands.
       if (answers.values().stream().allMatch(answer -> answer.kind() == Standing.Kind.HOLDING)
           && !answers.isEmpty()) {

@@ -41,7 +41,7 @@ final class RunningReplica {
     this.applier = applier;
     this.division = engine.start(applier);
     RatisInternals.wakeOnlyForCommits(division);
-    this.intake = new Intake(division, applier);
+    this.intake = new Intake(division, applier, engine.dialer.tempo());
     this.requests = new Requests(engine, division, this::leader);
   }
 
@@ -121,7 +121,7 @@ final class RunningReplica {
   }
 
   Watchdog newWatchdog() {
-    return new Watchdog(division, applier, intake);
+    return new Watchdog(division, applier, intake, engine.dialer.tempo());
   }
 
   Ending stop() {

@@ -11,7 +11,7 @@ final class Watchdog {
   /// Ratis checks its majority only when idle, so a leader that can't hear would stay under load.
   private static final Duration LONELINESS = Duration.ofSeconds(3);
 
-  private static final long STUCK_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration STUCK = Duration.ofSeconds(5);
 
   /// A pause of the process makes one look seem late, but not this many.
   private static final int STUCK_LOOKS = 5;
@@ -19,18 +19,21 @@ final class Watchdog {
   private final RaftServer.Division division;
   private final Applier applier;
   private final Intake intake;
+  private final Tempo tempo;
   private long progress;
   private long progressAtNanos = System.nanoTime();
   private int looksWithoutProgress;
 
-  Watchdog(RaftServer.Division division, Applier applier, Intake intake) {
+  Watchdog(RaftServer.Division division, Applier applier, Intake intake, Tempo tempo) {
     this.division = division;
     this.applier = applier;
     this.intake = intake;
+    this.tempo = tempo;
   }
 
   /// @throws IOException if only starting over can help
   void tend() throws IOException {
+    keepTempo();
     Membership members = Membership.of(division.getRaftConf());
     if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
         && members.includes(division.getId().toString())) {
@@ -50,13 +53,22 @@ final class Watchdog {
     }
   }
 
+  private void keepTempo() {
+    intake.bearWithLeader();
+    Duration timeout = tempo.stretch(RatisSettings.MAX_ELECTION_TIMEOUT);
+    if (timeout.toMillis() != division.properties().maxRpcTimeoutMs()) {
+      RatisInternals.setMaxElectionTimeout(division, timeout);
+      RatisSettings.hurryFirstElections(division.getRaftServer().getProperties(), timeout);
+    }
+  }
+
   private void resign() {
     applier.feeders().values().forEach(Feeder::resign);
   }
 
   private boolean present(Peer member) {
     Feeder feeder = applier.feeders().get(member.id());
-    return feeder == null || feeder.absence().compareTo(LONELINESS) < 0;
+    return feeder == null || feeder.absence().compareTo(tempo.stretch(LONELINESS)) < 0;
   }
 
   /// Whether a member has an entry that the leader could commit next.
@@ -77,6 +89,6 @@ final class Watchdog {
       looksWithoutProgress = 0;
     }
     return ++looksWithoutProgress > STUCK_LOOKS
-        && System.nanoTime() - progressAtNanos > STUCK_NANOS;
+        && System.nanoTime() - progressAtNanos > tempo.stretch(STUCK).toNanos();
   }
 }

@@ -83,7 +83,7 @@ class PartitionHostTest {
     network.paused.add("n0");
     var saving = new FutureTask<>(() -> save("a", 5));
     Thread.startVirtualThread(saving);
-    await().until(() -> sent(Leaders.WHO_LEADS) >= 4);
+    await().until(() -> sent(Rumours.METHOD) >= 4);
     assertThat(sent(Leaders.SUBMIT)).isEqualTo(1);
     group.leader = "n1";
     assertThat(saving.get()).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n1"));
