@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.SortedSet;
 
 /// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
+///
+/// @param clock ends at the question's [Limit]
 public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienceSeconds)
     implements Auditor {
   /// Some partitions did not answer in time.
@@ -38,7 +40,7 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
   }
 
   public <R> R ask(Survey<R> survey) {
-    Covered<R> covered = drops.ask(coverage, survey, clock.fromNow(patienceSeconds));
+    Covered<R> covered = drops.ask(coverage, survey, new Limit(clock).allow(patienceSeconds));
     covered
         .coverage()
         .firstNotIn(coverage)

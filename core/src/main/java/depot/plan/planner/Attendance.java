@@ -2,8 +2,8 @@ package depot.plan.planner;
 
 import depot.plan.Coverage;
 import depot.plan.cut.Cut;
+import depot.plan.cut.Limit;
 import depot.plan.survey.Drops;
-import depot.search.Deadline;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,13 +23,13 @@ final class Attendance {
 
   private final Drops drops;
   private final boolean allowPartial;
-  private final Deadline limit;
+  private final Limit limit;
   private final Set<Integer> silentOnce = new HashSet<>();
   private final Set<Integer> silentTwice = new HashSet<>();
   private List<Integer> excused = List.of();
 
   /// @param limit when a partition that is still away gets the question refused
-  Attendance(Drops drops, boolean allowPartial, Deadline limit) {
+  Attendance(Drops drops, boolean allowPartial, Limit limit) {
     this.drops = drops;
     this.allowPartial = allowPartial;
     this.limit = limit;
@@ -42,7 +42,10 @@ final class Attendance {
     Cut cut =
         glance()
             .orElseGet(() ->
-                pin(allowPartial ? GRACE_SECONDS : Math.max(PROMPT_SECONDS, limit.secondsLeft())));
+                pin(
+                    allowPartial
+                        ? GRACE_SECONDS
+                        : Math.max(PROMPT_SECONDS, limit.deadline().secondsLeft())));
 
     excused = allowPartial ? cut.missing() : List.of();
     return cut;
@@ -82,9 +85,9 @@ final class Attendance {
   }
 
   private Cut pin(double seconds) {
-    Coverage pinned = drops.pin(limit.fromNow(seconds));
+    Coverage pinned = drops.pin(limit.allow(seconds));
     var kept = new TreeSet<>(drops.partitions());
     kept.removeAll(allowPartial ? silentTwice : Set.of());
-    return new Cut(drops, pinned.restrictedTo(kept), limit, GRACE_SECONDS);
+    return new Cut(drops, pinned.restrictedTo(kept), limit.deadline(), GRACE_SECONDS);
   }
 }

@@ -10,6 +10,7 @@ import depot.plan.Publisher;
 import depot.plan.Question;
 import depot.plan.cut.Cut;
 import depot.plan.cut.Cut.UnreachableException;
+import depot.plan.cut.Limit;
 import depot.search.Deadline;
 import depot.search.Problem;
 import java.time.Instant;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /// Takes one question from its first cut to publication, and starts over from a new cut whenever a
 /// partition, the turn or the archive lets it down.
 final class Proceedings {
-  /// How long past the question's seconds a partition may stay away.
-  private static final double LENIENCE_SECONDS = 10;
-
   /// A plan is published this soon after its final cut begins, or pins again. The interface allows
   /// five seconds to be ready.
   private static final double FRESH_SECONDS = 4.5;
@@ -31,13 +29,15 @@ final class Proceedings {
   /// A plan that is late because it was hard to compute still gets this many tries.
   private static final int LEAST_ATTEMPTS = 3;
 
+  private static final Outcome NO_TURN = unpublished("no turn to publish came in time");
+
   /// The moment at which a cut began, and how long a plan on it may still be published.
   private record Issue(Instant at, Deadline fresh) {}
 
   private final Planner planner;
   private final Question question;
   private final @Nullable Plan earlier;
-  private final Deadline limit;
+  private final Limit limit;
   private final Attendance attendance;
   private final Stopwatch stopwatch;
   private final Approach approach;
@@ -53,7 +53,7 @@ final class Proceedings {
     this.planner = planner;
     this.question = question;
     this.earlier = earlier;
-    this.limit = deadline.extendedBy(LENIENCE_SECONDS);
+    this.limit = Limit.of(deadline, question.seconds());
     this.attendance = new Attendance(planner.drops(), question.allowPartial(), limit);
     this.stopwatch = new Stopwatch(planner.drops(), deadline);
     this.approach = approach(deadline, progress);
@@ -96,9 +96,10 @@ final class Proceedings {
 
   /// A partial plan tries again without the partitions that were silent.
   private boolean isFinal(Outcome.Unavailable refusal) {
-    return !question.allowPartial()
-        && !refusal.missing().isEmpty()
-        && attendance.hasWaitedOut(refusal.missing());
+    return refusal.equals(NO_TURN)
+        || (!question.allowPartial()
+            && !refusal.missing().isEmpty()
+            && attendance.hasWaitedOut(refusal.missing()));
   }
 
   private Outcome attempt(Cut cut, Issue first, double pinSeconds) {
@@ -148,10 +149,9 @@ final class Proceedings {
   }
 
   private Outcome inTurn(Function<Publisher.Turn, Outcome> issuing) {
-    Deadline patience = limit.fromNow(Math.max(limit.secondsLeft(), LENIENCE_SECONDS));
-    try (Publisher.Turn turn = planner.publisher().awaitTurn(patience).orElse(null)) {
+    try (Publisher.Turn turn = planner.publisher().awaitTurn(limit.allowAll()).orElse(null)) {
       if (turn == null) {
-        return unpublished("no turn to publish came in time");
+        return NO_TURN;
       }
       stopwatch.charge("queue");
       return issuing.apply(turn);
@@ -170,7 +170,7 @@ final class Proceedings {
   }
 
   private Issue beginIssue() {
-    return new Issue(planner.calendar().instant(), limit.fromNow(FRESH_SECONDS));
+    return new Issue(planner.calendar().instant(), limit.deadline().fromNow(FRESH_SECONDS));
   }
 
   private Outcome publish(Publisher.Turn turn, Issue issue, Cut cut, Assessment assessed) {

@@ -88,6 +88,27 @@ class FailingDropsTest {
   }
 
   @Test
+  void faultsInARowDoNotAddTheirWaitsUp() {
+    beforePin = pin -> nanos += pin == 1 ? 9_000_000_000L : 0;
+    publisher =
+        patience -> {
+          nanos += patience.timeLeft().toNanos() + 1_000;
+          return Optional.empty();
+        };
+    assertThat(ask(false, null)).isInstanceOf(Outcome.Unavailable.class);
+    assertThat(nanos / 1e9).isBetween(10.0, 11.1);
+  }
+
+  @Test
+  void aPartitionLostJustBeforeTheLimitIsRefusedSoonAfterIt() {
+    seconds = 0;
+    beforePin = pin -> nanos += pin == 1 ? 9_500_000_000L : 0;
+    silent.add(2);
+    assertThat(ask(false, null)).isInstanceOf(Outcome.Unavailable.class);
+    assertThat(nanos / 1e9).isBetween(10.0, 12.0);
+  }
+
+  @Test
   void aPartitionLostBeforeTheFinalCutTakesItsRowsAndSitesWithIt() {
     beforePin =
         pin -> {

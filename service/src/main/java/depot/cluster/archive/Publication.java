@@ -17,7 +17,10 @@ public final class Publication implements Publisher {
   private static final Logger log = LoggerFactory.getLogger(Publication.class);
 
   /// Outlasts an election in the catalog.
-  private static final Duration TIMEOUT = Duration.ofSeconds(6);
+  private static final double MOST_SECONDS = 6;
+
+  /// For a plan whose patience is spent.
+  private static final double LEAST_SECONDS = 2;
 
   private final Archive archive;
   private final Chain chain;
@@ -49,7 +52,7 @@ public final class Publication implements Publisher {
     try {
       OptionalLong newestSeen = ticket.await(patience);
       if (newestSeen.isPresent()) {
-        return Optional.of(new HeldTurn(ticket, newestSeen.getAsLong()));
+        return Optional.of(new HeldTurn(ticket, newestSeen.getAsLong(), patience));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -72,9 +75,11 @@ public final class Publication implements Publisher {
 
   private final class HeldTurn implements Turn {
     private final Ticket ticket;
+    private final Deadline patience;
     private long newestSeen;
 
-    HeldTurn(Ticket ticket, long newestSeen) {
+    HeldTurn(Ticket ticket, long newestSeen, Deadline patience) {
+      this.patience = patience;
       this.ticket = ticket;
       this.newestSeen = newestSeen;
     }
@@ -100,10 +105,11 @@ public final class Publication implements Publisher {
     /// If another attempt has already answered the request, its plan is the one returned.
     private Optional<Plan> list(Plan plan, Header header, List<String> holders)
         throws ArchiveUnavailableException {
+      double seconds = Math.clamp(patience.secondsLeft(), LEAST_SECONDS, MOST_SECONDS);
       Findings findings =
           chain.submit(
               new Command.Publish(header, versionsOf(plan), holders, newestSeen, unnamedLimitBytes),
-              TIMEOUT);
+              Duration.ofMillis((long) (1e3 * seconds)));
       newestSeen = findings.newestId();
       listing = findings.first();
       if (listing.isEmpty()) {
