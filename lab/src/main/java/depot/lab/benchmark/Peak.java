@@ -90,7 +90,7 @@ public final class Peak implements Callable<Integer> {
     try {
       plan = Optional.of(bench.plan(setting.seconds));
     } catch (IOException refused) {
-      print("%s: %s", name, refused.getMessage());
+      print("%s: %s", name, refused);
     }
     spells.add(new Spell(name, startNanos, System.nanoTime(), plan));
   }
