@@ -33,7 +33,7 @@ Nanoseconds a drop spent merging, over a whole load of 12.8 million in batches o
 
 Readers pay for runs ([versions-under-compaction.md](versions-under-compaction.md)), so we took the middle, and after 20 s without a flush merge until each run is
 twice the rest. That is one more pass, about 125 ns a drop, so for a second after any pin or read
-a node's merges work only a fifth of the time. Stopping them outright would let fifty planners stop them for good.
+a node's merges work only a tenth of the time. Stopping them outright would let fifty planners stop them for good.
 
 Runs are not synced when written, since the log holds their batches until a checkpoint does, so a short-lived one need never reach the disk.
 The log carries seven-decimal coordinates as 32-bit integers, which halves it.

@@ -4,6 +4,7 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /// Asks which of some earlier cuts name batches that a partition no longer has. Only a loss beyond
 /// the fault model brings that about, and the versions are then made again from other batches.
@@ -37,6 +38,12 @@ public record AncestrySurvey(Space space, List<Coverage> earlier) implements Yes
   private static boolean hadOnce(Holding holding, Coverage.Entry entry) {
     return entry.version() <= holding.version()
         && holding.digests().applyAsLong(entry.version()) == entry.digest();
+  }
+
+  @Override
+  public AncestrySurvey about(Set<Integer> partitions) {
+    return new AncestrySurvey(
+        space, earlier.stream().map(cut -> cut.restrictedTo(partitions)).toList());
   }
 
   @Override

@@ -8,6 +8,7 @@ import depot.summary.Net;
 import depot.summary.NetWalk;
 import depot.summary.Slice;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /// Asks for the net at the finest level, up to `level`, that has at most `budget` cells in a slice.
@@ -47,6 +48,11 @@ public record NetSurvey(Space space, int level, int budget, Coverage known, Slic
       }
     }
     return net;
+  }
+
+  @Override
+  public NetSurvey about(Set<Integer> partitions) {
+    return new NetSurvey(space, level, budget, known.restrictedTo(partitions), slice);
   }
 
   @Override

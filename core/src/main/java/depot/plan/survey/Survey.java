@@ -2,6 +2,7 @@ package depot.plan.survey;
 
 import depot.plan.Coverage;
 import java.nio.ByteBuffer;
+import java.util.Set;
 
 /// A question that each partition answers by itself, and whose answers merge in any order and any
 /// tree to the same result. Whoever carries surveys need not know what they ask.
@@ -30,6 +31,12 @@ public interface Survey<R> {
   /// @throws IllegalArgumentException if the bytes are not a survey
   static Survey<?> decode(ByteBuffer bytes) {
     return SurveyFormat.decode(bytes);
+  }
+
+  /// A survey that these partitions answer as they would this one, without what it says of others.
+  /// Sent whole to every node, a list of all partitions grows with the square of the cluster.
+  default Survey<R> about(Set<Integer> partitions) {
+    return this;
   }
 
   /// Whether its result is a summary of the drops.

@@ -82,7 +82,10 @@ final class Bench implements AutoCloseable {
         "--partitions=" + setting.partitions,
         "--seed=" + seed,
         "--url=" + roster.nodes().getFirst().url());
-    return workload.drops() / secondsSince(startNanos);
+    double dropsPerSecond = workload.drops() / secondsSince(startNanos);
+    // Or the first plan's wait would include this client's own start.
+    connection.send(Request.get("/healthz"));
+    return dropsPerSecond;
   }
 
   /// Saves a three-hundredth more, as one batch for each partition.

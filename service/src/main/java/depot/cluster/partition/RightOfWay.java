@@ -4,14 +4,14 @@ import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/// Lets plans go before merges. A merge that gives way still works a fifth of the time, so plans
+/// Lets plans go before merges. A merge that gives way still works a tenth of the time, so plans
 /// without end only slow it.
 final class RightOfWay {
   /// Spans the gaps between one plan's visits.
   private static final long CLAIM_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final int REST_FOR_EACH_UNIT_OF_WORK = 4;
-  private static final long LONGEST_REST_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int REST_FOR_EACH_UNIT_OF_WORK = 9;
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(100).toNanos();
 
   private final LongSupplier nanoClock;
   private final LongConsumer rest;

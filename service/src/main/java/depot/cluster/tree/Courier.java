@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,7 +100,8 @@ record Courier(
       throw new WireException(WireException.Kind.UNREACHABLE, "no node is named " + branch.node());
     }
     double seconds = deadline.secondsLeft() * CHILD_SHARE_OF_TIME;
-    byte[] order = new Order<>(errand, branch.tasks(), depth + 1, seconds).encode();
+    Set<Integer> asked = branch.tasks().stream().map(Task::partition).collect(Collectors.toSet());
+    byte[] order = new Order<>(errand.about(asked), branch.tasks(), depth + 1, seconds).encode();
     byte[] reply = wire.call(member.get().endpoint(), METHOD, order, deadline.timeLeft());
     Report<R> report = Report.decode(errand, reply);
     return report.withBytesMoved(report.bytesMoved() + order.length + reply.length);

@@ -7,6 +7,7 @@ import depot.plan.survey.Survey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 
 /// What each partition is asked to do. Pins and surveys travel the same tree in the same way.
 sealed interface Errand<R> {
@@ -25,6 +26,11 @@ sealed interface Errand<R> {
   Covered<R> merge(Covered<R> left, Covered<R> right);
 
   byte[] encoded();
+
+  /// See [Survey#about].
+  default Errand<R> about(Set<Integer> partitions) {
+    return this;
+  }
 
   byte[] encodeResult(R result);
 
@@ -108,6 +114,12 @@ sealed interface Errand<R> {
     public Optional<Covered<R>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
       return partitions.read(
           entry.partition(), entry.version(), holding -> recall.run(survey, encoded, holding));
+    }
+
+    @Override
+    public Errand<R> about(Set<Integer> partitions) {
+      Survey<R> narrower = survey.about(partitions);
+      return narrower.equals(survey) ? this : new Ask<>(narrower, narrower.encode());
     }
 
     @Override

@@ -11,10 +11,10 @@ class RightOfWayTest {
   private final RightOfWay plans = new RightOfWay(() -> nanos, rest -> nanos += rest);
 
   @Test
-  void aMergeRunsFreelyUnlessPlansComeAndThenAtAFifthOfItsPace() {
+  void aMergeRunsFreelyUnlessPlansComeAndThenAtATenthOfItsPace() {
     assertThat(millisToMerge(() -> {})).isEqualTo(2_000);
-    assertThat(millisToMerge(plans::claim)).isEqualTo(10_000);
-    assertThat(millisToMerge(() -> {})).isBetween(2_700L, 2_900L);
+    assertThat(millisToMerge(plans::claim)).isEqualTo(20_000);
+    assertThat(millisToMerge(() -> {})).isBetween(2_800L, 3_000L);
   }
 
   private long millisToMerge(Runnable meanwhile) {

@@ -14,6 +14,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.survey.AncestrySurvey;
 import depot.plan.survey.AuditSurvey;
 import depot.plan.survey.Covered;
 import depot.plan.survey.Drops;
@@ -85,6 +86,22 @@ class TreeTest {
     assertThat(before.stream().flatMap(branch -> branch.tasks().stream()))
         .containsExactlyInAnyOrderElementsOf(tasks);
     assertThat(after).filteredOn(branch -> !before.contains(branch)).hasSize(1);
+  }
+
+  @Test
+  void aNodeIsToldOnlyOfItsOwnPartitionsAndStillFindsEachLoss() {
+    var earlier = new ArrayList<>(List.of(CUT));
+    for (int lost = 0; lost < PARTITIONS; lost += 30) {
+      var entries = new ArrayList<>(CUT.entries());
+      Coverage.Entry now = entries.get(lost);
+      entries.set(lost, new Coverage.Entry(lost, now.version(), now.drops(), now.digest() + 1));
+      earlier.add(new Coverage(entries));
+    }
+    var survey = new AncestrySurvey(Space.EUCLIDEAN_2, earlier);
+
+    assertThat(drops.ask(CUT, survey, patience(60)).result().stream())
+        .containsExactly(1, 2, 3, 4, 5);
+    assertThat(drops.bytesMoved()).isLessThan((long) survey.encode().length * NODES / 10);
   }
 
   @Test
