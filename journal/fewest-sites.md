@@ -30,6 +30,22 @@ Each round estimates the next k as k·(reached/wanted)^d. The first estimate is 
   near 4,000 sites. A first plan with as many sites as the lower bound shows this at once, and now caps the first estimate: 2,000
   and 2,000 at 2% over the optimal radius, and 2,120 at 0.01% over.
 
-**Still poor in three dimensions**, at least on a busy machine. For the radius that `-k 2000` reaches on a million uniform
-drops, it found 3,433 and 3,533 sites (in two dimensions, 1,967). Each round there starts its relaxation again, and
-only three rounds fitted. A search that keeps its radius and changes its k would avoid that.
+## Rounds that grow longer
+
+That schedule was poor off the map. We ask for the radius that `-k 2000` has just reached (`lab/run shapes --fewest`): 2 million
+drops, 10 s, six threads of a busy machine, single runs. Each cell has the sites found, and the number proved to be needed.
+
+| | Square | Cube | 4-cube | courier | Sheet in 4-D |
+|---|---|---|---|---|---|
+| Four rounds, the last the shortest | 2,659; 1,450 | 3,642; 979 | 3,892; 445 | | |
+| Three, each longer than the last | 2,130; 1,469 | 2,965; 1,001 | 4,033; 367 | 2,017; 1,835 | |
+| ... from a guess by farthest-first, and only one round if audits are slow | | 3,648; 916 | 3,946; 317 | | 2,143; 1,059 |
+| **... but at least two** | | **2,639; 962** | **4,015; 498** | | |
+
+A round that misses by 1% is worth nothing, and a short round reaches less than a long one. So the short rounds at the end all
+missed, and the answer was a patched layout. Now each round is estimated from a shorter one, which errs on the safe side. The exponent is the drops' own
+dimension, read off the greedy cover and packing (1.57 on courier, 1.98 on the sheet). Under 200 sites there are six rounds: roads and clumps in 3 s
+gave 11, 101, 10 and 105 sites for the radii of 10 and 100.
+
+**Still poor in volumes when time is short.** On six cores the greedy opening takes 2 s of the ten in the cube and over 4 s in the 4-cube, and what is left is
+too little for two searches. A search that keeps its radius and changes its k would avoid the rounds.

@@ -48,7 +48,8 @@ balls come and go, and the radius is steered), *settles* (radius and rows fixed,
 
 **The shave is the whole proof.** On a surface, each row in turn gives up the excess of the heaviest ball on whose rim it lies.
 Weights only fall, so one parallel pass with no locks leaves no ball overloaded. There is no second pass to check the first, and
-a bug anywhere else in the search can only cost quality. In a volume, branch and bound over boxes does the same.
+a bug anywhere else in the search can only cost quality. In a volume, branch and bound does the same: over boxes at first, and
+now [over tubes](billions-in-four-dimensions.md).
 
 **The programme is solved by iterative scaling**, which takes one ball at a time and needs no transposed matrix. That prototype's
 primal-dual method was not rebuilt, so the two have not been raced on one machine.

@@ -107,6 +107,5 @@ Ten made-up terrains of 4 million drops, with no tuning; the radius after 3 s ov
 | sheet-4d | 0.88 | 0.82 | 0.88 |
 
 **Missed.** Sites at drops come within 1.6% of sites anywhere on courier, and about 2% on the square (0.01459 in 6 s), but not in volumes:
-0.0613 on the cube (10 s, +5%), 0.146 on the 4-cube (6 s, +18%), and 1.05, 1.13 and 1.25 on planted. Sites are chosen among the
-drops of a net of at most 4 million, and the best drop is usually not in it. A survey for the drops nearest to given
-points would mend much of that. One second buys next to nothing on the 4-cube, where an audit takes a seventh of it.
+0.0613 on the cube (10 s, +5%), 0.146 on the 4-cube (6 s, +18%), and 1.05, 1.13 and 1.25 on planted. [A later entry](sites-at-drops.md) mends much of that.
+One second buys next to nothing on the 4-cube, where an audit takes a seventh of it.

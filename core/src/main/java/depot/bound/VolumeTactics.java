@@ -135,7 +135,8 @@ final class VolumeTactics implements Tactics {
     Deadline round = workers.deadline().fromNow(0);
     Vectors proposed = new Diver(problem.space(), workers).heavyBalls(programme.rows(), radius);
     programme.advance(VectorList.concat(found.balls(), proposed), radius, pace);
-    roundSeconds = blend(roundSeconds, round.secondsElapsed());
+    // The first rounds of a process run on cold code.
+    roundSeconds = Math.min(blend(roundSeconds, round.secondsElapsed()), round.secondsElapsed());
     double strain =
         Math.max(proofSeconds / secondsForAProof, found.risk() / (BEARABLE_RISK * problem.k()));
     room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.2), 0.8, 1.1), leastRoom, FIRST_ROOM);
