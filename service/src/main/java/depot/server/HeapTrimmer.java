@@ -14,6 +14,10 @@ final class HeapTrimmer implements AutoCloseable {
   private static final Duration QUIET_SPELL = Duration.ofSeconds(10);
   private static final Duration MOST_CPU_WHEN_QUIET = QUIET_SPELL.dividedBy(5);
   private static final long LEAST_GROWTH_BYTES = 4 << 20;
+
+  /// One in each quiet spell: logs are trimmed, and let go of their cache, half a minute later.
+  private static final int COLLECTIONS_AFTER_WORK = 5;
+
   private static final Duration SHORTEST_GAP = Duration.ofMillis(100);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
   private static final long ALLOWED_GARBAGE_BYTES = 80 << 20;
@@ -23,6 +27,7 @@ final class HeapTrimmer implements AutoCloseable {
   private Duration cpuBefore = Duration.ZERO;
   private long quietHeapBytes;
   private long liveBytes;
+  private int collectionsDue;
 
   /// @param underLoad whether to trim a busy node too; a planner is better left to its collector
   HeapTrimmer(boolean underLoad) {
@@ -62,9 +67,11 @@ final class HeapTrimmer implements AutoCloseable {
         ProcessHandle.current().info().totalCpuDuration().orElse(cpuBefore.plus(QUIET_SPELL));
     boolean quiet = cpu.minus(cpuBefore).compareTo(MOST_CPU_WHEN_QUIET) < 0;
     cpuBefore = cpu;
-    if (quiet
-        && runtime.totalMemory()
-            > quietHeapBytes + Math.max(LEAST_GROWTH_BYTES, quietHeapBytes / 4)) {
+    if (runtime.totalMemory() > quietHeapBytes + Math.max(LEAST_GROWTH_BYTES, quietHeapBytes / 4)) {
+      collectionsDue = COLLECTIONS_AFTER_WORK;
+    }
+    if (quiet && collectionsDue > 0) {
+      collectionsDue--;
       collect();
       quietHeapBytes = runtime.totalMemory();
     }

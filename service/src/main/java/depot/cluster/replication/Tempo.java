@@ -7,10 +7,11 @@ import java.util.function.LongSupplier;
 
 /// How late this node's live peers have been, and so how long to wait for them.
 ///
-/// Raft needs timeouts well above the delays of live peers. On starved machines fixed ones throw
-/// every answer away, and the elections that follow starve them further. Only a wait that ended in
-/// an answer counts, and only from the third in a minute: a death or a pause stretches nothing.
-final class Tempo {
+/// Timeouts must be well above the delays of live peers. On starved machines fixed ones throw every
+/// answer away, and the elections and retries that follow starve them further. Only a wait that
+/// ended in an answer counts, and only from the third in a minute: a death or a pause stretches
+/// nothing.
+public final class Tempo {
   private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long LEAST_STALL_NANOS = Duration.ofMillis(300).toNanos();
   private static final int STALLS_FORGIVEN = 2;
@@ -25,12 +26,12 @@ final class Tempo {
 
   private double times = 1;
 
-  Tempo(LongSupplier nanoClock) {
+  public Tempo(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
   /// What was expected from that moment on has just come. Waits that overlap count once.
-  void noteArrival(long expectedNanos) {
+  public void noteArrival(long expectedNanos) {
     long now = nanoClock.getAsLong();
     if (now - expectedNanos >= LEAST_STALL_NANOS) {
       add(new Stall(now, now - expectedNanos));
@@ -49,7 +50,7 @@ final class Tempo {
   }
 
   /// The usual timeout, or two to eight times that.
-  synchronized Duration stretch(Duration usual) {
+  public synchronized Duration stretch(Duration usual) {
     if (!stalls.isEmpty() && forgotten(stalls.getFirst())) {
       review();
     }

@@ -2,6 +2,7 @@ package depot.cluster.tree;
 
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.replication.Tempo;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import java.util.function.LongSupplier;
 /// A wrong verdict costs some repeated work and never a wrong answer.
 public final class Suspects {
   private static final String METHOD = "tree.ping";
-  private static final long SILENCE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final Duration SILENCE = Duration.ofMillis(500);
   private static final long PING_GAP_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
 
@@ -29,12 +30,14 @@ public final class Suspects {
   private final Topology topology;
   private final Wire wire;
   private final LongSupplier nanoClock;
+  private final Tempo tempo;
   private final Map<String, Ping> pings = new ConcurrentHashMap<>();
 
   public Suspects(Topology topology, Wire wire, LongSupplier nanoClock) {
     this.topology = topology;
     this.wire = wire;
     this.nanoClock = nanoClock;
+    this.tempo = new Tempo(nanoClock);
     wire.handle(METHOD, request -> request);
   }
 
@@ -44,7 +47,9 @@ public final class Suspects {
     boolean suspect =
         ping != null
             && (ping.failed()
-                || (ping.underWay() && nanoClock.getAsLong() - ping.sentNanos() > SILENCE_NANOS));
+                || (ping.underWay()
+                    && nanoClock.getAsLong() - ping.sentNanos()
+                        > tempo.stretch(SILENCE).toNanos()));
     if (suspect) {
       check(node);
     }
@@ -72,7 +77,9 @@ public final class Suspects {
       return false;
     }
     try {
-      wire.call(member.get().endpoint(), METHOD, new byte[0], PING_TIMEOUT);
+      long sentNanos = nanoClock.getAsLong();
+      wire.call(member.get().endpoint(), METHOD, new byte[0], tempo.stretch(PING_TIMEOUT));
+      tempo.noteArrival(sentNanos);
       return true;
     } catch (WireException e) {
       return e.kind() == WireException.Kind.OVERLOADED;
