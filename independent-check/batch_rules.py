@@ -70,7 +70,7 @@ def malformed_batches_are_refused(history):
 
 def exports_are_the_batches(history):
     digests = {}
-    for export in history.replies("export", 200):
+    for export in sorted(history.replies("export", 200), key=lambda export: export["version"]):
         partition, version = key = export["partition"], export["version"]
         if key not in digests and history.knows(*key):
             digests[key] = digest(history.places(*key))

@@ -4,7 +4,9 @@ import os
 from collections import Counter, defaultdict
 
 import batch_rules
+import operation_rules
 import plan_rules
+import question_rules
 from history import History
 from recompute import Recomputation
 
@@ -37,7 +39,8 @@ def probes_get_their_answers(history):
             yield probe["promise"], f"{probe['what']}: wanted {probe['wanted']}, got {probe['got']} {probe['detail']}"
 
 
-RULES = [*batch_rules.RULES, *plan_rules.RULES, errors_are_problems, the_cluster_recovers, probes_get_their_answers]
+RULES = [*batch_rules.RULES, *plan_rules.RULES, *question_rules.RULES, *operation_rules.RULES, errors_are_problems,
+         the_cluster_recovers, probes_get_their_answers]
 
 
 def recompute(history, plan):
@@ -68,6 +71,11 @@ def delays(history):
                 yield "T4", f"plan {post['body']['id']} came {age:.1f} s after its cut"
 
 
+def traits(plan):
+    yield from (field for field in ("radius", "score", "fixed", "only", "within", "exclude") if field in plan["question"])
+    yield from ["candidates"] * (plan["question"]["sites"] == "candidates") + ["with suspects"] * bool(plan["suspects"])
+
+
 class Verdict:
     def __init__(self, history, breaches, proofs):
         self.history, self.breaches, self.proofs = history, breaches, proofs
@@ -76,11 +84,14 @@ class Verdict:
         kinds, plans = self.history.kinds, self.history.plans.values()
         print(f"faults: {len(kinds['fault'])}, at loads of {min(w['load'] for w in kinds['whole']):.0f} to "
               f"{max(w['load'] for w in kinds['whole']):.0f}; whole within {max(w['seconds'] for w in kinds['whole']):.1f} s")
-        for kind in ("put", "malformed", "post", "follow", "latest", "get", "export"):
+        for kind in ("put", "malformed", "post", "follow", "withdraw", "latest", "get", "export", "marks", "stranger"):
             print(f"{kind}: {dict(sorted(Counter(reply['status'] for reply in kinds[kind]).items()))}")
+        for kind in ("ingest", "backup"):
+            print(f"{kind}, by exit code: {dict(Counter(command['code'] for command in kinds[kind]))}")
         print(f"batches: {sum(map(len, self.history.versions.values()))}; drops: {max((p['drops'] for p in plans), default=0)}")
         print(f"plans: {len(plans)}, {sum(not p['complete'] for p in plans)} partial, "
               f"{sum(not p['exact'] for p in plans)} one-round, {sum('movement' in p for p in plans)} warm")
+        print("of them:", dict(Counter(trait for plan in plans for trait in traits(plan))))
         print(f"certificates: {dict(self.proofs)}; probes: {len(kinds['expect'])}")
         summarise("LATE", delays(self.history))
         summarise("BREACH", self.breaches)
@@ -95,11 +106,16 @@ def summarise(label, complaints):
         print(f"{label} {promise}, {len(texts)} times:", *(text[:400] for text in texts[:5]), sep="\n    ")
 
 
+def in_parallel(function, items):
+    """The children inherit the record."""
+    with multiprocessing.get_context("fork").Pool(min(12, len(os.sched_getaffinity(0)))) as pool:
+        return pool.map(function, items, chunksize=1)
+
+
 def check(events):
     global inherited_history
     history = inherited_history = History(events)
     breaches = [complaint for rule in RULES for complaint in rule(history)]
-    with multiprocessing.get_context("fork").Pool(min(8, os.cpu_count())) as pool:
-        results = pool.map(recompute_in_child, history.plans.values(), chunksize=1)
+    results = in_parallel(recompute_in_child, [plan for _, plan in sorted(history.plans.items())])
     breaches += [complaint for complaints, _ in results for complaint in complaints]
     return Verdict(history, breaches, Counter(proof for _, proof in results))

@@ -7,6 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import access
 from record import exchange
 
 REPAIR_AFTER = 10
@@ -18,7 +19,7 @@ class Node:
         self.dir, self.log, self.command = Path(entry["dir"]), entry["log"], entry["command"]
         self.ports = [int(self.url.rsplit(":", 1)[1]), entry["raftPort"]]
         self.user = user
-        self.child = None
+        self.child, self.options = None, []
 
     def alive(self):
         if self.child:
@@ -41,8 +42,8 @@ class Node:
             subprocess.run(["chown", "-R", str(self.user), self.dir], check=True)
         with open(self.log, "a") as log:
             # In a session of its own, a paused node is not hung up on when the shell that started us exits.
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, cwd=self.dir.parent, user=self.user,
-                                          start_new_session=True)
+            self.child = subprocess.Popen(self.command + self.options, stdout=log, stderr=log, cwd=self.dir.parent,
+                                          user=self.user, start_new_session=True)
         self.pid = self.child.pid
 
 
@@ -62,10 +63,30 @@ class Cluster:
     def __init__(self, depot, directory, first_user):
         """With a first user, each node runs as a user of its own, so that routing rules can tell them apart."""
         self.depot, self.dir, self.first_user = depot, directory, first_user
-        self.nodes = []
+        self.nodes, self.access = [], access.Access()
 
     def command(self, *arguments):
         return [str(word) for word in (self.depot, *arguments)]
+
+    def client(self, name, *arguments, patience=200, stdin=b""):
+        """Runs a command that knows every node. It is killed, and has no exit code, once our patience ends."""
+        urls, done = ",".join(random.sample([node.url for node in self.nodes], len(self.nodes))), {"start": time.time()}
+        try:
+            ran = subprocess.run(self.command(name, *arguments, "--url", urls, *self.access.options(name)), input=stdin,
+                                 capture_output=True, timeout=patience)
+            done.update(code=ran.returncode, output=(ran.stdout + ran.stderr).decode()[-500:])
+        except subprocess.TimeoutExpired:
+            done.update(code=None, output="")
+        return done | {"end": time.time()}
+
+    def admit(self, secrets):
+        self.access = access.Access(secrets)
+        access.by_url.update({node.url: self.access for node in self.nodes})
+
+    def share_secrets(self):
+        """With the nodes' own users."""
+        if self.first_user:
+            subprocess.run(["chmod", "-R", "a+rX", self.dir / "secrets"], check=True)
 
     def up(self, *options):
         try:
@@ -76,12 +97,15 @@ class Cluster:
             known = len(self.nodes)
             for index, entry in enumerate(entries[known:], known):
                 self.nodes.append(Node(entry, self.first_user and self.first_user + index))
+        if (self.dir / "secrets").exists():
+            self.admit(self.dir / "secrets")
+            self.share_secrets()
         if self.first_user:
             kill(*self.nodes[known:])
             start(*self.nodes[known:])
 
-    def found(self, nodes, partitions, space):
-        self.up("--nodes", nodes, "--partitions", partitions, "--space", space, "--port", 0,
+    def found(self, nodes, partitions, space, secure=False):
+        self.up("--nodes", nodes, "--partitions", partitions, "--space", space, "--port", 0, *["--secure"] * secure,
                 "--", "--repair-after", REPAIR_AFTER)
 
     def any_url(self):
@@ -102,3 +126,22 @@ class Cluster:
         if any(group["state"] != "healthy" for group in [status["catalog"], *status["partitions"]]):
             return None
         return status if all(exchange(node.url, "GET", "/readyz")["status"] == 200 for node in self.nodes) else None
+
+
+class DistantNode:
+    def __init__(self, url):
+        self.id, self.url = None, url
+
+    def alive(self):
+        """It is not ours to start."""
+        return True
+
+
+class DistantCluster(Cluster):
+    def __init__(self, depot, urls, secrets):
+        super().__init__(depot, None, None)
+        self.nodes = [DistantNode(url) for url in urls]
+        self.admit(secrets)
+        names = {node["url"]: node["id"] for node in (self.status() or {}).get("nodes", [])}
+        for node in self.nodes:
+            node.id = names.get(node.url, "unknown")

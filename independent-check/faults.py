@@ -28,11 +28,13 @@ class Faults:
         self.status = self.settle("start")
         self.ancient = {}
 
-    def run(self, names, seconds):
-        deadline, deck = time.time() + seconds, []
+    def copy_disks(self):
         time.sleep(4)
         self.ancient = {node: self.copy(node, "ancient") for node in self.nodes}
-        while time.time() < deadline:
+
+    def run(self, names, seconds):
+        deadline, deck, self.status = time.time() + seconds, [], self.settle("the drills")
+        while names and time.time() < deadline:
             deck = deck or self.random.sample(names, len(names))
             name = deck.pop()
             self.record.note("fault", name=name, status=self.status)
@@ -127,8 +129,11 @@ class Faults:
         self.pause(self.planner(), 4, 9)
 
     def stop_planner(self):
-        """Politely, as for an upgrade."""
-        node, deadline = self.planner(), time.time() + 15
+        self.stop(self.planner())
+
+    def stop(self, node):
+        """Politely, as for an upgrade, and starts it again."""
+        deadline = time.time() + 15
         node.send(signal.SIGTERM)
         while node.alive() and time.time() < deadline:
             time.sleep(0.1)

@@ -4,6 +4,7 @@ from collections import defaultdict
 from datetime import datetime
 from itertools import accumulate
 
+from questions import given_depots, kind_of, partitions_of
 from record import table
 
 
@@ -26,22 +27,24 @@ def plans_include_acknowledged_batches(history):
     saved = [greatest_before((put["end"], put["body"]["version"]) for put in history.acknowledged
                              if put["partition"] == partition) for partition in range(history.partitions)]
     for plan in history.plans.values():
-        if (asking := history.asking_of(plan)) and issued(plan) < asking["at"]:
+        if (asking := history.asking_of(plan)) and issued(plan) + history.skew < asking["at"]:
             yield "P1", f"plan {plan['id']} was issued before it was asked for"
+        surely_before = max(issued(plan) - history.skew, asking["at"] if asking else 0)
         for entry in plan["partitions"]:
-            if entry["version"] < (due := saved[entry["partition"]](issued(plan))):
+            if entry["version"] < (due := saved[entry["partition"]](surely_before)):
                 yield "P1", f"plan {plan['id']} has {entry}, but version {due} was acknowledged before its issue"
 
 
 def plans_account_for_every_partition(history):
     for plan in history.plans.values():
         named = sorted([entry["partition"] for entry in plan["partitions"]] + plan["missing"])
-        if named != list(range(history.partitions)) or plan["complete"] == bool(plan["missing"]):
+        wanted = partitions_of(history.question_of(plan) or {}, history.partitions)
+        if named != wanted or plan["complete"] == bool(plan["missing"]):
             yield "P2", f"plan {plan['id']} names {named}, misses {plan['missing']}, complete: {plan['complete']}"
         if plan["missing"] and not (history.question_of(plan) or {}).get("allowPartial"):
             yield "P2", f"plan {plan['id']} is partial, unasked"
         for outage in history.kinds["unavailable"]:
-            if (outage["partition"] not in plan["missing"] and outage["start"] < issued(plan)
+            if (outage["partition"] in set(wanted) - set(plan["missing"]) and outage["start"] < issued(plan)
                     and any(seen["body"]["id"] == plan["id"] and seen["end"] < outage["end"] for seen in history.sightings)):
                 yield "P2", f"plan {plan['id']} covers partition {outage['partition']}, which had no majority"
 
@@ -49,10 +52,11 @@ def plans_account_for_every_partition(history):
 def plans_answer_their_questions(history):
     for plan in history.plans.values():
         asked = history.question_of(plan)
+        new_sites = len(plan["sites"]) - len(given_depots(asked or {}))
         if not asked or ((plan["k"], plan.get("name"), plan["exact"], plan["space"])
-                         != (asked["k"], asked.get("name"), not asked.get("oneRound"), history.space)):
+                         != (asked.get("k", new_sites), asked.get("name"), not asked.get("oneRound"), history.space)):
             yield "P9", f"plan {plan['id']} does not answer {asked}"
-        elif len(plan["sites"]) > plan["k"] or asked.get("fresh") and "movement" in plan:
+        elif new_sites > plan["k"] or asked.get("fresh") and "movement" in plan:
             yield "P9", f"plan {plan['id']} has too many sites, or is not fresh"
     for post in history.replies("post", 201):
         if post["body"]["question"]["epsilon"] != post["question"]["epsilon"]:
@@ -90,7 +94,8 @@ def versions_never_fall(history):
 def latest_never_goes_back(history):
     for name in {read["name"] for read in history.kinds["latest"]}:
         def fits(plan):
-            return plan["complete"] and name in (None, plan.get("name"))
+            asked = history.question_of(plan) or {}
+            return plan["complete"] and name in (None, plan.get("name")) and kind_of(asked) != "score" and "only" not in asked
 
         newest = newest_seen(history, fits)
         for read in history.kinds["latest"]:
@@ -137,8 +142,8 @@ def the_archive_keeps_plans(history):
 
 def agrees(get, plan):
     if plan and get["part"] == "/sites.csv":
-        return table(get["body"]) == [(*site["at"], *(site[field] for field in ("drops", "radius") if field in site))
-                                      for site in plan["sites"]]
+        fields = [field for field in ("drops", "radius", "fixed") if field in plan["sites"][0]]
+        return table(get["body"]) == [(*site["at"], *(site.get(field, False) for field in fields)) for site in plan["sites"]]
     if plan and get["part"] == "/sites.geojson":
         return ([feature["geometry"]["coordinates"][::-1] for feature in get["body"]["features"]]
                 == [site["at"] for site in plan["sites"]])

@@ -84,6 +84,12 @@ class Planners:
                 if reply["status"] == 200:
                     break
                 time.sleep(0.3)
+        return reply
+
+    def fetch_whole(self, plan, parts):
+        reply = self.fetch(plan, parts[:1], 10)
+        among_candidates = reply["status"] == 200 and reply["body"]["question"]["sites"] == "candidates"
+        self.fetch(plan, parts[1:] + ["/candidate-sites.csv"] * among_candidates, 10)
 
     def list_archive(self):
         path, plans = "/v1/plans?limit=37", []

@@ -25,7 +25,7 @@ def empty_cluster(cluster, record, writers, planners, random):
         ("a plan of no drops", 422, status("POST", "/v1/plans", '{"k": 1, "seconds": 0}', "application/json")),
         ("k of 0", 400, status("POST", "/v1/plans", '{"k": 0}', "application/json")),
         ("an unknown field", 400, status("POST", "/v1/plans", '{"k": 1, "kay": 1}', "application/json")),
-        ("no such partition", 404, status("PUT", f"/v1/partitions/{writers.partitions}/batches/a", one)),
+        ("no such partition", 404, status("PUT", f"/v1/partitions/{writers.partitions + 1}/batches/a", one)),
         ("an empty batch", 400, status("PUT", batches + "a", csv(names, []))),
         ("an id of 257 characters", 400, status("PUT", batches + "a" * 257, one)),
         ("an unknown media type", 415, status("PUT", batches + "a", one, "image/png")),
@@ -63,10 +63,17 @@ class Commands:
 
     def __init__(self, cluster, record, directory):
         self.cluster, self.record, self.dir = cluster, record, directory
-        self.url = cluster.nodes[0].url
+        self.asked = 0
+
+    @property
+    def url(self):
+        return self.cluster.nodes[self.asked].url
+
+    def command(self, name, *arguments):
+        return self.cluster.command(name, *arguments, "--url", self.url, *self.cluster.access.options(name))
 
     def run(self, promise, what, wanted, *arguments):
-        done = subprocess.run(self.cluster.command(*arguments, "--url", self.url), capture_output=True, text=True)
+        done = subprocess.run(self.command(*arguments), capture_output=True, text=True)
         self.record.expect(promise, what, wanted, done.returncode, done.stdout + done.stderr)
         return done
 
@@ -91,8 +98,7 @@ class Commands:
         rows = random.choices([drops.in_town(random) for _ in range(90_000)], k=800_000)
         file = self.dir / f"{partition}.csv"
         file.write_bytes(csv(drops.axes, rows))
-        first = subprocess.Popen(self.cluster.command("ingest", file, "--parallel", 1, "--url", self.url),
-                                 stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        first = subprocess.Popen(self.command("ingest", file, "--parallel", 1), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while first.poll() is None and not self.saved(partition):
             time.sleep(0.01)
         first.kill()
@@ -103,9 +109,16 @@ class Commands:
             self.record.expect("C3", f"the drops after the {turn} ingest", digest(Counter(rows)),
                                digest(read_drops(self.url, partition)[1]))
         file.write_bytes(csv(drops.axes, rows[:100] + [drops.far(random)] + rows[101:]))
-        done = subprocess.run(self.cluster.command("ingest", file, "--url", self.url), capture_output=True, text=True)
+        done = subprocess.run(self.command("ingest", file), capture_output=True, text=True)
         self.record.expect("C3", "ingest of an edited file fails", True, done.returncode in (1, 2), done.stderr)
         file.unlink()
+
+    def open_port_needs_a_secret(self):
+        command = self.cluster.command("node", "--dir", self.dir / "open", "--bind", "0.0.0.0", "--port", 7490,
+                                       "--seeds", "127.0.0.1:7490", "--partitions", 1, "--single-copy", "--nodes", 1)
+        done = subprocess.run(["timeout", "30", *command], capture_output=True, text=True)
+        self.record.expect("S4", "a node without a secret refuses to listen beyond loopback", [2, True],
+                           [done.returncode, "secret" in done.stderr], done.stderr)
 
     def saved(self, partition):
         return exchange(self.url, "GET", "/v1/status")["body"]["partitions"][partition].get("drops", 0)
@@ -115,7 +128,7 @@ class Commands:
         planners = {node["id"] for node in status["nodes"] if "planner" in node["roles"]}
         names = sorted((replica["node"] for replica in status["partitions"][0]["replicas"]), key=planners.__contains__)
         victims = [self.cluster.named(name) for name in names[:2]]
-        self.url = next(node.url for node in self.cluster.nodes if node not in victims)
+        self.asked = next(index for index, node in enumerate(self.cluster.nodes) if node not in victims)
         kill(*victims)
         refusal = self.plan("a refusal", 1, "refused")
         self.record.expect("C1", "the refusal names partition 0", True, bool(re.search(r"\b0\b", refusal.stderr)))

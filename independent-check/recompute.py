@@ -1,10 +1,12 @@
 """Recomputes one plan from exactly the batches that its versions name. Checks yield (promise, complaint)."""
 import math
 from collections import Counter
-from itertools import repeat
+from itertools import filterfalse, repeat
 
 import certificate
+from area import has_polygons, keeps
 from geometry import geometry_of
+from questions import candidates_of, given_depots, kind_of, reach_of
 from record import table
 
 
@@ -15,16 +17,22 @@ class Recomputation:
         self.certificate = history.file(plan["id"], "/certificate.csv")
         self.held = {entry["partition"]: history.places(entry["partition"], entry["version"])
                      for entry in plan["partitions"]}
+        self.left_out = self.leave_out() if has_polygons(self.question) else None
         self.covered = Counter()
         for places in self.held.values():
             self.covered.update(places)
         self.sites = [self.geometry.vector(site["at"]) for site in plan["sites"]]
-        self.fixed = self.question.get("fixed", [])
-        self.candidates = self.question["sites"] if isinstance(self.question.get("sites"), list) else None
+        self.fixed = given_depots(self.question)
+        self.candidates = candidates_of(self.space, self.question)
         self.proof = "absent"
 
+    def leave_out(self):
+        outside = set(filterfalse(keeps(self.space, self.question), set().union(*self.held.values())))
+        return {partition: sum(places.pop(place, 0) for place in outside) for partition, places in self.held.items()}
+
     def complaints(self):
-        return [*self.counts(), *self.radii(), *self.factor(), *self.bound()]
+        claims = {"plan": [self.factor, self.bound], "fewest": [self.fewest], "score": []}[kind_of(self.question)]
+        return [complaint for check in (self.counts, self.radii, *claims) for complaint in check()]
 
     def counts(self):
         for entry in self.plan["partitions"]:
@@ -32,6 +40,9 @@ class Recomputation:
                 yield "P3", f"{entry} should have {true} drops"
         if self.plan["drops"] != self.covered.total():
             yield "P3", f"it counts {self.plan['drops']} drops, not {self.covered.total()}"
+        stated = {entry["partition"]: entry.get("leftOut") for entry in self.plan["partitions"]}
+        if self.left_out and (stated, self.plan.get("leftOut")) != (self.left_out, sum(self.left_out.values())):
+            yield "Q2", f"it left out {self.plan.get('leftOut')}, as {stated}; the polygons leave out {self.left_out}"
 
     def assign(self):
         """For each site, (count, radius) of the drops that are surely its own, and of those that may be."""
@@ -85,26 +96,38 @@ class Recomputation:
                   and factor <= (3 if self.candidates else 2) + self.question["epsilon"]):
             yield "P6", f"radius {radius}, bound {bound}, factor {factor}, epsilon {self.question['epsilon']}"
 
-    def within_bound(self, row, centre):
-        return self.geometry.distance(row, centre) < self.plan["lowerBound"]
-
     def bound(self):
-        if self.certificate is None or self.plan["lowerBound"] == 0:
+        if self.plan["lowerBound"] != 0:
+            yield from (("P7", fault) for fault in self.faults_of_proof(self.plan["k"], self.plan["lowerBound"]))
+
+    def fewest(self):
+        """Its balls are closed, which is to say open ones that are a little larger."""
+        reach, least = reach_of(self.question), self.plan["leastSites"]
+        if self.plan["radius"] > reach * (1 + 1e-6) or not 0 <= least <= self.plan["k"]:
+            yield "Q3", f"it takes {least} to {self.plan['k']} sites to reach {self.plan['radius']}, asked for {reach}"
+        if least:
+            yield from (("Q4", fault) for fault in self.faults_of_proof(least - 1, math.nextafter(reach, math.inf)))
+
+    def faults_of_proof(self, k, bound):
+        """The certificate must show that k open balls of this radius, with the fixed depots', miss a drop."""
+        if self.certificate is None:
             return
         weights = Counter()
         for *place, weight in table(self.certificate):
             if tuple(place) not in self.covered or weight < 1 or weight != int(weight):
-                yield "P7", f"the certificate's row {place}, {weight} is not a covered drop with a whole weight"
+                yield f"the certificate's row {place}, {weight} is not a covered drop with a whole weight"
                 return
             weights[tuple(place)] += int(weight)
-        k, bound = self.plan["k"], self.plan["lowerBound"]
-        if not weights or any(self.within_bound(row, depot) for row in weights for depot in self.fixed):
+
+        def weight_about(centre):
+            return sum(weight for row, weight in weights.items() if self.geometry.distance(row, centre) < bound)
+
+        if not weights or any(map(weight_about, self.fixed)):
             self.proof = certificate.BROKEN
-        elif self.candidates:
-            heaviest = max(sum(weight for row, weight in weights.items() if self.within_bound(row, candidate))
-                           for candidate in self.candidates)
+        elif self.candidates or k == 0:
+            heaviest = max(map(weight_about, self.candidates or []), default=0)
             self.proof = certificate.HOLDS if heaviest * k < weights.total() else certificate.BROKEN
         else:
             self.proof = certificate.judge(self.space, weights, k, bound)
         if self.proof == certificate.BROKEN:
-            yield "P7", "a ball of the bound's radius holds W/k or more"
+            yield "a ball of the bound's radius holds W/k or more"

@@ -6,6 +6,8 @@ import threading
 import time
 from urllib.parse import urlsplit
 
+import access
+
 HEADERS = ("Content-Type", "Retry-After", "Location", "Link", "Depot-Version")
 
 
@@ -17,6 +19,7 @@ def digest(places):
 
 def table(text):
     """The rows of a numeric CSV file, without its header."""
+    text = text.replace("true", "1").replace("false", "0")
     return [tuple(map(float, line.split(","))) for line in text.splitlines()[1:]]
 
 
@@ -25,12 +28,15 @@ def load(path):
         return [json.loads(line) for line in lines]
 
 
-def exchange(url, method, path, body=None, headers=None, timeout=10):
-    """One request on a connection of its own, never retried. Status 0 means no whole answer."""
+def exchange(url, method, path, body=None, headers=None, timeout=10, context=None):
+    """One request on a connection of its own, never retried. Status 0 means no whole answer. A header of None is not sent."""
     reply = {"url": url, "method": method, "path": path, "start": time.time(), "headers": {}}
-    connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
+    host, way_in = urlsplit(url).netloc, access.to(url)
+    connection = (http.client.HTTPSConnection(host, timeout=timeout, context=context or way_in.context)
+                  if url.startswith("https") else http.client.HTTPConnection(host, timeout=timeout))
+    headers = {name: value for name, value in (way_in.headers(path) | (headers or {})).items() if value}
     try:
-        connection.request(method, path, body, headers or {})
+        connection.request(method, path, body, headers)
         response = connection.getresponse()
         text = response.read().decode()
         reply["headers"] = {name: response.headers[name] for name in HEADERS if name in response.headers}

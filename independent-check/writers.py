@@ -16,8 +16,8 @@ class Writers:
         self.numbers = itertools.count()
         self.batches = []
 
-    def new_batch(self, partition, name, rows):
-        batch = {"content": next(self.numbers), "partition": partition, "id": name}
+    def new_batch(self, partition, name, rows, **more):
+        batch = {"content": next(self.numbers), "partition": partition, "id": name, **more}
         self.record.note("batch", **batch, places=list(Counter(rows).items()))
         self.batches.append((batch, rows))
         return batch, rows
@@ -29,6 +29,7 @@ class Writers:
 
     def put(self, kind, address, media, body, timeout):
         path = f"/v1/partitions/{address['partition']}/batches/{quote(address['id'], safe='')}"
+        path += f"?marks={','.join(address['marks'])}" if "marks" in address else ""
         return self.record.call(kind, self.cluster.any_url(), "PUT", path, body, {"Content-Type": media}, timeout,
                                 **address)["status"]
 
@@ -76,6 +77,16 @@ class Writers:
         rivals = [self.new_batch(*address, self.drops.large_batch(random)) for _ in range(random.choice([1, 1, 2]))]
         self.race(rivals * (2 // len(rivals)), random)
         time.sleep(5)
+
+    def marked(self, random):
+        """Marks are named after the time, so that each is looked for before and after its first batch."""
+        partition, marks = random.randrange(2), [f"m{int(time.time()) // 4}-{index}" for index in range(6)]
+        self.send(*self.new_batch(partition, f"b{next(self.numbers)}", self.drops.small_batch(random),
+                                  marks=random.sample(marks, 2)), random, 1)
+        for wanted in (random.sample(marks, 1), random.sample(marks, 3)):
+            self.record.call("marks", self.cluster.any_url(), "GET", f"/v1/partitions/{partition}/batches?marks={','.join(wanted)}",
+                             timeout=3, partition=partition, marks=wanted)
+        time.sleep(0.5)
 
     def resolve(self, batch, random):
         """Once faults end, every batch is sent again. That ends all doubt, and tests 'the same answer for ever'."""

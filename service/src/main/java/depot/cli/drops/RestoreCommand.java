@@ -93,7 +93,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     int partition = group.partition().orElseThrow();
     if (group.version().isEmpty()) {
-      throw new IllegalArgumentException(
+      throw new IOException(
           "partition %s is unavailable; wait until the cluster is healthy".formatted(partition));
     }
     if (group.version().get() == 0) {

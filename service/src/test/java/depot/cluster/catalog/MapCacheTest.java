@@ -46,6 +46,7 @@ class MapCacheTest {
       gossips.forEach(Gossip::round);
     }
 
+    assertThat(bytesMoved / (nodes.size() * (long) rounds)).isLessThan(200);
     assertThat(bytesMoved / nodes.size()).isLessThan(1000);
     IntStream.range(0, 100).forEach(_ -> gossips.forEach(Gossip::round));
     assertThat(links).hasSizeLessThan(4 * nodes.size());

@@ -1,0 +1,121 @@
+"""What the operator's guide says will work, done once under load. They draw from a seed apart from the faults'."""
+import json
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import kill, start
+from faults import Faults
+from record import exchange
+
+DRILLS = ["nightly_failover", "rolling_restart", "catalog_majority_down", "lost_for_good"]
+PATIENCE = 60
+NIGHTLY = "every-night"
+
+
+class Drills(Faults):
+    def __init__(self, cluster, record, random, writers, planners):
+        super().__init__(cluster, record, random, lambda: planners.at_work)
+        self.writers, self.planners = writers, planners
+        self.night = self.question = None
+
+    def perform(self, names):
+        for name in names:
+            self.status = self.settle("the fault before")
+            self.record.note("fault", name=name, status=self.status)
+            getattr(self, name)()
+            self.status = self.settle(name)
+
+    def expect_saved(self, promise, when, partition):
+        """By a client that knows every node, and sends a batch again."""
+        batch = self.writers.new_batch(partition, f"drill{next(self.writers.numbers)}", self.writers.drops.small_batch(self.random))
+        began, saved = time.time(), False
+        while not saved and time.time() < began + PATIENCE:
+            saved = self.writers.send(*batch, self.random, 1, timeouts=[3])
+        self.record.expect(promise, f"a batch is saved {when}", True, saved, f"after {time.time() - began:.1f} s")
+
+    def rolling_restart(self):
+        done = threading.Event()
+
+        def write():
+            while not done.wait(0.1):
+                self.expect_saved("F4", "during a rolling restart", self.random.randrange(self.writers.partitions - 1))
+
+        writer = threading.Thread(target=write, daemon=True)
+        writer.start()
+        for node in self.nodes:
+            self.stop(node)
+            self.settle(f"the restart of {node.id}")
+        done.set()
+        writer.join()
+
+    def catalog_majority_down(self):
+        group = self.busy_group()
+        victims = self.others(*self.random.sample(self.members(group), 2))
+        kill(*victims)
+        self.expect_saved("F5", "with most of the catalog dead", group["partition"])
+        start(*victims)
+
+    def lost_for_good(self):
+        group = self.busy_group()
+        gone, restarted = self.random.sample(self.members(group), 2)
+        kill(gone)
+        self.outage([restarted], 0, 1)
+        warning = self.cluster.client("admin", "lost", gone.id)
+        self.record.expect("F6", "'lost' without --accept-risk succeeds", False, warning["code"] == 0, warning["output"])
+        accepted = self.cluster.client("admin", "lost", gone.id, "--accept-risk")
+        self.record.expect("F6", "'lost --accept-risk'", 0, accepted["code"], accepted["output"])
+        self.expect_saved("F6", "once the dead peer of a restarted replica is declared lost", group["partition"])
+        gone.start()
+        self.wait(3, 6)
+        self.administer(gone, "activate")
+
+    def schedule(self, **changes):
+        """Restarts the planners with a schedule that is due at once."""
+        options = ["--nightly-at", time.strftime("%H:%M UTC", time.gmtime()), "--nightly-question", json.dumps(self.question | changes)]
+        planners = [self.cluster.named(node["id"]) for node in self.status["nodes"] if "planner" in node["roles"]]
+        for node in planners:
+            node.options = options
+        self.outage(planners, 0, 0)
+
+    def await_night(self, reached):
+        deadline = time.time() + 2 * PATIENCE
+        while time.time() < deadline:
+            reply = self.record.call("night", self.cluster.any_url(), "GET", self.night, timeout=2)
+            if reply["status"] == 303 or reply["status"] == 200 and reached(reply["body"]):
+                return reply["body"]
+            time.sleep(0.2)
+        return {}
+
+    def nightly_failover(self):
+        """The first planner at work on it is killed. The second is paused for long enough to be replaced, and then wakes."""
+        self.question, self.night = self.planners.question(k=120, seconds=25, name=NIGHTLY), tonight()
+        self.record.note("schedule", name=NIGHTLY)
+        self.schedule()
+        if first := self.await_night(lambda request: "radius" in request).get("planner"):
+            self.outage([self.cluster.named(first)], 3, 5)
+        if second := self.await_night(lambda request: "radius" in request).get("planner"):
+            self.cluster.named(second).send(signal.SIGSTOP)
+            self.wait(6, 9)
+            self.cluster.named(second).send(signal.SIGCONT)
+        print(f"The nightly plan lost these planners: {first}, {second}", flush=True)
+        self.record.expect("N1", "the night's request", "published", self.await_night(lambda _: False).get("state"))
+
+    def tempt_a_second_night(self, empty_partition):
+        """Only the last thousand requests are remembered. After more, the planners restart with another time and question."""
+        if self.night != tonight():
+            return
+        hopeless = json.dumps({"k": 1, "seconds": 0, "only": [empty_partition]})
+        with ThreadPoolExecutor(4) as pool:
+            statuses = list(pool.map(lambda _: exchange(self.cluster.any_url(), "POST", "/v1/plans", hopeless)["status"], range(1100)))
+        self.record.note("crowd", refused=statuses.count(422))
+        self.status = self.settle("many requests")
+        self.schedule(seconds=0)
+        self.settle("another schedule")
+        time.sleep(8)
+        self.record.expect("N1", "the night's request, much later", "published", self.await_night(lambda _: False).get("state"))
+
+
+def tonight():
+    return time.strftime("/v1/requests/nightly-%Y-%m-%d", time.gmtime())
