@@ -13,6 +13,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [One structure for storage, index and net](segments.md) | Drops in Z-order under the grid's own tree |
 | [How sites are searched for](search-method.md) | A cover search, after a relaxation in volumes; a penalty search lost |
 | [From the net's radius to the true one](settling.md) | Settle now and then, and concede nothing until time runs short |
+| [Closing the gaps between three balls](easing.md) | Many sites move a little, to close the gaps between balls |
 | [Warm plans on a cluster](warm-plans.md) | Nets as they are remembered, and moves that must pay |
 | [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved by one shave |
 | [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |

@@ -2,10 +2,14 @@ package depot.plan.survey;
 
 import depot.audit.Audit;
 import depot.audit.Verdict;
-import java.nio.ByteBuffer;
+import depot.geometry.Points;
 
 /// Asks for the drops that some sites serve worst.
-public record AuditSurvey(Audit audit) implements Survey<Verdict> {
+public record AuditSurvey(Audit audit) implements VerdictSurvey {
+  @Override
+  public Points sites() {
+    return audit.sites();
+  }
 
   @Override
   public Verdict answer(Holding holding) {
@@ -19,27 +23,7 @@ public record AuditSurvey(Audit audit) implements Survey<Verdict> {
   }
 
   @Override
-  public Verdict nothing() {
-    return Verdict.NONE;
-  }
-
-  @Override
-  public Verdict combine(Verdict left, Verdict right) {
-    return left.merge(right);
-  }
-
-  @Override
   public byte[] encode() {
     return SurveyFormat.encode(audit);
-  }
-
-  @Override
-  public byte[] encodeResult(Verdict result) {
-    return ResultFormat.encode(result, audit.sites().space());
-  }
-
-  @Override
-  public Verdict decodeResult(ByteBuffer bytes) {
-    return ResultFormat.decodeVerdict(bytes, audit.sites());
   }
 }

@@ -85,7 +85,7 @@ final class SurveyFormat {
   }
 
   static byte[] encode(NearestSurvey survey) {
-    Points points = survey.points();
+    Points points = survey.sites();
     return endWith(
         header(NEAREST, points.space(), 8 + size(points)).putDouble(survey.within()), points);
   }
