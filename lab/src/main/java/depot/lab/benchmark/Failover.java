@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class Failover implements Callable<Integer> {
+  private static final int RAMP_SECONDS = 30;
   private static final double WARMING_SECONDS = 10;
 
   /// The node stays dead for at least this long, and writes due in that time are counted.
@@ -56,6 +57,7 @@ public final class Failover implements Callable<Integer> {
     try (var bench = new Bench(setting, setting.seed)) {
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
+        traffic.rampUp(RAMP_SECONDS);
         bench.planThroughClient(WARMING_SECONDS);
         long calmNanos = System.nanoTime();
         Timed calm = bench.planThroughClient(setting.seconds);

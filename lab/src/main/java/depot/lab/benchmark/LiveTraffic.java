@@ -63,6 +63,15 @@ final class LiveTraffic implements AutoCloseable {
     pace = times;
   }
 
+  /// Reaches the full pace in some seconds. Code that has never run is ten times slower, and the
+  /// backlog of a sudden start would be all that is measured.
+  void rampUp(int seconds) throws InterruptedException {
+    for (int second = 1; second <= seconds; second++) {
+      setPace(Math.pow((double) second / seconds, 2));
+      Thread.sleep(1_000);
+    }
+  }
+
   Traffic.Batch batch(Write write) {
     return traffic.batch(write.number);
   }

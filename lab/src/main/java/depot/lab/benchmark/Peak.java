@@ -35,8 +35,11 @@ public final class Peak implements Callable<Integer> {
 
   @Mixin private Setting setting = new Setting(100_000_000, 16, 96, 100_000);
 
+  @Option(names = "--ramp", description = "Seconds in which the traffic grows to its rate.")
+  private int rampSeconds = 30;
+
   @Option(names = "--quiet-spells", description = "Of ten seconds each, before the first plan.")
-  private int quietSpells = 3;
+  private int quietSpells = 2;
 
   @Option(names = "--plans")
   private int plans = 3;
@@ -52,6 +55,7 @@ public final class Peak implements Callable<Integer> {
       print("%s", setting);
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
+        traffic.rampUp(rampSeconds);
         for (int i = 0; i < quietSpells; i++) {
           rest("alone");
         }
