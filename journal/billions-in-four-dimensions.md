@@ -54,9 +54,18 @@ The verifier still halves boxes, so the two methods now differ, and its check ta
 gained in 10 s on three threads 1% on the cubes and a sheet, and lost 0.5 to 1.5% on clumps; it is now 28. The steering then spent five rounds catching up with each
 new lattice, so it now starts again with long steps.
 
+## On the machines
+
+Two plans on the real three billion ended at 0.13985 / 0.096503 = 1.449, and at 0.13874 / 0.091900 = **1.510, a miss**. The second bound is
+what the stage before the last proves, so the last had probably failed again; we have no trace of that run. Since the model, the steering had been
+quickened for the map, to a step of half the logarithm of the surplus. That is Newton's step on a surface and twice too long in four dimensions: in a
+replay the total swung between 1,970 and 2,174, and a stage that ends under 2,000 proves nothing.
+
+The step is now one over the dimension. And a stage that ends too light scales its weights up, and proves a shorter radius instead. (In 24
+searches of 0.6 to 3 s, that alone made about as many worse as better; it is kept as insurance for long stages.) Two replays on three threads then proved 0.0958 in 52 s and 0.0960 in 35 s.
+
 ## What failed, and what is left
 
 - Narrowing the relaxation's band sooner, or giving it 97% of the time: 0.1370 and 0.1375 on 270 million drops, no different.
-- When a short stage ends just too light, scaling the weights up and proving a shorter radius. Of 24 searches of 0.6 to 3 s, about as many got worse as better.
 - The worst drops lie on the cube's faces and edges, of which a net holds few. Most cells end near 0.127, so a net that kept the drops at the
   edge of the data might gain several per cent.

@@ -149,6 +149,7 @@ final class Ascent {
   /// A proof that falls short has found every overloaded ball, so the next one loses far less.
   private boolean prove(Deadline stage) {
     double radius = steering.radius();
+    tactics.makeUpWeight();
     for (int proof = 0; proof < MOST_PROOFS && programme.rows().total() > k; proof++) {
       Shaved shaved = tactics.shave(radius);
       reserve = Math.min(MOST_RESERVE * k, programme.rows().total() - shaved.rows().total());

@@ -103,7 +103,7 @@ public final class BoundSearch {
     var programme = new Programme(space, ledger.clearance(), workers);
     programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
     Tactics tactics = tactics(problem, programme, supply, radius, workers);
-    var steering = new Steering(radius, tactics.inflation(), ledger);
+    var steering = new Steering(radius, tactics.inflation(), space.axes(), ledger);
     new Ascent(k, programme, tactics, steering, ledger, workers.deadline()).run(warm);
   }
 

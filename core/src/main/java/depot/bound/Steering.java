@@ -2,29 +2,34 @@ package depot.bound;
 
 /// Steers the radius towards the one at which the total weight just suffices.
 ///
-/// Where drops fill an area or a volume, the total follows a power of the radius, and a damped
-/// Newton step is right. But it may also jump, or hardly move because most sites serve outliers. So
-/// the step is held within a *trust*, which grows while the direction stays and halves when it
-/// turns, as in Riedmiller's Rprop.
+/// Where drops fill an area or a volume, the total follows a power of the radius, and a Newton step
+/// is right. But it may also jump, or hardly move because most sites serve outliers. So the step is
+/// held within a *trust*, which grows while the direction stays and halves when it turns, as in
+/// Riedmiller's Rprop.
 final class Steering {
   private static final double MOST_TRUST = 0.05;
   private static final double FINEST_STEP = 1e-6;
-  private static final double DAMPING = 0.5;
 
   /// No step is shorter than this part of the trust.
   private static final double LEAST_STEP = 1.0 / 16;
 
   private final Ledger ledger;
+
+  /// The total weight falls with at most this power of the radius.
+  private final int axes;
+
   private double radius;
   private double trust = 0.02;
-  private double leastTrust = 0.01;
+  private double leastTrust;
 
   /// How far above the proved bound the radius may go, as a part of it.
   private double ambition = Double.POSITIVE_INFINITY;
 
   private boolean rising = true;
 
-  Steering(double radius, double inflation, Ledger ledger) {
+  Steering(double radius, double inflation, int axes, Ledger ledger) {
+    this.axes = axes;
+    this.leastTrust = 0.02 / axes;
     this.ledger = ledger;
     this.radius = allowed(radius, inflation);
   }
@@ -37,7 +42,7 @@ final class Steering {
   void steer(double ratio, double inflation) {
     trust = Math.clamp(trust * (ratio > 1 == rising ? 1.4 : 0.5), leastTrust, MOST_TRUST);
     rising = ratio > 1;
-    double newton = Math.abs(DAMPING * Math.log(ratio));
+    double newton = Math.abs(Math.log(ratio) / axes);
     double step = Math.clamp(newton, LEAST_STEP * trust, trust);
     radius = allowed(radius * Math.exp(rising ? step : -step), inflation);
   }

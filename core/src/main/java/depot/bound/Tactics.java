@@ -23,6 +23,10 @@ sealed interface Tactics permits ExactTactics, VolumeTactics {
   /// @param progress from 0 as the weights begin to settle, to 1 when they are to be proved
   Inspection inspect(double radius, double progress);
 
+  /// Called before the proofs of a stage. It may make up for missing weight, at a higher
+  /// [#inflation].
+  default void makeUpWeight() {}
+
   /// Checks every ball. To end in time it may raise the [#inflation], so that is read afterwards.
   Shaved shave(double radius);
 }

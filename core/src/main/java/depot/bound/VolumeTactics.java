@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.geometry.Vectors;
 import depot.search.Deadline;
 import depot.search.Problem;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -52,6 +53,11 @@ final class VolumeTactics implements Tactics {
   private static final int LEAST_POOL_FOR_A_ROW = 2;
   private static final double WAITING = 0.2;
 
+  /// Weights are made up by this factor at most, and only with so many rows for each site.
+  private static final double MOST_MADE_UP = 1.2;
+
+  private static final int THIN = 8;
+
   /// An inspection covers at least this many regions.
   private static final int FEWEST_REGIONS = 64;
 
@@ -72,6 +78,7 @@ final class VolumeTactics implements Tactics {
   private int laidOut;
 
   private double secondsForAProof;
+  private double lastLoss;
   private double roundSeconds;
   private double proofSeconds;
   private List<Box> regions = List.of();
@@ -167,9 +174,21 @@ final class VolumeTactics implements Tactics {
             PacedProof.finest(radius, room),
             regions.subList(0, count));
     double scale = (double) regions.size() / count;
+    lastLoss = RISK_FOR_A_LOSS * scale * found.risk();
     proofSeconds = blend(proofSeconds, scale * found.proofSeconds());
-    return new Inspection(
-        found.balls(), RISK_FOR_A_LOSS * scale * found.risk(), HURRIED * proofSeconds);
+    return new Inspection(found.balls(), lastLoss, HURRIED * proofSeconds);
+  }
+
+  /// Where weights are spread thin, a ball's load follows its volume. So all may grow a little, if
+  /// the balls that are proved shrink to match.
+  @Override
+  public void makeUpWeight() {
+    Weighted rows = programme.rows();
+    double factor = ((1 + UNSEEN_RISK) * problem.k() + lastLoss) / rows.total();
+    if (factor > 1 && factor < MOST_MADE_UP && rows.size() > THIN * problem.k()) {
+      Arrays.setAll(rows.weights(), row -> factor * rows.weights()[row]);
+      room = inflation() * Math.cbrt(factor) - 1;
+    }
   }
 
   @Override
