@@ -39,11 +39,10 @@ final class Ascent {
 
   private static final int WILD_ROUNDS = 8;
 
-  /// Growing stops with time left for so many proofs, and so does settling. Growing may run over by
-  /// a part while it waits for a surplus.
-  private static final double PROOFS_AFTER_GROWING = 1.8;
-
+  /// Settling stops with time left for so many proofs.
   private static final double PROOFS_AFTER_SETTLING = 2.6;
+
+  /// Growing may run over by a part while it waits for a surplus.
   private static final double OVERTIME = 1.15;
 
   /// A total this little above k may be no more than the programme's inaccuracy.
@@ -128,10 +127,10 @@ final class Ascent {
   }
 
   /// Reaches 1 when it is time to stop growing.
-  private static double lateness(Deadline stage, int round, Inspection found) {
+  private double lateness(Deadline stage, int round, Inspection found) {
     return Math.max(
         Math.max(stage.fraction() / GROWING, (double) round / MOST_GROWING_ROUNDS),
-        PROOFS_AFTER_GROWING * found.proofSeconds() / stage.secondsLeft());
+        tactics.proofsAfterGrowing() * found.proofSeconds() / stage.secondsLeft());
   }
 
   private void settle(Deadline span, double proofSeconds) {

@@ -85,6 +85,12 @@ final class ExactTactics implements Tactics {
     return 0.7;
   }
 
+  /// With under six rounds of settling, the shave takes more than the surplus.
+  @Override
+  public double proofsAfterGrowing() {
+    return 7.5;
+  }
+
   @Override
   public Inspection grow(double radius, double pace) {
     Deadline round = workers.deadline().fromNow(0);

@@ -10,13 +10,17 @@ final class Steering {
   private static final double MOST_TRUST = 0.05;
   private static final double FINEST_STEP = 1e-6;
 
+  /// After the first stage, a step is at most this times the logarithm of the surplus. The total
+  /// answers late, so longer ones overshoot, which pays only while a first guess is corrected.
+  private static final double CALM_GAIN = 0.3;
+
   /// No step is shorter than this part of the trust.
   private static final double LEAST_STEP = 1.0 / 16;
 
   private final Ledger ledger;
 
-  /// The total weight falls with at most this power of the radius.
-  private final int axes;
+  /// Newton's, at first: the total weight falls with the radius to the power of the axes, at most.
+  private double gain;
 
   private double radius;
   private double trust = 0.02;
@@ -28,7 +32,7 @@ final class Steering {
   private boolean rising = true;
 
   Steering(double radius, double inflation, int axes, Ledger ledger) {
-    this.axes = axes;
+    this.gain = 1.0 / axes;
     this.leastTrust = 0.02 / axes;
     this.ledger = ledger;
     this.radius = allowed(radius, inflation);
@@ -42,7 +46,7 @@ final class Steering {
   void steer(double ratio, double inflation) {
     trust = Math.clamp(trust * (ratio > 1 == rising ? 1.4 : 0.5), leastTrust, MOST_TRUST);
     rising = ratio > 1;
-    double newton = Math.abs(Math.log(ratio) / axes);
+    double newton = Math.abs(gain * Math.log(ratio));
     double step = Math.clamp(newton, LEAST_STEP * trust, trust);
     radius = allowed(radius * Math.exp(rising ? step : -step), inflation);
   }
@@ -64,6 +68,7 @@ final class Steering {
   /// After any other stage: allows finer steps, and a higher aim.
   void advance() {
     ambition *= 2;
+    gain = Math.min(gain, CALM_GAIN);
     leastTrust = Math.max(FINEST_STEP, 0.7 * leastTrust);
   }
 

@@ -17,6 +17,9 @@ sealed interface Tactics permits ExactTactics, VolumeTactics {
   /// The pace of [IterativeScaling] while the programme grows.
   double pace();
 
+  /// Growing stops with time left for at least so many proofs.
+  double proofsAfterGrowing();
+
   /// Advances the programme by one round, in which its rows may change.
   Inspection grow(double radius, double pace);
 

@@ -137,6 +137,11 @@ final class VolumeTactics implements Tactics {
   }
 
   @Override
+  public double proofsAfterGrowing() {
+    return 1.8;
+  }
+
+  @Override
   public Inspection grow(double radius, double pace) {
     Inspection found = inspect(radius, 0);
     Deadline round = workers.deadline().fromNow(0);

@@ -11,6 +11,7 @@ import depot.plan.Outcome;
 import depot.plan.Plan;
 import depot.plan.Publisher;
 import depot.plan.Question;
+import depot.plan.cut.NetMemory;
 import depot.plan.planner.Planner;
 import depot.plan.survey.Rehearsal;
 import depot.search.Deadline;
@@ -33,7 +34,13 @@ final class WarmUp implements AutoCloseable {
   static final int SITES = 300;
   private static final int USUAL_SITES = 2_000;
   private static final int THREADS = 4;
-  private static final double SEARCH_SECONDS = 1.5;
+  private static final double SEARCH_SECONDS = 1;
+
+  /// What a search does only once, such as opening and ending, is compiled by the third.
+  private static final int SEARCHES = 3;
+
+  /// With no memory to spare, a net leaves drops out, and the search must settle as a real one does.
+  private static final long HEAP_BYTES = 0;
 
   private static final int ROUNDS = 5;
 
@@ -68,7 +75,7 @@ final class WarmUp implements AutoCloseable {
       }
       var drops = new Rehearsal(topology.map().space());
       rehearse(drops, planner ? SITES : 1, 0);
-      if (planner) {
+      for (int search = 0; planner && search < SEARCHES; search++) {
         rehearse(drops, SITES, SEARCH_SECONDS);
       }
       awaitDrops();
@@ -109,7 +116,7 @@ final class WarmUp implements AutoCloseable {
       throws ArchiveUnavailableException {
     Question question = Question.of(sites, seconds).withThreads(THREADS);
     Outcome outcome =
-        new Planner(drops, Publisher.ALONE, InstantSource.system(), 0)
+        new Planner(drops, Publisher.ALONE, new NetMemory(), HEAP_BYTES, InstantSource.system(), 0)
             .answer(question, Deadline.after(seconds, System::nanoTime), null, _ -> {});
     present(outcome);
     return outcome;
