@@ -10,6 +10,10 @@ import depot.search.Deadline;
 /// whatever overload is left is *shaved* off. If more than k remains, that is a certificate.
 final class Ascent {
   private static final double STAGE_RATIO = 6;
+
+  /// A stage that grew for less than one part in so many of all the time is a scrap.
+  private static final double SCRAP = 8;
+
   private static final double SHORTEST_STAGE_SECONDS = 0.35;
 
   /// The part of a stage for growing, and of the rest for settling before the first proof.
@@ -53,6 +57,7 @@ final class Ascent {
   private final Tactics tactics;
   private final Steering steering;
   private final Ledger ledger;
+  private final Overtime overtime;
   private final Deadline deadline;
   private double pace;
   private double reserve;
@@ -63,13 +68,14 @@ final class Ascent {
       Tactics tactics,
       Steering steering,
       Ledger ledger,
-      Deadline deadline) {
+      Overtime overtime) {
     this.k = k;
     this.programme = programme;
     this.tactics = tactics;
     this.steering = steering;
     this.ledger = ledger;
-    this.deadline = deadline;
+    this.overtime = overtime;
+    this.deadline = overtime.due();
     this.pace = tactics.pace();
     this.reserve = MOST_RESERVE / 2 * k;
   }
@@ -81,7 +87,7 @@ final class Ascent {
       shortest = Math.max(shortest, tactics.resume(steering.radius()));
       pace *= WARM_PACE;
     }
-    for (int done = 0; done < MOST_STAGES && !ledger.closed(); done++) {
+    for (int done = 0; done < MOST_STAGES && !ledger.closed() && !deadline.passed(); done++) {
       Deadline stage = nextStage(shortest);
       shortest = (STAGE_RATIO - 1) * stage.secondsLeft();
       int rows = programme.rows().size();
@@ -90,8 +96,12 @@ final class Ascent {
         steering.loosen();
       }
       Inspection last = grow(stage);
+      // The scrap of time after the last stage is not worth being late for.
+      overtime.grant(stage.secondsElapsed() > deadline.secondsElapsed() / SCRAP);
       settle(stage.fromNow(stage.secondsLeft()), last.proofSeconds());
-      if (!prove(stage) && stage.fraction() < GROWING) {
+      boolean proved = prove(stage);
+      overtime.grant(false);
+      if (!proved && stage.fraction() < GROWING) {
         steering.retreat(tactics.inflation());
       } else {
         steering.advance();

@@ -87,8 +87,11 @@ public final class BoundSearch {
             pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, workers));
   }
 
-  private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers workers) {
+  private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers punctual) {
     Space space = problem.space();
+    var overtime = new Overtime(punctual.deadline());
+    // In a volume, a proof paces itself by the time that is left.
+    Workers workers = space.axes() == 2 ? punctual.until(overtime.limit()) : punctual;
     int k = problem.k();
     var supply = new Supply(space, sampler, workers, (double) FIRST_POOL * k, ledger.lowest());
     boolean warm = ledger.best().rows().size() > k + 1;
@@ -104,7 +107,7 @@ public final class BoundSearch {
     programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
     Tactics tactics = tactics(problem, programme, supply, radius, workers);
     var steering = new Steering(radius, tactics.inflation(), space.axes(), ledger);
-    new Ascent(k, programme, tactics, steering, ledger, workers.deadline()).run(warm);
+    new Ascent(k, programme, tactics, steering, ledger, overtime).run(warm);
   }
 
   private static Tactics tactics(

@@ -48,11 +48,15 @@ record Workers(int threads, Deadline deadline, SplittableRandom random) {
   <R> Optional<R> within(double seconds, Function<Workers, R> work) {
     try {
       Deadline sooner = deadline.fromNow(Math.min(seconds, deadline.secondsLeft()));
-      return Optional.of(work.apply(new Workers(threads, sooner, random)));
+      return Optional.of(work.apply(until(sooner)));
     } catch (OutOfTime _) {
       checkTime();
       return Optional.empty();
     }
+  }
+
+  Workers until(Deadline other) {
+    return new Workers(threads, other, random);
   }
 
   <T> T await(Background<T> call) {

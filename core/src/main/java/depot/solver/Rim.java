@@ -12,10 +12,6 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
   /// Drops lie thick in a gap if a known one is within this share of the rim's width of its corner.
   private static final double THICK = 0.75;
 
-  /// The drops of a gap fall short of its corner. This share of their shortfall is counted on,
-  /// although the corner will move among other drops.
-  private static final double TRUST = 0.95;
-
   /// @param sites those that could come to cover it, nearest first
   record Drop(double[] at, int[] sites) {
     boolean isBeyond(double[][] depots, double radius) {
@@ -30,8 +26,8 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
 
   /// Stands for all the drops round a [Corner], known or not, and follows it as the sites move.
   ///
-  /// @param allowance by how much the corner may lie beyond the radius, since no drop is right on
-  ///   it
+  /// @param allowance by how much the corner may lie beyond the radius: as much as the deepest
+  ///   known drop falls short of it
   record Gap(int[] sites, double allowance) {
     Corner corner(double[][] depots) {
       return Corner.of(depots[sites[0]], depots[sites[1]], depots[sites[2]]);
@@ -95,7 +91,7 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
           double depth = Math.sqrt(Arrows.squaredChord(drop.at(), depots[drop.sites()[0]]));
           gaps.merge(
               List.of(sites[0], sites[1], sites[2]),
-              new Gap(sites, TRUST * Math.max(0, corner.radius() - depth)),
+              new Gap(sites, Math.max(0, corner.radius() - depth)),
               (one, other) -> one.allowance() < other.allowance() ? one : other);
         }
       }

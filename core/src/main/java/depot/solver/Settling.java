@@ -38,7 +38,7 @@ final class Settling {
 
   /// The share of the sites that easing may leave to a cover search, and of the time that this
   /// gets.
-  private static final double JAMMED = 0.04;
+  private static final double JAMMED = 0.02;
 
   private static final double SHARE_TO_UNJAM = 0.01;
 

@@ -39,7 +39,8 @@ final class WarmUp implements AutoCloseable {
   /// What a search does only once, such as opening and ending, is compiled by the third.
   private static final int SEARCHES = 3;
 
-  /// With no memory to spare, a net leaves drops out, and the search must settle as a real one does.
+  /// With no memory to spare, a net leaves drops out, and the search must settle as a real one
+  /// does.
   private static final long HEAP_BYTES = 0;
 
   private static final int ROUNDS = 5;

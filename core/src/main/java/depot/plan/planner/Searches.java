@@ -18,6 +18,9 @@ final class Searches {
   /// A factor that only rounding keeps from 1, as when one drop is far from every candidate.
   private static final double SETTLED = 1 + 1e-6;
 
+  /// There the search for sites spends much of its time waiting for nets and audits.
+  private static final double BOUND_SHARE_ON_A_SURFACE = 5.0 / 8;
+
   private final Cut cut;
   private final Sampler nets;
   private final double goal;
@@ -54,6 +57,7 @@ final class Searches {
     Deadline deadline = effort.deadline().orWhen(() -> best.keeps(Math.max(goal, SETTLED), radius));
     SideBySide.run(
         new Effort(effort.threads(), deadline, effort.seed()),
+        best.problem().space().axes() == 2 ? BOUND_SHARE_ON_A_SURFACE : 0.5,
         this::shrinkRadius,
         this::raiseBound);
     over = true;

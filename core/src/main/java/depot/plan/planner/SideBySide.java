@@ -11,6 +11,12 @@ final class SideBySide {
   private SideBySide() {}
 
   static void run(Effort effort, Consumer<Effort> sites, Consumer<Effort> bound) {
+    run(effort, 0.5, sites, bound);
+  }
+
+  /// @param boundShare of the threads: at least a half, and under one
+  static void run(
+      Effort effort, double boundShare, Consumer<Effort> sites, Consumer<Effort> bound) {
     var failed = new AtomicBoolean();
     Deadline deadline = effort.deadline().orWhen(failed::get);
     if (effort.threads() == 1) {
@@ -18,7 +24,7 @@ final class SideBySide {
       bound.accept(new Effort(1, deadline.fromNow(deadline.secondsLeft()), effort.seed()));
       return;
     }
-    var forBound = new Effort(effort.threads() / 2, deadline, effort.seed());
+    var forBound = new Effort((int) (boundShare * effort.threads()), deadline, effort.seed());
     var forSites = new Effort(effort.threads() - forBound.threads(), deadline, effort.seed());
     CompletableFuture.allOf(
             start("bound", () -> bound.accept(forBound), failed),
