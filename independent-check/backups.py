@@ -53,9 +53,9 @@ class Backups:
             self.restore_damaged(fresh, entries)
             self.interrupt_restore(fresh)
             self.expect_refusal("a second restore without --resume", fresh, self.folder)
-            self.lose_a_node(fresh)
+            kill(fresh.nodes[0])
             for turn in ("first", "second"):
-                done = fresh.client("restore", self.folder, "--resume")
+                done = self.resume(fresh)
                 self.record.expect("K2", f"the {turn} --resume, with a node dead", 0, done["code"], done["output"])
             self.record.expect("K2", "the restored drops", [entry["found"]["digest"] for entry in entries],
                                [digest(read_drops(fresh.nodes[1].url, entry["partition"])[1]) for entry in entries])
@@ -63,13 +63,12 @@ class Backups:
             kill(*fresh.nodes)
         shutil.rmtree(fresh.dir)
 
-    def lose_a_node(self, fresh):
-        """`restore` refuses to begin while a partition has no leader."""
-        kill(fresh.nodes[0])
-        for _ in range(120):
-            time.sleep(0.5)
-            if (status := fresh.status()) and all("version" in group for group in status["partitions"]):
-                return
+    def resume(self, fresh):
+        """It may refuse to begin while a partition has no leader, but must then exit with 1."""
+        deadline = time.time() + 60
+        while (done := fresh.client("restore", self.folder, "--resume"))["code"] == 1 and time.time() < deadline:
+            time.sleep(1)
+        return done
 
     def restore_damaged(self, fresh, entries):
         """The last file loses a row. Nothing may be sent, not even the files before it."""

@@ -1,6 +1,5 @@
 """What the operator's guide says will work, done once under load. They draw from a seed apart from the faults'."""
 import json
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -78,29 +77,28 @@ class Drills(Faults):
         for node in planners:
             node.options = options
         self.outage(planners, 0, 0)
+        return planners
 
-    def await_night(self, reached):
+    def await_night(self, statuses):
         deadline = time.time() + 2 * PATIENCE
         while time.time() < deadline:
-            reply = self.record.call("night", self.cluster.any_url(), "GET", self.night, timeout=2)
-            if reply["status"] == 303 or reply["status"] == 200 and reached(reply["body"]):
-                return reply["body"]
+            if (status := self.record.call("night", self.cluster.any_url(), "GET", self.night, timeout=2)["status"]) in statuses:
+                return status
             time.sleep(0.2)
-        return {}
 
     def nightly_failover(self):
-        """The first planner at work on it is killed. The second is paused for long enough to be replaced, and then wakes."""
-        self.question, self.night = self.planners.question(k=120, seconds=25, name=NIGHTLY), tonight()
+        """A client cannot tell which planner has it. So each in turn is paused for long enough to be replaced, and then killed."""
+        self.question, self.night = self.planners.question(k=120, seconds=40, name=NIGHTLY), tonight()
         self.record.note("schedule", name=NIGHTLY)
-        self.schedule()
-        if first := self.await_night(lambda request: "radius" in request).get("planner"):
-            self.outage([self.cluster.named(first)], 3, 5)
-        if second := self.await_night(lambda request: "radius" in request).get("planner"):
-            self.cluster.named(second).send(signal.SIGSTOP)
-            self.wait(6, 9)
-            self.cluster.named(second).send(signal.SIGCONT)
-        print(f"The nightly plan lost these planners: {first}, {second}", flush=True)
-        self.record.expect("N1", "the night's request", "published", self.await_night(lambda _: False).get("state"))
+        planners = self.schedule()
+        self.await_night([303, 404])
+        self.wait(5, 6)
+        for node in planners:
+            self.pause(node, 4, 6)
+        print(f"The nightly plan was {'still' if self.await_night([303, 404]) == 404 else 'NOT'} at work after the pauses", flush=True)
+        for node in planners:
+            self.outage([node], 2, 4)
+        self.record.expect("N1", "the night's request", 303, self.await_night([303]))
 
     def tempt_a_second_night(self, empty_partition):
         """Only the last thousand requests are remembered. After more, the planners restart with another time and question."""
@@ -114,7 +112,7 @@ class Drills(Faults):
         self.schedule(seconds=0)
         self.settle("another schedule")
         time.sleep(8)
-        self.record.expect("N1", "the night's request, much later", "published", self.await_night(lambda _: False).get("state"))
+        self.record.expect("N1", "the night's request, much later", 303, self.await_night([303]))
 
 
 def tonight():

@@ -114,7 +114,8 @@ class SlyForger(Forger):
         yield "K1", "a backup without a partition", self.added(backup, partitions=rest)
         yield "K1", "a failed backup that looks finished", self.added(backup, code=1)
         yield "K1", "a backup that lacks an acknowledged batch", self.added(
-            self.put, partition=0, body={"partition": 0, "version": 10 ** 9, "drops": 1}, end=backup["start"] - 0.001)
+            self.put, partition=0, body={"partition": 0, "version": first["version"] + 1, "drops": 1},
+            end=backup["start"] - 0.001)
 
     def of_ingest(self, _):
         """The cluster has one version more than we sent files."""
