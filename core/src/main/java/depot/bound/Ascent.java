@@ -62,6 +62,10 @@ final class Ascent {
   private double pace;
   private double reserve;
 
+  /// Whether the latest stage had all its rounds. If time cut it short, a failed proof says nothing
+  /// about the radius.
+  private boolean grewFully;
+
   Ascent(
       int k,
       Programme programme,
@@ -101,7 +105,7 @@ final class Ascent {
       settle(stage.fromNow(stage.secondsLeft()), last.proofSeconds());
       boolean proved = prove(stage);
       overtime.grant(false);
-      if (!proved && stage.fraction() < GROWING) {
+      if (!proved && grewFully && stage.fraction() < GROWING) {
         steering.retreat(tactics.inflation());
       } else {
         steering.advance();
@@ -128,6 +132,7 @@ final class Ascent {
           Math.min(before + found.risk() / 2, programme.rows().total())
               / (k + NOISE + reserve + Math.min(risk, WILD * k));
       if (round >= 3 && lateness(stage, round, found) > (ratio > 1 ? 1 : OVERTIME)) {
+        grewFully = round >= MOST_GROWING_ROUNDS;
         return found;
       }
       if (found.risk() < WILD * k || round > WILD_ROUNDS) {
