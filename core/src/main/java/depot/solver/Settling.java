@@ -16,6 +16,7 @@ final class Settling {
   /// Audits also fetch the drops this near the rim, which the next move would uncover.
   private static final double NEAR_THE_RIM = 0.995;
 
+  /// An easing moves every site, and needs to know every gap that this could open.
   private static final double NEAR_FOR_EASING = 0.97;
 
   /// With time for fewer audits than this, a cover search alone no longer insists on the radius.
@@ -25,9 +26,11 @@ final class Settling {
   /// a share of all the time.
   private static final int AUDITS_TO_COVER = 40;
 
-  private static final int LEAST_ROUNDS = 10;
   private static final int ROUNDS_TO_EASE = 9;
   private static final double SHARE_TO_EASE = 0.2;
+
+  /// With easing, a settling costs about so many audits, counting the way back down.
+  private static final int LEAST_ROUNDS = 10;
 
   /// Each round of the last settling tries to win back this share of what has been conceded, until
   /// only so many rounds are left. In the very last, easing leaves no site strained.
@@ -105,6 +108,7 @@ final class Settling {
     return venture.audit(fit.sites(), beyond).map(Auditor.Findings::radius).orElse(fit.radius());
   }
 
+  /// @param strict whether to concede whatever it takes to leave no site strained
   private Fit ease(Fit wanted, CoverSearch search, boolean strict) {
     double from = deadline.secondsElapsed();
     int tolerated = strict ? 0 : (int) Math.ceil(JAMMED * wanted.sites().length);

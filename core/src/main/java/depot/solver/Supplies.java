@@ -32,6 +32,7 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
   /// costs depends on the links and on how partitions overlap, and only fetching one tells.
   private static final int MOST_GROWTH = 8;
 
+  /// Nor is a net worth indexing unless it has so many times the cells.
   private static final double LEAST_GROWTH = 2.5;
 
   /// A net of more than this dimension gets only a share of the cells.

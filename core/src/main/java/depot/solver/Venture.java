@@ -12,8 +12,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /// What one independent search works with: its threads, its random numbers, and the drops that it
-/// knows of. Those are a coarse net at first, then the fine one that is on its way, and with either
-/// all that its audits have found.
+/// knows of. Those are a coarse net at first, then each finer one that arrives, and with any of
+/// them all that its audits have found.
 final class Venture {
   private static final int AUDITS_AFTER_REFINING = 5;
 
