@@ -35,14 +35,14 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Placement and repair without heartbeats](placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
 | [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |
 | [Hints after batches are lost](lost-batches.md) | A digest of its batches beside each version |
-| [Old versions must not hold compaction back](versions-under-compaction.md) | Merges ignore pins, and one file serves many |
+| [Old versions must not hold compaction back](versions-under-compaction.md) | Merges all but ignore pins, and one file serves many |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
 | [TLS, and what it costs](tls.md) | The JDK alone, a handshake with oneself, and files that are followed |
 | [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, for the sake of the question going down |
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
 | [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
-| [The wait for the first plan](first-plan.md) | One pin, and code that is compiled beforehand |
+| [The wait for the first plan](first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Sharing a planner](sharing-a-planner.md) | Seats with a fixed share of the heap |
 | [A nightly plan that runs once](nightly-schedule.md) | Every planner asks, under one id |
 | [The map is one document](map-page.md) | Vendored libraries, and no Node in the build |

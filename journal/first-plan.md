@@ -31,14 +31,39 @@ a backfill has run that path a few hundred times.
 
 The results are in [performance.md](../docs/performance.md). The changes were not timed one by one on a quiet machine.
 
+**On a billion drops** nothing broke, and the wait was still that of fixed costs. We traced each trip of a cluster's very first plan, on 100 million drops and the quiet machine.
+Its tally took 170 to 320 ms, its second 70 to 170, and its third 50 to 70, while every node's optimising compiler worked throughout.
+
+- *A drill.* The rehearsal had run that very code, so we had thought it compiled. But its drops were made up and on the heap, and the code was evidently being compiled again for real ones.
+  Each node now puts nets, tallies and audits to its own replicas, in five rounds a second apart, without pinning anything (`Drill`). First tallies then took 48 to 90 ms in six runs.
+  Forbidding the compiler's speculation altogether (`PerMethodTrapLimit=0`) gained nothing beyond that, and cost it a quarter more time.
+- *The scale is remembered.* Finding the net's level took a probe, and then overshot: 1.3 MB in two trips, 112 to 144 ms. A net that the drops have outgrown, or the dry run's, now names the level: 0.7 MB in one trip, 57 to 72 ms.
+  The dry run's net itself is not kept: using it would still take a trip, to check its ancestry.
+- *A branch hears only of its own partitions.* The versions of an earlier cut went whole to every node, which grows with the square of the cluster, and was most of the 48 KB of summaries that a plan moved after one more day. That is now 10 KB.
+- *Merges give way* nine tenths of the time, not four fifths. That was not timed by itself.
+
+In half of the first traced runs the dry run had left no trace, and we did not find out why; it now logs its outcome. Later a change elsewhere broke the rehearsal on every node, and only a line in a log said so. Its test now uses the real number of sites.
+
+**The first plan's radius** is that of its unluckiest site. Farthest-first with recentring usually gave 47 to 49 km, but once, on 40 million drops, 52.8, which is worse than DuckDB and also fails 2.1, so that the plan pays for a repair.
+Factors on 30 million courier drops, four seeds:
+
+| Cells | Recentred | A tenth of the sites held back | Centred on the cells' middles | Both |
+|---|---|---|---|---|
+| 40,000 | 2.12 to 2.21 | 2.03 to 2.11 | 2.09 to 2.17 | 1.98 to 2.04 |
+| 74,000 | 1.98 to 2.06 | 1.95 to 2.01 | 2.00 to 2.04 | **1.93 to 2.01** |
+
+Holding back a fifth or more was worse than a tenth. We shipped both with the smaller net (`62eb841`), for its speed, but on 100 million drops it gave 2.01 to 2.09, too near the limit. With the larger one the cost is about 40 ms,
+so only a plan with no search pays it. In three and four dimensions neither keeps 2.1, and a repair follows.
+
 **Tried, and dropped.**
 - *Drafting during the pin* (`aa4a088`, `43adca1`). One replica of each partition says its version without the log; the net, the first sites and their tally are made
   on that while the real pin runs. With 6 nodes and 24 partitions on 8 quiet cores, alternately, pin and solve took 127, 124, 91 and 98 ms with it, and 123, 99, 109 and 99 ms without.
   Both steps want the processor, so on one machine they only get in each other's way. It may pay on separate machines.
 - *Compiling sooner on data nodes* (C1 at 100 calls rather than 2,000). On overloaded cores a pin fell from 135-215 ms to 81-128 ms, for 28 MiB more a node. On the quiet machine
-  one-second plans showed no clear gain, so only planners lost the high threshold.
+  one-second plans showed no clear gain, so only planners lost the high threshold. In two later runs it took 10 to 20 ms off a pin.
 - *A roomier heap for planners.* It halved the number of pauses, but the collector's time only fell from 0.96 s to 0.57-0.68 s, in runs that took 28 to 31 s of processor.
-- *Pins without the log* were not tried: Ratis would let a deposed leader answer them.
+- *Pins without the log* were not tried: Ratis would let a deposed leader answer them. Asking a majority of each group for its term would be sound, but the entry is also what
+  keeps a version readable on every replica, and after a restart.
 
 **The time to leave.** A search stops early by its first pin, up to 0.1 s, its first tally, and the time to publish the certificate. Reserving a
 second pin's time for publishing made ten-second plans 0.2 to 0.4 s early, and took a fifth of a one-second plan's search. Without it a one-second plan

@@ -40,7 +40,23 @@ The log carries seven-decimal coordinates as 32-bit integers, which halves it.
 
 **The whole path.** 16 nodes, 96 partitions and the generator, on 16 cores shared with other work (load average 66 to 102): 150 million drops at
 **4.7 million a second**, cold start included. The nodes spent 360 s of processor, or 2.4 µs a drop over three replicas; 77 s of that was the JIT compiler, about 105 s the groups' own threads, which apply,
-56 s merging and 29 s collecting garbage. That suggests 8 million on 32 free cores, but we have not measured it.
+56 s merging and 29 s collecting garbage. That suggested 8 million on 32 free cores; it was 5.3 to 7.5.
+
+**Reaching 8 million.** In a profile of a billion's backfill, merges took 40% of the nodes' time, first sorts 15%, the compiler 12% and the collector 8%. Writing a leaf turned each coordinate into its
+decimal twice, and ran small loops over the axes. `LeafPacker` does it once, for the same bytes: a sort and write fell from 86-89 ns a drop to 70-71, and a merge from 122-123 to 105-107 (the best of 25 rounds, twice).
+The rest was the JVM. Single runs on the quiet machine, 100 million drops, in this order; the machine itself varies by a tenth:
+
+| Data nodes | Seconds | Of processor, in the optimising compiler | In the collector |
+|---|---|---|---|
+| As they were | 15.5 | 40 | 34 |
+| Compiling sooner | 13.4 | 38 | 20 |
+| No speculation | 14.3 | 49 | 20 |
+| A young generation that may grow from 12 MiB to 64 | 12.1 | 39 | 12 |
+| All three | 12.2 | 47 | 13 |
+| Sooner, growing, one more compiler thread, and smaller units of compilation | 11.0 | 24 | 12 |
+
+We took the growth, up to 48 MiB, and the smaller units. A node with 18 replicas then holds about 400 MiB after a backfill rather than 360, and had not given it back 45 s later. Compiling sooner would cost
+every idle node memory. A backfill now runs at 7.4 to 9.6 million drops a second on 100 million, and 9.0 to 11.3 on a billion. Finding the level that parts two places is still a tenth of it; unrolling that changed little.
 
 **Small batches** (`lab/run traffic`, 6 nodes, 24 partitions) cost the nodes about 1.3 ms each, spread thinly over hand-offs between threads; the store's share
 is 20 µs. Running the JDK client's callbacks on its own selector thread took the client from 0.56 to 0.32 ms a batch. Sparing the leader two hand-offs made no

@@ -34,8 +34,8 @@ asks for a collection whenever the garbage passes 80 MiB or the live size.
 | **12 MiB young generation** | 242 to 277 | 1.8 to 2.9 s | 270 ms |
 | 48 MiB | 243 to 287 | 0.6 to 0.8 s | 91 ms |
 
-The larger young generation is clearly faster, and never given back: it would add 36 MiB to an idle node. Where memory is
-plentiful, `DEPOT_JAVA_OPTIONS='-Xms60m -Xmn48m'` takes it. Half a minute after that load a node was still at 168 to 187 MiB
+The larger young generation is clearly faster, and never given back: it would add 36 MiB to an idle node. So it now starts at 12 MiB
+and [grows with the heap](ingestion-cost.md). Half a minute after that load a node was still at 168 to 187 MiB
 private, so the idle figure holds for a fresh node and not for one that has just worked.
 
 **Planners** use G1 and half the machine's memory, up to 16 GiB. With G1's own choice of 32 MiB regions one idled at 378 to 422 MiB; with

@@ -27,6 +27,10 @@ partition's share of 100,000 drops a second (`lab/run store --batch 25 --pin-eve
 more than 19 segments, a pin with its read took 0.9 ms, and old versions held 72 MB beside 48 MB of live runs (119 MB after
 the last merge).
 
+**One exception.** A plan straight after a backfill pins a version that the last great merge then crosses, by a few small batches, and every drop is on disk twice for 15 minutes. On a billion drops
+that had been pinned halfway, we saw 10 bytes a drop as the backfill ended, and still 8 some minutes later. So a merge leaves out its newest runs if they are at most an eighth of it and a pin comes before them. Readers pay a run or two.
+Two later backfills of a billion, each with three plans after it, came to 5.5 and 5.7.
+
 **What is kept.** The 256 pins used most lately; a read renews its pin. By arithmetic they reach back about three minutes on the
 hottest partition at that peak rate, and weeks on an average one at 40 million drops a day. A pin unused for 15 minutes also goes, but only
 while old versions take more than 4 MiB and an eighth of the partition. Pins are entries of the log and part of a checkpoint,
