@@ -50,9 +50,14 @@ On courier with the same delay, 36.45 and 36.49 km became 36.02 to 36.35.
 - *Margins.* If cells in solid country must be covered with room to spare, the net should flatter all places alike. Means of three on dense: 37.39 and 37.52 km for two sizes
   of margin, against 37.42 with none.
 - *Audits in the background during the descent*, once a second: 37.36 against 37.25. What they find is stale by the next step, and slows every move.
-- *Less time for the bound's weights to settle.* It gained nothing when the proof held, and in 7 runs of 15 the last proof failed, which costs 3 to 13%.
+- *Counting on only 70% of a gap's shortfall*, the distance by which its deepest drop falls short of the corner. Means of six against 95%: 36.07 and 36.00 km on courier,
+  37.36 and 37.28 on dense. All of it is counted on now.
+- *More sweeps for each easing, a longer leash, more or fewer rounds at the end, a faster fading of weights:* nothing that we could tell from noise. Longer rounds are a risk, since
+  a squeezed layout has no good true radius until the last rounds; two such runs of three ended 0.4 and 0.6 km high. So the last settling keeps a round to spare.
 
 **Wrong guesses.** We blamed the towns' rims, which a net erodes, and designed three kinds of summary for them before we counted. And we took courier-mixed for a
 problem of merging nets alone; its audits are also ten times slower, since every run of every partition borders on every site.
+
+**On real machines** (8 planner threads, ten seconds): the first version left about 8 billion drops at 37.46 to 37.57 km, and a later one left 3 billion of courier-mixed at 37.18 km, a factor of 1.122.
 
 **Not done.** Easing works only on a surface and for sites anywhere. Sites at drops still settle by the cover search.

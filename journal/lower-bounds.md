@@ -43,7 +43,7 @@ On 30 million courier drops in 10 s, k = 20,000 goes from 6.62 km to 8.69, and k
 
 ## The method
 
-A greedy sweep packing opens. Then come stages, each four times as long as the last. In each, the programme *grows* (rows and
+A greedy sweep packing opens. Then come stages, each six times as long as the last. In each, the programme *grows* (rows and
 balls come and go, and the radius is steered), *settles* (radius and rows fixed, ever smaller steps), and is *shaved*.
 
 **The shave is the whole proof.** On a surface, each row in turn gives up the excess of the heaviest ball on whose rim it lies.
@@ -98,9 +98,27 @@ steering, and differ in `Tactics`.
 - Feeding the proof's own findings back took those clumps from 0.0346 to 0.0355; the shave's loss fell from 268 to 50, 19 and 10.
 - Pricing new rows gained nothing in a volume (0.0335 either way).
 
+## The last proof
+
+A stage that fails its proof adds nothing, so the worst of five runs depends on how safely it ends. On courier with 60 times the scattered drops, four threads, 8 to 9 s, three runs each on a busy machine:
+
+| | km |
+|---|---|
+| Growing for 62% of a stage (shipped) | 33.08 to 33.27 over five series |
+| For 70 to 80%, with fewer or quicker rounds of settling | No better when the proof held; in half of the runs it failed, leaving 28.9 to 32.1 |
+| A pool of 5, 16 or 60 cells for each row | 33.02, 33.12, 33.11 |
+| Less turnover, more sweeping, more steps, fewer rounds | Within 0.08 of the shipped settings |
+
+With three or four rounds of settling the shave took 9 to 16 of the weight, and with ten it took 1. So growing now stops in time for about six, and a proof that is under way may end 6% late (`Overtime`).
+Steering twice as hard gains 0.1 km in a one-second plan, but oscillates in a long stage, so only the first stage does.
+
+**A bug that this made.** When a first stage was cut short and failed, the search took that for an aim too high, and halved it: ten seconds then proved 29.7 to 30.2 km. It now retreats only after a stage that had all its rounds.
+
+**What failed in one second.** Fewer rows (12 or 8 for a site against 20) proved 29.8 and 29.5 km against 30.3 on starved cores. Starting from evenly spread rows saved no time. The first six rounds are wild either way.
+
 ## What is still weak
 
 - A cold JVM spends most of a second compiling. Without a rehearsal, a first one-second search proves only the packing.
-- A stage that fails its proof adds nothing, and the bound stays at the stage before, 1.5% lower on courier at 10 s.
+- A stage that fails its proof adds nothing, and the bound stays at the stage before, 3 to 4% lower on courier at 10 s.
 - In a volume, the first second or two rarely beat the packing, and a warm start inherits the radius but not the weights.
 - A thin sheet in four dimensions is checked as if it filled its boxes, and gains only 5% over the packing in 5 s.

@@ -4,6 +4,8 @@
 Covering what an audit finds moves sites, which uncovers other drops that nobody knew of. Our first run audited after
 every step until the audit was clean: five to seven rounds a step, most of the time, and 36.26 km after ten seconds.
 
+On a surface most of this is now done by an [easing](easing.md). What follows still holds for volumes and for sites at drops.
+
 Figures are single runs on courier, 100 million drops, k = 2,000, ten seconds, on 8 cores of a busy machine.
 
 | Policy | km |

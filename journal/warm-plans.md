@@ -60,3 +60,20 @@ that gains about 0.8% over the best mending, as it did in two runs of four; in t
 A layout that `Thrift` withholds does not count towards a factor that the question asks for.
 Brief plans never refresh a net: it ages until a longer plan comes, or is forgotten at 25% growth. With no net remembered, as after a change
 of planner, one second is still too short for the fine one; we did not measure that case again.
+
+## With easing
+
+[Easing](easing.md) moves sites by at most 4% of the radius a round, which counts as no move. So a warm start now covers the stray drops 0.3% above the earlier radius, and squeezes from there.
+Careful work may move 8% of the sites however long the plan, and gets 30% of a long one's time; the rest goes to a free search, whose moves now cost 2% for all the sites.
+
+One warm second in one process, with 15 ms added to each audit, on a busy machine. Each cell is six days after three fresh plans, as the change in radius:
+
+| | Change | Sites moved |
+|---|---|---|
+| As shipped, in two series | −0.03 to +0.07%; −0.03 to +0.32% | 0 to 16 |
+| Covering the strays at the earlier radius itself | +0.08 to +0.28% | 23 to 112 |
+| Easing straight to the earlier radius, which saves an audit | +0.01 to +0.65% | 1 to 99 |
+| Leaving shallow strain to the next round, not to the cover search | +0.00 to +0.23% | 0 to 4 |
+
+A fresh plan leaves no slack, so every quicker way down stirs up more than it wins. With no net remembered, one run of an earlier version ended 0.22% high, with 8 sites moved; before easing that case was 3.5% high.
+[reach.md](reach.md) has the runs on a cluster.
