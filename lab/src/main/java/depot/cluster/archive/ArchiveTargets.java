@@ -77,6 +77,8 @@ public final class ArchiveTargets {
             new Command.Publish(header("b", "nightly"), new long[] {2, 1}, holders, 1, 100),
             new Command.Move(1, holders, List.of("n2")),
             new Command.Trace("a", "note"),
+            new Command.Close("c", "note"),
+            new Command.Reopen("b"),
             new Command.Latest("nightly"),
             new Command.Earlier("2", null),
             new Command.Before(9, null, 1),

@@ -76,6 +76,17 @@ public final class Archive {
     return chain.submit(new Command.Trace(request, note), PATIENCE);
   }
 
+  /// Ends a request with a last note, so that no plan is published for it afterwards. Finds the
+  /// plan or the last note that came first, if any did.
+  public Findings close(String request, String note) throws ArchiveUnavailableException {
+    return chain.submit(new Command.Close(request, note), PATIENCE);
+  }
+
+  /// Undoes [#close], for a request that is asked again.
+  public void reopen(String request) throws ArchiveUnavailableException {
+    chain.submit(new Command.Reopen(request), PATIENCE);
+  }
+
   /// A plan whose certificate has its bound but not its rows.
   public Plan readWithoutRows(Listing listing) throws ArchiveUnavailableException {
     return front(listing).plan().withId(listing.id());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// the catalog's log as JSON, so their names are part of a format.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
 sealed interface Command {
-  /// Appends a plan, unless it is stale or its request has been answered; finds the answer.
+  /// Appends a plan, unless it is stale or its request is answered or closed; finds the answer.
   ///
   /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#LONGEST_LAG]
@@ -48,8 +48,25 @@ sealed interface Command {
   }
 
   /// Finds the plan that answered a request, and the note on it, after replacing that if given one.
+  /// A new note reopens the request.
   record Trace(String request, @Nullable String note) implements Command {
     public Trace {
+      Objects.requireNonNull(request, "request");
+    }
+  }
+
+  /// Replaces a request's note with its last, and takes no plan for it from now on; unless it is
+  /// closed already. Finds what [Trace] does.
+  record Close(String request, String note) implements Command {
+    public Close {
+      Objects.requireNonNull(request, "request");
+      Objects.requireNonNull(note, "note");
+    }
+  }
+
+  /// Takes a plan for a request again.
+  record Reopen(String request) implements Command {
+    public Reopen {
       Objects.requireNonNull(request, "request");
     }
   }

@@ -10,7 +10,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ public final class PlanChain implements Ledger {
       Collection<Listing> listings,
       long[] floors,
       Map<String, String> notes,
+      @Nullable Collection<String> closed,
       List<Turns.Place> turns) {
     Saved {
       listings = List.copyOf(listings);
@@ -51,6 +54,10 @@ public final class PlanChain implements Ledger {
   private long[] floors = {};
 
   private SequencedMap<String, String> notes = new LinkedHashMap<>();
+
+  /// The noted requests whose clients may have been told that there will be no plan.
+  private SortedSet<String> closed = new TreeSet<>();
+
   private Turns turns = new Turns(List.of());
 
   @Override
@@ -72,6 +79,11 @@ public final class PlanChain implements Ledger {
           found(listings.values().stream().filter(listing -> listing.holders().contains(node)));
       case Command.Move move -> found(move(move).stream());
       case Command.Trace trace -> trace(trace);
+      case Command.Close close -> close(close);
+      case Command.Reopen(String request) -> {
+        closed.remove(request);
+        yield found(Stream.empty());
+      }
       case Command.Attend attend -> new Findings(newestId(), List.of(), turns.attend(attend), null);
       case Command.Leave(String ticket) -> {
         turns.leave(ticket);
@@ -84,6 +96,7 @@ public final class PlanChain implements Ledger {
     Header header = publish.header();
     Optional<Listing> answer = answerTo(header.request());
     if (answer.isPresent()
+        || closed.contains(header.request())
         || goesBack(publish.versions())
         || newestId() - publish.newestSeen() >= LONGEST_LAG) {
       return answer;
@@ -143,12 +156,20 @@ public final class PlanChain implements Ledger {
   private Findings trace(Command.Trace trace) {
     if (trace.note() != null) {
       notes.putLast(trace.request(), trace.note());
+      closed.remove(trace.request());
       if (notes.size() > MOST_NOTES) {
-        notes.pollFirstEntry();
+        closed.remove(notes.pollFirstEntry().getKey());
       }
     }
     List<Listing> answer = answerTo(trace.request()).stream().toList();
     return new Findings(newestId(), answer, List.of(), notes.get(trace.request()));
+  }
+
+  private Findings close(Command.Close close) {
+    String note = closed.contains(close.request()) ? null : close.note();
+    Findings findings = trace(new Command.Trace(close.request(), note));
+    closed.add(close.request());
+    return findings;
   }
 
   private Optional<Listing> answerTo(String request) {
@@ -185,7 +206,8 @@ public final class PlanChain implements Ledger {
   @Override
   public byte[] save() {
     return JsonMapper.shared()
-        .writeValueAsBytes(new Saved(FORMAT, listings.values(), floors, notes, turns.places()));
+        .writeValueAsBytes(
+            new Saved(FORMAT, listings.values(), floors, notes, closed, turns.places()));
   }
 
   @Override
@@ -199,6 +221,7 @@ public final class PlanChain implements Ledger {
     saved.listings().forEach(this::put);
     floors = saved.floors();
     notes = new LinkedHashMap<>(saved.notes());
+    closed = new TreeSet<>(Objects.requireNonNullElse(saved.closed(), List.of()));
     turns = new Turns(saved.turns());
   }
 

@@ -24,6 +24,9 @@ import tools.jackson.databind.json.JsonMapper;
 /// A request that a client leaves to run is noted in the catalog. Any node that is asked about it
 /// then follows it too, so it outlives both its planner and the node that took it. A large question
 /// is not in the note (see [Asked]), so it outlives either of them but not both.
+///
+/// Its followers may have given it to different planners, of which one refuses and one goes on. So
+/// a refusal is told only once the catalog has closed the request to plans.
 public final class Requests {
   /// A million packed candidates in four dimensions fit, and the wire's limit is a third more.
   public static final int LARGEST_QUESTION_BYTES = 46 << 20;
@@ -74,6 +77,7 @@ public final class Requests {
     if (!room.tryAcquire(shareOf(follower))) {
       return FULL;
     }
+    Thread.startVirtualThread(() -> reopen(request));
     try {
       return follower.follow(new Bulletin(follower.place()));
     } finally {
@@ -91,7 +95,7 @@ public final class Requests {
       return state;
     }
     var note = new Note(follower.question().inBrief(), askedAtMillis, state);
-    write(request, note);
+    archive.trace(request, JsonMapper.shared().writeValueAsString(note));
     return follow(follower, note).read();
   }
 
@@ -116,11 +120,23 @@ public final class Requests {
   /// Stops work on a started request; a plan that is already being published may still appear.
   /// Returns whether the request is known.
   public boolean withdraw(String request) throws ArchiveUnavailableException {
-    String note = archive.trace(request, null).note();
-    if (note != null) {
-      follower(request, JsonMapper.shared().readValue(note, Note.class)).withdraw();
+    String text = archive.trace(request, null).note();
+    if (text != null) {
+      Note note = JsonMapper.shared().readValue(text, Note.class);
+      close(request, note, new RequestState.Withdrawn());
+      follower(request, note).withdraw();
     }
-    return note != null;
+    return text != null;
+  }
+
+  /// The same request may have been started and refused before. That is rare, so its plan does not
+  /// wait for this: at worst it is refused again.
+  private void reopen(String request) {
+    try {
+      archive.reopen(request);
+    } catch (ArchiveUnavailableException e) {
+      log.debug("Request {} is not reopened: {}", request, e.toString());
+    }
   }
 
   private Bulletin follow(Follower follower, Note note) {
@@ -140,10 +156,8 @@ public final class Requests {
   private void followToTheEnd(Follower follower, Note note, Bulletin bulletin) {
     try {
       RequestState end = follower.follow(bulletin);
-      bulletin.post(end);
-      if (!(end instanceof RequestState.Published)) {
-        write(follower.request(), new Note(note.question(), note.askedAtMillis(), end));
-      }
+      bulletin.post(
+          end instanceof RequestState.Published ? end : close(follower.request(), note, end));
     } catch (InterruptedException | ArchiveUnavailableException e) {
       log.info("The end of request {} is not noted: {}", follower.request(), e.toString());
     } finally {
@@ -156,8 +170,15 @@ public final class Requests {
     return Math.max(LEAST_SHARE, follower.question().bulk());
   }
 
-  private void write(String request, Note note) throws ArchiveUnavailableException {
-    archive.trace(request, JsonMapper.shared().writeValueAsString(note));
+  /// Returns the request's true end: this refusal, an earlier one, or a plan.
+  private RequestState close(String request, Note note, RequestState refusal)
+      throws ArchiveUnavailableException {
+    JsonMapper json = JsonMapper.shared();
+    var last = new Note(note.question(), note.askedAtMillis(), refusal);
+    Findings found = archive.close(request, json.writeValueAsString(last));
+    return found.first().isPresent()
+        ? new RequestState.Published(found.first().get())
+        : json.readValue(found.note(), Note.class).state();
   }
 
   private Follower follower(String request, Note note) {

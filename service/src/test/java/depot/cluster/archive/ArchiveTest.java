@@ -86,6 +86,22 @@ class ArchiveTest {
   }
 
   @Test
+  void aClosedRequestGetsNoPlanUntilItIsAskedAgain() throws IOException {
+    Archive archive = archives.get(4);
+    archive.close("a", "refused");
+    assertThat(archive.close("a", "refused otherwise").note()).isEqualTo("refused");
+    assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
+
+    archive.reopen("a");
+    assertThat(publish(0, "a", at(null, 1, 1))).isPresent();
+    assertThat(archive.close("a", "too late").first()).isPresent();
+
+    archive.close("b", "refused");
+    archive.trace("b", "started again");
+    assertThat(publish(0, "b", at(null, 1, 1))).isPresent();
+  }
+
+  @Test
   void aPlanIsListedOnlyOnceItIsOnTwoMachines() throws IOException {
     network.dead.addAll(List.of("n1", "n2", "n3", "n4"));
     assertThat(publish(at(null, 1, 1))).isEmpty();

@@ -28,7 +28,7 @@ public final class SamplePlans {
     return new Listing(id, Header.of("request", plan, Body.of(plan)), List.of("n0"), false);
   }
 
-  static Plan at(@Nullable String name, long... versions) {
+  public static Plan at(@Nullable String name, long... versions) {
     List<Coverage.Entry> covered =
         IntStream.range(0, versions.length)
             .filter(partition -> versions[partition] != MISSING)

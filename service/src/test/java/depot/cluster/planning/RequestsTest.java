@@ -13,6 +13,7 @@ import depot.cluster.tree.Suspects;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Progress;
+import depot.plan.Publisher;
 import depot.plan.Question;
 import depot.search.Deadline;
 import depot.search.Siting;
@@ -41,6 +42,7 @@ class RequestsTest {
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 1);
+  private final List<Archive> archives = new ArrayList<>();
   private final List<Desk> desks = new ArrayList<>();
   private final List<Requests> nodes = new ArrayList<>();
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
@@ -56,6 +58,7 @@ class RequestsTest {
       var suspects = new Suspects(topology, wire, System::nanoTime);
       var archive =
           new Archive(topology, wire, catalog, suspects, directory.resolve(member.id()), 0);
+      archives.add(archive);
       nodes.add(
           new Requests(
               topology,
@@ -112,6 +115,39 @@ class RequestsTest {
     awaitState(1, new RequestState.Unavailable("gone", List.of(2)));
     assertThat(jobs).containsOnlyKeys("a on n0");
     assertThat(nodes.get(1).state("b")).isEmpty();
+  }
+
+  @Test
+  void aPlannerThatWasGivenUpPublishesNothingOnceItsSuccessorHasRefused() throws Exception {
+    nodes.get(3).start("a", NIGHTLY);
+    job("a on n0");
+    network.paused.add("n0");
+    job("a on n1").outcome().complete(new RequestState.Unavailable("gone", List.of(2)));
+    awaitState(3, new RequestState.Unavailable("gone", List.of(2)));
+    network.paused.remove("n0");
+
+    assertNoPlanIsTaken();
+  }
+
+  @Test
+  void aPlannerThatMissedAWithdrawalPublishesNothing() throws Exception {
+    nodes.get(3).start("a", NIGHTLY);
+    job("a on n0");
+    network.dead.addAll(List.of("n0", "n1", "n2"));
+    nodes.get(4).withdraw("a");
+    network.dead.clear();
+
+    assertNoPlanIsTaken();
+  }
+
+  private void assertNoPlanIsTaken() {
+    Publisher publisher = archives.getFirst().publisherFor("a");
+    try (Publisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
+      assertThat(turn.publish(SamplePlans.at(null, 1))).isEmpty();
+    }
+    // The third copy of the body is made in the background, and would race the directory's removal.
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
   }
 
   @Test
