@@ -9,7 +9,7 @@ a restarted replica needs all its peers, so a dead member that stays listed turn
 |---|---|
 | Every node polls the catalog | 3,000 calls a second on one core, change or no change |
 | The catalog pushes the whole map | 50 KB (measured, gzipped) to each: 150 MB from one node |
-| **Gossip of differences** | 353 bytes to each (measured), and one call a second from every node |
+| **Gossip of differences** | 353 bytes to each (measured), and one call a second from every node; [since then](many-machines.md) a quarter of that |
 
 Each record bears the epoch of its last change and none is deleted, so a difference is a filter and nobody keeps a history.
 In a simulation of five trials, push-pull reached 12 nodes in 4 rounds, 200 in 7 or 8, and 3,000 in 10 or 11. Ten seconds is
