@@ -10,9 +10,10 @@ has the figures, and [lab/fleet](../lab/fleet/README.md) the commands.
 | 10 machines | 30 | Nothing broke. A plan costs 0.5 to 0.9 µs a drop to verify |
 | 100 | 300 | A repair chose a dead machine. The radius grows with the number of drops |
 | 333, nine nodes to a core | 2,997 | Saving the map, slow peers and asking for the status each fed a collapse |
+| 1,000 | 3,010 | Nothing broke. The factor missed 1.12, narrowly without a loss and by 0.027 with one |
 
 The third step was the most useful. It has the full number of nodes, partitions and levels of the tree at a third of the price,
-and it overloads every machine threefold, so whatever was near a limit went over it.
+and it overloads every machine threefold, so whatever was near a limit went over it. We stopped it at 8 of its 12 billion drops, and did not verify its plans.
 
 ## Whom a node gossips with
 
@@ -59,7 +60,16 @@ plan without it.
 
 ## Verifying twelve billion drops
 
-One 32-core machine would need about five minutes for each plan. The verifier's state is a count and a radius for each site, and a bit for each row of the certificate,
+One 32-core machine would need about five minutes for each plan; 989 machines took 90 s for thirteen. The verifier's state is a count and a radius for each site, and a bit for each row of the certificate,
 so any number of verifiers can each see a share and one can join their `Evidence`. The shares are cut from the list of chunks, and not by partition,
 so they are equal and can be dealt to whichever machines survive. `VerifierTest` puts every false plan to both forms. On ten machines we also
 withheld one share, and the verdict failed.
+
+## What we would try next
+
+- **The factor with a machine lost.** Each inner node of the tree finds out for itself that a node is silent. An order could name the nodes that the root already suspects.
+- **More audits.** Every leader is sent all 2,000 sites, though a region needs a few dozen. An inner node that knew its subtree's box could prune them.
+- **A planner without drops of its own** has its dry run before the cluster has any, so its first real plan pays about half a second for cold code and for finding the scale.
+
+**Wrong guess:** that the ten-second factor measured on 100 million drops would carry over, since the wait does not depend on their number. The problem itself changes with them.
+We learnt it on 1.2 billion, and should have tried a dense workload first.
