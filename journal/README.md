@@ -39,6 +39,8 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges all but ignore pins, and one file serves many |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
+| [Idle nodes, and starved ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
+| [Small batches, floods and late refusals](overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [TLS, and what it costs](tls.md) | The JDK alone, a handshake with oneself, and files that are followed |
 | [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, for the sake of the question going down |
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |

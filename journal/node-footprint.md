@@ -41,6 +41,6 @@ private, so the idle figure holds for a fresh node and not for one that has just
 **Planners** use G1 and half the machine's memory, up to 16 GiB. With G1's own choice of 32 MiB regions one idled at 378 to 422 MiB; with
 2 MiB regions and the collection when quiet, at 169 to 190. It peaked near 1 GiB during that plan.
 
-**Not met yet:** an idle node uses 5.7% of a core in its first minute (6 to 8% before [appends became streams](ratis-settings.md)), in the compilers and
+**Not met then** (see [what followed](idle-and-starved.md)): an idle node used 5.7% of a core in its first minute (6 to 8% before [appends became streams](ratis-settings.md)), in the compilers and
 in Raft's heartbeats. With 150 replicas, as in `depot up --nodes 12 --partitions 600`, a data node has 930
 threads and 460 to 490 MiB, and used half a core while replicas were moving.

@@ -53,5 +53,5 @@ What bounds the rest:
 
 **150 groups** work, but are heavy: 432 MiB, 879 threads and 20 to 23% of a core when idle (46% while compiling; all before the
 streams), and 1,161 MiB under 1 MB entries with `-Xmx600m`. Each group has a write buffer as large as the largest entry and about
-six threads, one of which wakes ten times a second. Heartbeats were about half of the processor time. Sending them together for
-each peer is the next step, and was not built.
+six threads, one of which wakes ten times a second. Heartbeats were about half of the processor time. They have since been
+[sent together, and the timeouts made to stretch](idle-and-starved.md); `RatisInternals` has the private parts of Ratis that this needs.
