@@ -55,7 +55,10 @@ final class Watchdog {
 
   private void keepTempo() {
     intake.bearWithLeader();
-    Duration timeout = tempo.stretch(RatisSettings.MAX_ELECTION_TIMEOUT);
+    // A follower has borne with its leader already, and may take two timeouts more to miss it.
+    boolean led = division.getInfo().isFollower() && division.getInfo().getLeaderId() != null;
+    Duration usual = RatisSettings.MAX_ELECTION_TIMEOUT;
+    Duration timeout = led ? usual : tempo.stretch(usual);
     if (timeout.toMillis() != division.properties().maxRpcTimeoutMs()) {
       RatisInternals.setMaxElectionTimeout(division, timeout);
       RatisSettings.hurryFirstElections(division.getRaftServer().getProperties(), timeout);
