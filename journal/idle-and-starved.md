@@ -43,7 +43,13 @@ A slow follower also no longer costs a leader its office after 1.2 s, nor does a
 45 partitions on those 5 cores formed in 53 s, and no term changed during a backfill of 55 million drops. The 200 nodes formed in 59 s, though the map was also
 being saved less often by then. The tree's pings have a `Tempo` of their own.
 
-**The price:** where live peers do stall, a real death takes up to eight times as long to notice.
+**The price:** where live peers do stall, a real death is noticed up to 2.8 s later, and a split vote lasts up to eight times as long. At first a follower both bore with its leader and had its timeout
+stretched. On busy cores, three of eight frozen nodes then stalled writes for 5.7 to 7.8 s. With only the first, the worst of eight was 4.08 s, and the 45 nodes formed in 65 s.
+
+**Not shown: that the fault suite passes with all this.** With the pulse alone, two trials passed (163 faults). A third, seed 1799088539, twice took over 60 s to recover, at a load of 100.
+With `Tempo`, every trial ran on saturated cores, about a third of one for each node, and none got through without missing that bound: seeds 1799091079 to 1799091082, and replays of
+1799088539, 1799091079 and 1799091080. The last recovered within 5 s from each of five rounds while the cores were free. Those that ran to their end broke no other promise.
+When starved, plans queue for turns until all are refused, and that passes only slowly.
 
 Sixteen of the 200 nodes also reported their own disks as failing, after one copy from a slow peer had timed out. A replica must now fail over a whole repair delay.
 

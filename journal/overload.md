@@ -38,4 +38,4 @@ always got three tries. With the catalog away, that is the 10 s and then two mor
 A plan that is far overdue was hard to compute, and its waits grow by a quarter of that. The limit also counts from the request, not from when a seat came free.
 
 A refusal can still be some seconds late: 3.5 if another planner had to take over, and 2 if the catalog is lost while the plan is being listed.
-A *plan* that meets several faults may be as late as a refusal would be.
+The plan that was 5.6 s late beside a frozen node was not traced; a successor is given 3.5 s of the 5, which leaves little for noticing. A *plan* that meets several faults may be as late as a refusal would be.
