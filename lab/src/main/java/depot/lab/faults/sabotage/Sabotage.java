@@ -21,7 +21,7 @@ public enum Sabotage {
   NO_READ_THROUGH_LOG(
       Schedule.PARTITIONED_EX_LEADER,
       Set.of(Promise.NEVER_BACK, Promise.INCLUDED),
-      new Edit.Call("depot.cluster.partition.Hosted", "submit", "submit", "readLocally"),
+      new Edit.Call("depot.cluster.partition.Hosted", "commit", "submit", "readLocally"),
       new Edit.Call("depot.cluster.catalog.CatalogClient", "answer", "submit", "readLocally")),
 
   /// Guard 3: a follower answers an append that was sent again while it still syncs the first.
