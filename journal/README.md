@@ -20,6 +20,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [The fewest sites for a radius](fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Sites at drops, in a volume](sites-at-drops.md) | A survey for the nearest drops, and annealing from drop to drop |
 | [A plan on billions in four dimensions](billions-in-four-dimensions.md) | Proofs by tubes, which give up radius rather than end late |
+| [Shapes that nothing was tuned to](shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Areas, and questions of many megabytes](scopes-and-large-questions.md) | Clip the index under the walks; send a large question once |
 | [From CSV to a first plan](parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
 | [Reading Parquet, gzip and dirty files](reading-other-formats.md) | One seam, and no trust in a library's checks |

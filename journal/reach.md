@@ -46,3 +46,28 @@ Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, 
 
 **Wrong guess.** We took a search that does well in one process, with a delay added to each audit, to be ready for a cluster. The fixed
 costs around it, and a cold JVM, mattered more than the audits' delay.
+
+## Off the map, with five seeds
+
+Commit `0abbbd8`, on the quiet machine: 10 million drops, 8 nodes, 96 partitions, 16 planner threads, and each plan the first on its own cluster.
+Three clusters ran at once, so **each had only 10 or 11 cores** for its planner and its nodes. Every plan verified, and came within 2% of its seconds or stopped early.
+
+| Plan | Target | Factor in every run | |
+|---|---|---|---|
+| uniform-2d, 60 s | 1.17 | 1.128, 1.126, 1.134, 1.132, 1.129 | met |
+| uniform-3d, 60 s | 1.30 | 1.211, 1.205, 1.203, 1.213, 1.217 | met |
+| uniform-4d, 60 s | 1.35 | 1.304, 1.307, 1.309, 1.289, 1.295 | met |
+| planted-2d, 10 s | 1.05 | 1.0002, 1.0002; (1.0015, 1.0006, 1.0003) | met |
+| planted-3d, 10 s | 1.05 | 1.0023, 1.0021; (1.0067, 1.0030, 1.0032) | met |
+| planted-4d, 10 s | 1.05 | 1.0093, 1.0064, 1.0250; (1.0245, 1.0376) | met |
+| planted-2d and -3d at drops, 10 s, a cluster's second plan | 0.03 more | 1.0052 and 1.0000 (one run each) | met |
+| planted-4d at drops | 0.03 more | 1.2017 (one run) | **missed** |
+
+Time on that machine ran out, so the seeds in brackets ran at `96e7a83` on six cores of a busy one, with 3 nodes, 12 partitions and six threads.
+
+The uniform factors are 0.01 to 0.05 above those of the earlier single runs on all 32 cores. The radii are alike from run to run, and the
+bound is what varies. We did not separate the effect of having a third of the cores from that of the code. The miss at drops is not traced: in one
+process, with 5 million drops, [it reached 1.000](sites-at-drops.md).
+
+`lab/run tsplib --seed 77 --threads 6`, in one process, matched all 25 published radii to 0.01; one took 9.95 s, and the rest at most 2.6 s. On the quiet
+machine the same seed matched the first 11 before its time ran out, one of them after 9.97 s.

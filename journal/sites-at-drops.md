@@ -27,3 +27,4 @@ whose net already holds over half of these drops. For two runs it also seemed to
 
 **Missed.** The 4-cube is still 10% worse at drops. Most cells reach 0.127, and the rest is a tail of single sites that a few audits cannot mend.
 Part of the gap is real, and the certificate cannot show it: its balls are centred anywhere.
+On a cluster with 10 million drops, planted balls reached 1.005 and 1.000 in two and three dimensions, but [only 1.20 in four](reach.md).
