@@ -102,7 +102,7 @@ class IngestionIT {
     TestCluster.succeed(ingest);
     TestCluster.succeed(ingest);
     Files.write(files.resolve("2.csv"), DropCsv.write(small.concat(drops(3, 7))));
-    assertThat(TestCluster.depot(ingest).err()).contains("a file has changed");
+    assertThat(TestCluster.depot(ingest).err()).contains("2.csv repeats rows of a different file");
     assertHolds(1, version(1), large);
     assertHolds(2, version(2), small);
   }
