@@ -4,45 +4,48 @@
 cluster a one-second plan came back no better than farthest-first, and a warm one had moved nothing. `lab/run reach` asks a fresh
 cluster for a series of plans over HTTP, and verifies each against drops made again from the seed.
 
-All figures are from a quiet 32-core AMD EPYC with 16 nodes, 96 partitions, k = 2,000, 16 planner threads and a trickle of
-new drops; courier has 100 million drops and the others 10 million. Each run has its own cluster and seed. Commits `b35623d` to `d2060d6`.
+Unless a row says otherwise: commit `96e7a83` on a quiet 32-core AMD EPYC, with 100 million drops, 16 nodes, 96 partitions, k = 2,000, 16 planner threads and a trickle
+of new drops. Each figure of a row has its own cluster and seed; the first five rows are `lab/run reach 10 1:warm 1 10:drops 10:kill`, five times. Every plan verified.
 
 | Plan | Target | Factor in every run | |
 |---|---|---|---|
-| courier, 10 s | 1.10, and 36.2 km | 1.092, 1.094, 1.092, 1.095, 1.094 (35.95 to 36.03 km), each after a one-second plan | met |
-| The same as a cluster's very first plan | | 1.102, 1.094, 1.094 (35.97 to 36.19 km) | one **missed**, by 0.002 |
-| With a data node killed midway | 1.12 | 1.091, 1.090, 1.089, 1.090, 1.091 | met |
-| At drops | 0.03 more | 1.110, 1.106, 1.106, 1.108 | met |
-| 60 s | 1.08 | 1.076, 1.071, 1.074 | met |
-| 80 s on two threads | as 10 s on 16 | 1.091 | met |
-| 1 s, after a ten-second plan | 1.20 | 1.235, 1.223, 1.216, 1.219, 1.201 | **missed** |
-| 1 s, a cluster's very first plan | 1.20 | 1.56, 2.01, 1.60, 1.92, 1.67, taking 1.2 to 1.4 s | **missed** |
-| 1 s warm, one day after a fresh 10 s | no worse; under 10% moved | 0.13 to 0.32% more radius; 3 to 24 sites moved (three runs) | **missed** narrowly |
-| courier-mixed, 10 s, the very first plan | within 0.01 of courier | 1.27, 1.29, 1.33, 1.27 | **missed** |
-| Its second, with nets remembered | | 1.098, 1.108, 1.097, 1.117 | two **missed** |
-| courier-repeat, 10 s | | 1.046 | met |
-| uniform-2d, -3d, -4d, 60 s | 1.17, 1.30, 1.35 | 1.119, 1.187, 1.260 (one run each) | met |
-| planted-2d, -3d, -4d, 10 s | 1.05 | at most 1.0001, 1.0014, 1.0086 (two plans on one cluster each) | met |
+| courier, 10 s, a cluster's very first plan | 1.10, and 36.2 km | 1.092, 1.090, 1.091, 1.090, 1.088 (35.90 to 36.01 km) | met |
+| With a data node killed midway | 1.12 | 1.091, 1.089, 1.090, 1.090, 1.090 | met |
+| At drops | 0.03 more | 1.111, 1.112, 1.111, 1.109, 1.114 | met |
+| 1 s warm, one day after a fresh 10 s | no worse; under 10% moved | 1.12, 0.13, 0.01, 0.26, 0.57% more radius; 1 to 26 sites moved | **missed** |
+| 1 s, after that day | 1.20 | 1.251, 1.269, 1.233, 1.253, 1.286 (38.1 to 39.2 km over 30.5 to 30.9) | **missed** |
+| 1 s, a cluster's very first plan † | 1.20 | 1.42, 1.56, 2.04; its second and third, 1.26 to 1.41 | **missed** |
+| 10 s warm, three days after a fresh 10 s † | | 36.01 km after 35.96, 35.98 after 35.88, 36.06 after 36.01; 161, 142 and 1 sites moved | |
+| courier-mixed, 10 s, the very first plan | within 0.01 of courier | 1.108 (one run); 1.123 and 1.132 † | **missed** |
+| Its second, with nets remembered † | | 1.106, 1.090 | one **missed** |
+| 60 s ‡ | 1.08 | 1.073, 1.074, 1.075, 1.074, 1.074 (35.66 to 35.68 km) | met |
+| 80 s on two threads ‡ | as 10 s on 16 | 1.083 (one run) | met |
+| courier-repeat, 10 s ‡ | within 0.01 of courier | 1.046, 1.048, 1.048, 1.050, 1.045 | met |
 
-The targets are for the worst of five seeds, and only the rows with five figures have had that. Plans of 10 s and more came within 4% of their
-seconds. The goal of 1.05 is out of reach of this kind of certificate, which seems to end near 33.3 km ([lower-bounds.md](lower-bounds.md)).
+† A little before the last changes to the bound, on a host that was short of processor time. There one ten-second plan of three ended at 1.213, probably through a bug since fixed
+([lower-bounds.md](lower-bounds.md)); the others were 1.090 and 1.088. ‡ Commit `0abbbd8`, with 8 nodes and 12 planner threads on 12 cores of a busy machine.
 
-**What changed on the way** (each figure is one run):
+The targets are for the worst of five seeds, and only the rows with five figures have had that. Plans of 10 s and more came within 3% of their seconds, and those of one second took
+0.89 to 1.06 s (up to 1.21 s †). The goal of 1.05 is out of reach of this kind of certificate, which seems to end near 33.3 km.
 
-| Commit | 1 s, not the first | 10 s | 1 s warm |
-|---|---|---|---|
-| `5db9148` | 1.270 | 1.103, 1.100 | 37.80 km after 36.33 |
-| `17a318d`: a scheduling bug in the search fixed, less time in reserve, a dry run | 1.233, 1.245 | 1.092 | 37.07 km after 35.94 |
-| `d2060d6`: [warm plans](warm-plans.md) use nets as remembered, and concede less | not run again | 1.102, 1.094, 1.094 | 36.26 km after 36.19; 36.14 after 36.02; 36.01 after 35.97 |
+**What changed on the way:**
+
+| Commit | 1 s, not the first | 10 s | 1 s warm | courier-mixed, first |
+|---|---|---|---|---|
+| `5db9148` | 1.270 | 1.103, 1.100 | 37.80 km after 36.33 | |
+| `17a318d`: a scheduling bug in the search fixed, less time in reserve, a dry run | 1.233, 1.245 | 1.092 | 37.07 km after 35.94 | |
+| Up to `d2060d6`: [warm plans](warm-plans.md) use nets as remembered, and concede less | 1.235, 1.223, 1.216, 1.219, 1.201 | 1.092 to 1.095; as the very first plan 1.102, 1.094, 1.094 | 0.13 to 0.32% more, three runs | 1.27, 1.29, 1.33, 1.27 |
+| `96e7a83`: [easing](easing.md), and nets in steps | 1.233 to 1.286 | 1.088 to 1.092 | 0.01 to 1.12% more | 1.108 |
 
 Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, no clear gain, and was not kept.
 
 **Why the misses.**
-- One second leaves the searches about half of it: a pin and a tally come before, and a pin, a tally and publication after. A cluster's
-  first timed plan also runs on code that is not yet compiled.
-- In courier-mixed every partition holds nearly every cell, so a fine net is merged from 96 near copies. The second plan, which
-  remembers the net, shows that this is most of the cost. Nothing has been tried for it yet. A net is only a hint, so the first thing to try is to
-  fetch fine nets from a few partitions when their coarse nets are alike.
+- One second leaves the searches 0.5 to 0.7 s: a pin and a tally come before, and a pin, a tally and publication after. The bound needs about 14 rounds before its first weighted proof,
+  and with less time it proves only the packing's 28.4 km. A cluster's first plans also run on code that is not yet compiled.
+- **The one-second row is worse than before, and we have not traced why.** This time it came after a day's drops, so the remembered nets had to be brought up to date; and the search for
+  sites now has 6 threads of 16, not 8. With 4 nodes and 50 million drops on 12 busy cores, just before that change of threads, five such plans gave 1.218, 1.224, 1.178, 1.186 and 1.162.
+- A fresh plan leaves no slack, so one warm second at best draws level with it. In one process it comes within 0.1% most days; on a cluster it has fewer audits.
+- In courier-mixed the first net and the first and last tallies take 1.3 to 2 s, and every audit a third of a second or more, because every run of every partition borders on every site.
 
 **Wrong guess.** We took a search that does well in one process, with a delay added to each audit, to be ready for a cluster. The fixed
 costs around it, and a cold JVM, mattered more than the audits' delay.
