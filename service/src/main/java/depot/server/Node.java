@@ -14,6 +14,7 @@ import depot.cluster.replication.Replication;
 import depot.cluster.tls.NodeTls;
 import depot.cluster.wire.HttpWire;
 import depot.server.api.ClusterRoutes;
+import depot.server.api.MapRoutes;
 import depot.server.api.Probes;
 import depot.server.api.WireRoute;
 import depot.server.http.HttpServer;
@@ -54,6 +55,7 @@ public final class Node implements AutoCloseable {
             () -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
     var probes = new Probes(metrics, () -> problem.get());
     probes.addTo(router);
+    MapRoutes.addPageTo(router);
     Optional<SSLContext> tls = tls(probes);
     HttpWire wire =
         open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret(), tls));

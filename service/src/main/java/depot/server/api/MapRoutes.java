@@ -38,14 +38,17 @@ public final class MapRoutes {
     this.nanoClock = nanoClock;
   }
 
+  /// Apart, since it needs no cluster and no token: a node that is starting serves it too.
+  public static void addPageTo(Router router) {
+    router.get(
+        "/",
+        _ ->
+            Reply.of(200, "text/html; charset=utf-8", Page.PLAIN)
+                .withHeader("Content-Security-Policy", POLICY));
+  }
+
   public void addTo(Router router) {
-    router
-        .get(
-            "/",
-            _ ->
-                Reply.of(200, "text/html; charset=utf-8", Page.PLAIN)
-                    .withHeader("Content-Security-Policy", POLICY))
-        .get("/v1/density", _ -> density());
+    router.get("/v1/density", _ -> density());
   }
 
   /// However many readers there are, a node surveys the cluster once in a while.

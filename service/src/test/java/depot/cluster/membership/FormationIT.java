@@ -82,6 +82,18 @@ class FormationIT {
   }
 
   @Test
+  void aNodeThatWaitsForItsSeedsServesTheMapsPageToAnyone() throws IOException {
+    Files.writeString(directory.resolve("secret"), SECRET);
+    start(node(0, "--id a"));
+    URI url = URI.create("http://127.0.0.1:%s/".formatted(firstPort));
+
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .ignoreExceptions()
+        .untilAsserted(() -> assertThat(url.toURL().openStream()).isNotEmpty());
+  }
+
+  @Test
   void aNodeWithoutASecretStaysOnLoopback() throws IOException {
     assertRefused(
         depot("node", "--dir", directory.toString(), "--seeds", "127.0.0.1", "--bind", "0.0.0.0"),
