@@ -35,7 +35,7 @@ def suspects_are_the_lonely_sites(history):
         sites, lonely = plan["sites"], {}
         mean = plan["drops"] / len(sites)
         for index in range(len(given_depots(asked)), len(sites) if plan["exact"] and len(sites) > 1 else 0):
-            if sites[index]["drops"] <= min(max(10, mean / 1000), mean / 10):
+            if 0 < sites[index]["drops"] <= min(max(10, mean / 1000), mean / 10):
                 lonely[index] = min(distance(sites[index]["at"], other["at"]) for other in sites if other is not sites[index])
         listed = {suspect["site"]: suspect for suspect in plan["suspects"]}
         surely, maybe = ({index for index, apart in lonely.items() if apart > 2 * plan["radius"] * scale}

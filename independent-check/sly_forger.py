@@ -77,7 +77,7 @@ class SlyForger(Forger):
     def of_fewest(self, asked):
         yield "Q3", "a radius not reached", self.asked_otherwise(radius=self.plan["radius"] * (1 - 2e-6))
         yield "Q4", "more sites called needed than suffice", self.edited(lambda plan: plan.update(leastSites=plan["k"] + 1))
-        yield "Q4", "a proof for a smaller radius", self.asked_otherwise(radius=reach_of(asked) * 1000)
+        yield "Q4", "a proof for a smaller radius", self.asked_otherwise(radius=reach_of(asked) * 1000 if self.history.space == "geo" else 1e19)
 
     def of_score(self, _):
         yield "Q1", "a score with a bound", self.edited(lambda plan: plan.update(lowerBound=1))
