@@ -168,4 +168,5 @@ what-ifs under 21 faults, and a 4-D cluster 45 under none, with no violation.
 
 Seeds 7100 and 7101, side by side at a load average of 220, **both missed the 60 s rule**, within six seconds of each other; a node
 then took over 20 s from listening to serving. We take that for starvation, and have not shown it. Only 7101's history was checked. Its last plan was
-reported inexact, by just the batches that the timed-out final resend had left in doubt; its other 233 plans were right.
+reported inexact, by just the batches that the timed-out final resend had left in doubt; its other 233 plans were right. Both seeds
+[later passed](independent-check.md#extended-and-on-separate-machines) on cores of their own.

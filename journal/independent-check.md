@@ -59,6 +59,62 @@ Time limits were still missed. In seeds 7 and 8, 30 and 27 plans were over 3.5 s
 fault, and none a planner's fault alone, so T2 allows them; but four that met a paused planner and one more fault were 8.4 to 10 s late.
 In seed 7 one refusal, which spanned three faults in a row, came **22.2 s** after its `seconds`, where 10 s is promised. We did not trace these.
 
+## Extended, and on separate machines
+
+The promises were listed afresh, and the check grew by what it lacked: the other questions, marks, `ingest` and `backup` under faults, `restore`,
+the nightly plan, rolling restarts, tokens and TLS. The old clients and the order of faults keep their seeds; the cluster has a ninth partition.
+This time the checker did read code, to trace and fix the findings and to review the fault tests.
+
+| Seed | Commit | Where | Run | Faults | Batches | Plans (partial) | Certificates proved, unproved | Slowest recovery | Late plans, worst | Breaches |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 101 | 6230bd9 | shared | `geo`, cuts, TLS | 5 | 2,899 | 286 (4) | 247, 9 | 19.6 s | 33, 22.8 s | Finding 5 |
+| 102 | 318d58a | shared | 3-D, cuts | 21 | 7,017 | 777 (11) | 721, 6 | 12.9 s | 39, 18.0 s | Finding 5 |
+| 103 | 0e45bd4 | shared | awkward `geo`, TLS | 7 | 3,738 | 461 (5) | 414, 20 | **146 s** | 51, 13.6 s | Finding 6 |
+| 111 | 96e7a83 | shared | `geo`, cuts | 31 | 7,320 | 759 (18) | 696, 4 | 26.6 s | 97, 14.5 s | None |
+| 112 | 96e7a83 | shared | 3-D, cuts, TLS | 21 | 5,495 | 779 (33) | 709, 1 | 24.8 s | 76, 12.8 s | None |
+| 121 | 96e7a83 | **8 machines** | `geo`, TLS | 17 | 9,547 | 1,097 (17) | 945, 61 | | 42, 35.8 s | Finding 7 |
+| 113 | 2d1703f | shared | `geo`, cuts, TLS | 20 | 5,399 | 838 (13) | 765, 7 | 19.1 s | 42, 14.2 s | Finding 7 |
+| 131 | 2d1703f | own | 4-D, cuts | 19 | 6,290 | 630 (26) | 526, 44 | 12.9 s | 50, 17.0 s | None |
+| 132 | 2d1703f | own | awkward 2-D, TLS | 17 | 6,144 | 716 (11) | 593, 68 | 16.9 s | 40, 11.8 s | None |
+| 122 | 2d1703f | **8 machines** | `geo`, TLS | 9 | 3,364 | 198 (3) | 177, 2 | | 32, 10.5 s | Finding 7 |
+| 141 | 7a24e97 | own | `geo`, cuts, TLS | 9 | 4,031 | 434 (6) | 382, 17 | 13.4 s | 34, 10.7 s | None |
+| 142 | 7a24e97 | own | `geo`, TLS, restarts only | 12 | 2,213 | 157 (5) | 138, 0 | 16.8 s | 23, 13.3 s | None |
+
+**In 188 faults, 63,457 batches and 7,132 recomputed plans there was no wrong figure, no lost or doubled batch and no read that went back.**
+*Shared* is 7 to 14 cores of a busy 32-core machine, at load averages of 18 to 350; *own* is a machine of 8 cores. From seed 111 on, every forgery
+was caught on every record (79 to 87 of them). After 96e7a83 the program changed twice: three lines of a follower's timeout, and finding 7.
+So the last commit had only the last two runs, and none on separate machines.
+
+The eight machines had two cores each and 12 partitions, and the clients a ninth. Between them the two runs had seven power cuts of all eight at once (two with a disk
+emptied, one with slow disks), four of single machines, five network cuts, five pauses, a spell of 8% loss, and two machines destroyed and replaced. The nightly
+plan fell due among the faults, and was published once. Those two runs were whole within 4.3 s of the load's end.
+
+5. **`restore` exited with 2, as for bad input, when a partition had no leader.** It now exits with 1.
+6. **A request was reported as refused, and its plan was published seven seconds later.** Every node that is asked about a request follows it. As
+   planners died, two followers evidently gave it to two planners; one refused and one went on, and nothing chose between them. A planner that missed a `DELETE`
+   could do likewise. Now the catalog closes a request to plans before a refusal or a withdrawal is told, and the first to close it wins (96e7a83).
+   A plain `POST` has no record in the catalog, so a plan can still follow its 5xx; `api.md` says so.
+7. **A node that was starting answered 401 for the map's page,** which needs no token, because the route came later. Fixed in 7a24e97.
+8. The documents did not say that a score takes no `fixed`, or that the night's request is a 404 until it is published.
+
+**Late, not wrong.** A late plan is one over 3.5 s past its `seconds`. Most overlapped a fault, but 35 in the first ten runs met none that the record shows, and were up to 12.1 s late;
+we did not trace them. Refusals came up to 25.1 s after their `seconds`, where 10 s is promised. The 35.8 s, and two refusals of 34 and 47 s in seed 122, are from the separate machines, where a client may wait
+on one that is paused or destroyed. The 146 s was at a load average of 911, while the check's own mistake below filled the memory.
+
+**The fault suite** was run beside it, with no violation:
+
+| Commit | Seeds | Where | Faults | Plans | Slowest recovery |
+|---|---|---|---|---|---|
+| 2d1703f | 9100, 9101 | 7 shared cores | 179 | 565 | 16.9 s |
+| 2d1703f | 8110, 8111, 8120, 8121 | own | 358 | 1,349 | 20.1 s |
+| 2d1703f | `lab/run load`, 123 | 8 machines, during seed 122 | 9 | 277 | 8.8 s |
+| 96e7a83 | 7100, 7101, 1799088539, 1799091079 | own | 343 | 1,233 | 21.2 s |
+| 2d1703f | 1799091080 | 6 shared cores | 81 | 402 | 10.7 s |
+
+The last two rows are seeds that had missed the 60 s rule, or had no clean trial, on starved cores. Each was played once more, on later code. That fits starvation as the cause,
+and does not show that a starved cluster recovers in time. `lab/run sabotage --seed 211` found all seven planted bugs at 2d1703f, once one of them had been
+made to fit a renamed method.
+
 ## The check's own mistakes
 
 - `shapes` blamed three plans with radii under a metre for their `farthestDrop`. Distances from unit vectors have too few digits
@@ -66,3 +122,9 @@ In seed 7 one refusal, which spanned three faults in a row, came **22.2 s** afte
 - In seed 4, two paused nodes "exited by themselves". They had been sent SIGHUP when the shell that began the run exited, which a
   stopped idle process reproduced. Nodes now have process groups of their own. The accident is how finding 4 came to light.
 - A first try of seed 4 was abandoned, because our encoder overflowed a 32-bit coordinate.
+- A forgery claimed version 10⁹, and the rule that looks for gaps built a set of that size: 77 GB, which starved the machine during seed 103.
+- The first rule for `suspects` wanted sites that serve no drop among them, and blamed one plan each in seeds 113 and 132. The rule was corrected, `api.md` now says
+  "at least one", and both records pass it. Such idle sites are wasted, not wrong: 6 of seed 113's 838 plans had one.
+- In seed 132 a forged radius was still small enough to be proved, so its "miss" was no forgery. Seed 101 also blamed a starting node's 503 to a wrong token,
+  and the replication port for closing on a caller that offered no HTTP/2.
+- In seeds 101 and 102 the nightly drill struck nothing, as it waited to be told the planner's name.
