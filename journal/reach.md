@@ -25,6 +25,8 @@ of new drops. Each figure of a row has its own cluster and seed; the first five 
 † A little before the last changes to the bound, on a host that was short of processor time. There one ten-second plan of three ended at 1.213, probably through a bug since fixed
 ([lower-bounds.md](lower-bounds.md)); the others were 1.090 and 1.088. ‡ Commit `0abbbd8`, with 8 nodes and 12 planner threads on 12 cores of a busy machine.
 
+A sixth seed, at `7a24e97`, gave **1.1001** as the very first plan, a miss by 0.0001 (36.01 km over 32.73). Three one-second plans straight after it, with no day between, gave 1.205, 1.197 and 1.209.
+
 The targets are for the worst of five seeds, and only the rows with five figures have had that. Plans of 10 s and more came within 3% of their seconds, and those of one second took
 0.89 to 1.06 s (up to 1.21 s †). The goal of 1.05 is out of reach of this kind of certificate, which seems to end near 33.3 km.
 
@@ -42,7 +44,7 @@ Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, 
 **Why the misses.**
 - One second leaves the searches 0.5 to 0.7 s: a pin and a tally come before, and a pin, a tally and publication after. The bound needs about 14 rounds before its first weighted proof,
   and with less time it proves only the packing's 28.4 km. A cluster's first plans also run on code that is not yet compiled.
-- **The one-second row is worse than before, and we have not traced why.** This time it came after a day's drops, so the remembered nets had to be brought up to date; and the search for
+- **The one-second row is worse than before, probably for the day between:** without it, the sixth seed's plans were as good as ever. This time it came after a day's drops, so the remembered nets had to be brought up to date; and the search for
   sites now has 6 threads of 16, not 8. With 4 nodes and 50 million drops on 12 busy cores, just before that change of threads, five such plans gave 1.218, 1.224, 1.178, 1.186 and 1.162.
 - A fresh plan leaves no slack, so one warm second at best draws level with it. In one process it comes within 0.1% most days; on a cluster it has fewer audits.
 - In courier-mixed the first net and the first and last tallies take 1.3 to 2 s, and every audit a third of a second or more, because every run of every partition borders on every site.
