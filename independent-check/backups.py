@@ -66,7 +66,8 @@ class Backups:
     def resume(self, fresh):
         """It may refuse to begin while a partition has no leader, but must then exit with 1."""
         deadline = time.time() + 60
-        while (done := fresh.client("restore", self.folder, "--resume"))["code"] == 1 and time.time() < deadline:
+        while ((done := fresh.client("restore", self.folder, "--resume"))["code"] == 1
+               and "wait until the cluster is healthy" in done["output"] and time.time() < deadline):
             time.sleep(1)
         return done
 

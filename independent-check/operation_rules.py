@@ -57,7 +57,7 @@ def a_night_has_one_plan(history):
 def strangers_are_refused(history):
     for attempt in history.kinds["stranger"]:
         status, refusals = attempt["status"], attempt["refusals"]
-        if status == 0 or status == 503 and attempt["body"]["detail"] == "starting":
+        if status == 0 or status == 503 and refusals == [403] and attempt["body"]["detail"] == "starting":
             continue
         if status not in refusals if refusals else status in (401, 403):
             yield "S1", f"{attempt['method']} {attempt['path']} with {attempt['token']} got {status}"

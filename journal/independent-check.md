@@ -79,13 +79,15 @@ This time the checker did read code, to trace and fix the findings and to review
 | 122 | 2d1703f | **8 machines** | `geo`, TLS | 9 | 3,364 | 198 (3) | 177, 2 | | 32, 10.5 s | Finding 7 |
 | 141 | 7a24e97 | own | `geo`, cuts, TLS | 9 | 4,031 | 434 (6) | 382, 17 | 13.4 s | 34, 10.7 s | None |
 | 142 | 7a24e97 | own | `geo`, TLS, restarts only | 12 | 2,213 | 157 (5) | 138, 0 | 16.8 s | 23, 13.3 s | None |
+| 151 | 7a24e97 | **8 machines** | `geo`, TLS | 6 | 2,400 | 223 (0) | 196, 14 | | 15, 10.8 s | None |
+| 151 | 7a24e97 | 20 cores | `geo`, TLS | 9 | 4,481 | 510 (1) | 438, 33 | 8.1 s | 18 | None |
 
 **In 188 faults, 63,457 batches and 7,132 recomputed plans there was no wrong figure, no lost or doubled batch and no read that went back.**
 *Shared* is 7 to 14 cores of a busy 32-core machine, at load averages of 18 to 350; *own* is a machine of 8 cores. From seed 111 on, every forgery
 was caught on every record (79 to 87 of them). After 96e7a83 the program changed twice: three lines of a follower's timeout, and finding 7.
-So the last commit had only the last two runs, and none on separate machines.
+The last commit had the last four runs, of which one was on separate machines. The totals here leave out the two of seed 151.
 
-The eight machines had two cores each and 12 partitions, and the clients a ninth. Between them the two runs had seven power cuts of all eight at once (two with a disk
+The eight machines had two cores each and 12 partitions, and the clients a ninth. Between them the first two runs there had seven power cuts of all eight at once (two with a disk
 emptied, one with slow disks), four of single machines, five network cuts, five pauses, a spell of 8% loss, and two machines destroyed and replaced. The nightly
 plan fell due among the faults, and was published once. Those two runs were whole within 4.3 s of the load's end.
 
@@ -128,3 +130,6 @@ made to fit a renamed method.
 - In seed 132 a forged radius was still small enough to be proved, so its "miss" was no forgery. Seed 101 also blamed a starting node's 503 to a wrong token,
   and the replication port for closing on a caller that offered no HTTP/2.
 - In seeds 101 and 102 the nightly drill struck nothing, as it waited to be told the planner's name.
+- `restore --resume` had to succeed at its first try once the status showed leaders. It is now tried again for up to 60 s, but only while it refuses for an unavailable partition.
+- A second reader found that this rule, and that for the 503, had been made looser than needed: one excused any exit of 1, and the other any token. Both were tightened.
+  Both records of seed 151 pass the tighter ones, and the earlier runs used the looser. The one-machine run of that seed was stopped after its verdict, during the forgeries.
