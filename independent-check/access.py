@@ -1,7 +1,7 @@
 """How a client gets in: the CA that it trusts, and for each request the one token that should open it."""
 import ssl
 
-DUTIES = ("ingest", "plan", "admin")
+DUTIES = ("ingest", "read", "plan", "admin")
 COMMAND_DUTIES = {"ingest": "ingest", "restore": "ingest", "admin": "admin"}
 
 

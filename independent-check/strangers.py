@@ -20,13 +20,14 @@ class Strangers:
         """Each with those whom it opens to."""
         node, batch = random.choice(self.cluster.nodes).id, csv(self.drops.axes, [self.drops.far(random)])
         reads = ["/v1/plans", "/v1/plans/latest", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
-                 "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv", "/v1/requests/a", "/v1/density",
-                 "/v1/partitions/2/drops"]
+                 "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv", "/v1/requests/a", "/v1/density"]
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
-                ("GET", "/v1/partitions/0/batches?marks=a", None, ["ingest"]),
-                ("POST", "/v1/plans", '{"k": 1, "seconds": 0}', ["plan"]), ("DELETE", "/v1/requests/a", None, ["plan"]),
+                ("GET", "/v1/partitions/0/batches?marks=a", None, ["ingest", "plan"]),
+                ("GET", "/v1/partitions/2/drops", None, ["plan"]),
+                ("POST", "/v1/plans", '{"k": 1, "seconds": 0}', ["plan", "admin"]),
+                ("DELETE", "/v1/requests/a", None, ["plan", "admin"]),
                 ("POST", f"/wire/{node}/hello", b"", []),
-                *(("GET", path, None, ["plan"]) for path in reads),
+                *(("GET", path, None, ["read", "plan", "admin"]) for path in reads),
                 *(("POST", f"/v1/admin/nodes/{node}/{action}", b"", ["admin"])
                   for action in ("drain", "remove", "activate", "lost?acceptRisk=true")),
                 *(("GET", path, None, DUTIES) for path in ("/v1/status", "/v1/partitions", "/metrics", "/openapi.json")),

@@ -31,7 +31,7 @@ class ReleaseIT {
         """
         mkdir opt etc
         tar -xzf "$("$ROOT/tools/release" --no-build .)" -C opt --strip-components 1
-        for name in secret ingest-token plan-token admin-token; do echo "a-long-enough-$name" >etc/$name; done
+        for name in secret {ingest,read,plan,export,admin}-token; do echo "a-long-enough-$name" >etc/$name; done
         opt/depot certs --dir authority a.example
         cp -R authority/a.example etc/tls
         """);

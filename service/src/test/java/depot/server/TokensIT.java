@@ -24,35 +24,35 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /// Every token at every route of a real node.
 @Execution(ExecutionMode.CONCURRENT)
 class TokensIT {
-  private static final List<String> HOLDERS = List.of("ingest", "plan", "admin");
+  private static final List<String> HOLDERS = List.of("ingest", "read", "plan", "export", "admin");
 
   /// A method, a path and who may use it.
   private static final String ROUTES =
       """
       PUT /v1/partitions/0/batches/b ingest
       PUT /v1/partitions/0/%62atches/b ingest
-      GET /v1/partitions/0/batches ingest
-      GET /v1/partitions/0/drops plan
-      POST /v1/plans plan
-      GET /v1/plans plan
-      GET /v1/plans/latest plan
-      GET /v1/plans/1 plan
-      GET /v1/plans/1/certificate.csv plan
-      GET /v1/plans/1/candidate-sites.csv plan
-      GET /v1/plans/1/sites.csv plan
-      GET /v1/plans/1/sites.geojson plan
-      GET /v1/requests/r plan
-      DELETE /v1/requests/r plan
-      GET /v1/density plan
+      GET /v1/partitions/0/batches ingest,export
+      GET /v1/partitions/0/drops export
+      POST /v1/plans plan,admin
+      GET /v1/plans read,plan,export,admin
+      GET /v1/plans/latest read,plan,export,admin
+      GET /v1/plans/1 read,plan,export,admin
+      GET /v1/plans/1/certificate.csv read,plan,export,admin
+      GET /v1/plans/1/candidate-sites.csv read,plan,export,admin
+      GET /v1/plans/1/sites.csv read,plan,export,admin
+      GET /v1/plans/1/sites.geojson read,plan,export,admin
+      GET /v1/requests/r read,plan,export,admin
+      DELETE /v1/requests/r plan,admin
+      GET /v1/density read,plan,export,admin
       POST /v1/admin/nodes/n/drain admin
       POST /v1/admin/nodes/n/activate admin
       POST /v1/admin/nodes/n/remove admin
       POST /v1/admin/nodes/n/lost admin
       POST /wire/n/plans.enquire nobody
-      GET /v1/partitions ingest,plan,admin
-      GET /v1/status ingest,plan,admin
-      GET /metrics ingest,plan,admin
-      GET /openapi.json ingest,plan,admin
+      GET /v1/partitions ingest,read,plan,export,admin
+      GET /v1/status ingest,read,plan,export,admin
+      GET /metrics ingest,read,plan,export,admin
+      GET /openapi.json ingest,read,plan,export,admin
       """;
 
   @TempDir private Path directory;
@@ -113,6 +113,8 @@ class TokensIT {
     var builder = new ProcessBuilder(TestCluster.command("node", "--config", "depot.conf"));
     builder.environment().put("PLAN_FILE", "plan");
     builder.environment().put("DEPOT_ADMIN_TOKEN", token("admin"));
+    builder.environment().put("DEPOT_READ_TOKEN", token("read"));
+    builder.environment().put("DEPOT_EXPORT_TOKEN", token("export"));
     builder.environment().put("DEPOT_LOG", "debug");
     builder.environment().put("DEPOT_LIBRARY_LOG", "info");
     return builder.directory(directory.toFile());

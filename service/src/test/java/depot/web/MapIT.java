@@ -95,7 +95,7 @@ class MapIT {
             signIn(page, "a guess");
             assertThat(page.locator("#trouble")).isVisible();
             signIn(page, Files.readString(tokens.resolve("ingest-token")).strip());
-            assertThat(page.locator("#trouble")).containsText("needs the plan token");
+            assertThat(page.locator("#trouble")).containsText("needs the read token");
             signIn(page, Files.readString(tokens.resolve("plan-token")).strip());
             assertThat(page.locator("#login")).isHidden();
             ask(page, 60, 0);

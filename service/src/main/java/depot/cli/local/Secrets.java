@@ -14,12 +14,13 @@ import java.util.HexFormat;
 import java.util.List;
 
 /// What a secured local cluster needs, beside its nodes' directories so that it outlives them: a
-/// CA, a certificate for loopback, the cluster secret and a token for each duty.
+/// CA, a certificate for loopback, the cluster secret and the tokens. The plan token also exports
+/// drops, so that one token serves to plan and to verify.
 public final class Secrets {
   private static final HostNames LOOPBACK = HostNames.parse("127.0.0.1,localhost");
   private static final int DAYS = 730;
   private static final List<String> TOKENS =
-      List.of("secret", "ingest-token", "plan-token", "admin-token");
+      List.of("secret", "ingest-token", "read-token", "plan-token", "admin-token");
 
   private Secrets() {}
 

@@ -24,10 +24,23 @@ final class CredentialOptions {
   private @Nullable Path ingestFile;
 
   @Option(
+      names = "--read-token-file",
+      paramLabel = "FILE",
+      description = "The token that only reads plans and the map (default: $$DEPOT_READ_TOKEN).")
+  private @Nullable Path readFile;
+
+  @Option(
       names = "--plan-token-file",
       paramLabel = "FILE",
-      description = "The token that plans and reads (default: $$DEPOT_PLAN_TOKEN).")
+      description = "The token that asks for plans and reads them (default: $$DEPOT_PLAN_TOKEN).")
   private @Nullable Path planFile;
+
+  @Option(
+      names = "--export-token-file",
+      paramLabel = "FILE",
+      description =
+          "The token that reads the drops (default: $$DEPOT_EXPORT_TOKEN, or else the plan token).")
+  private @Nullable Path exportFile;
 
   @Option(
       names = "--admin-token-file",
@@ -41,7 +54,9 @@ final class CredentialOptions {
       Path file =
           switch (duty) {
             case INGEST -> ingestFile;
+            case READ -> readFile;
             case PLAN -> planFile;
+            case EXPORT -> exportFile;
             case ADMIN -> adminFile;
           };
       ClusterOptions.secret(file, duty.variable()).ifPresent(token -> tokens.put(duty, token));

@@ -11,6 +11,9 @@ public interface Call {
 
   Optional<String> header(String name);
 
+  /// Whether the caller gave the admin token or the cluster secret, or the cluster has no secret.
+  boolean isAdministrator();
+
   /// Reads the whole body, once, against the node's budget for bodies in memory.
   ///
   /// @throws ProblemException 413 if it is longer than the limit, 408 if it comes too slowly, 429

@@ -3,7 +3,7 @@ package depot.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,29 +38,40 @@ public record Credentials(Optional<String> secret, Map<Duty, String> tokens) {
     }
   }
 
+  Caller identify(Optional<String> authorization) {
+    String given = authorization.orElse("");
+    if (secret.isEmpty()) {
+      return Caller.OF_OPEN_CLUSTER;
+    }
+    if (presents(given, secret.get())) {
+      return Caller.WITH_SECRET;
+    }
+    return Caller.holding(
+        Arrays.stream(Duty.values())
+            .filter(duty -> tokens.containsKey(duty) && presents(given, tokens.get(duty)))
+            .toList());
+  }
+
   /// @param pattern the route's, since a raw path has many spellings
   /// @throws ProblemException 401 or 403
-  void check(String pattern, Optional<String> authorization) {
-    String given = authorization.orElse("");
-    if (secret.isEmpty() || OPEN.contains(pattern) || presents(given, secret.get())) {
+  void authorize(Caller caller, String method, String pattern) {
+    if (caller.unrestricted() || OPEN.contains(pattern)) {
       return;
     }
-    List<Duty> held =
-        tokens.entrySet().stream()
-            .filter(token -> presents(given, token.getValue()))
-            .map(Map.Entry::getKey)
-            .sorted()
-            .toList();
-    if (held.isEmpty()) {
+    if (!caller.isAuthenticated()) {
       throw new ProblemException(401, "this cluster needs 'Authorization: Bearer TOKEN'");
     }
-    Set<Duty> needed = Duty.opening(pattern);
-    if (Collections.disjoint(held, needed)) {
-      String wanted =
-          needed.stream().findFirst().map(duty -> duty + " token").orElse("cluster secret");
-      throw new ProblemException(
-          403, "this needs the %s, not the %s token".formatted(wanted, held.getFirst()));
+    List<Duty> needed = Duty.opening(method, pattern).stream().map(this::assignedTo).toList();
+    if (needed.stream().noneMatch(caller::has)) {
+      String wanted = needed.isEmpty() ? "cluster secret" : needed.getFirst() + " token";
+      throw new ProblemException(403, "this needs the %s, not %s".formatted(wanted, caller.name()));
     }
+  }
+
+  /// The plan token stands in for a read or export token that the cluster does not have.
+  private Duty assignedTo(Duty duty) {
+    boolean optional = duty == Duty.READ || duty == Duty.EXPORT;
+    return optional && !tokens.containsKey(duty) ? Duty.PLAN : duty;
   }
 
   private static boolean presents(String given, String expected) {

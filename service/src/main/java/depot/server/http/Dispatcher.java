@@ -5,6 +5,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -60,10 +61,12 @@ final class Dispatcher extends Handler.Abstract {
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = router.find(request.getMethod(), path);
     BodyBudget budget = betweenNodes(match) ? wireBudget : clientBudget;
-    var call = new JettyCall(request, match.values(), budget);
+    Caller caller =
+        credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));
+    var call = new JettyCall(request, match.values(), caller, budget);
     Reply reply;
     try (call) {
-      reply = answer(match, request, call);
+      reply = answer(match, request, caller, call);
     }
     requests.labelValues(match.pattern(), Integer.toString(reply.status())).inc();
     seconds.labelValues(match.pattern()).observe((System.nanoTime() - start) / 1e9);
@@ -75,12 +78,12 @@ final class Dispatcher extends Handler.Abstract {
     return match.pattern().startsWith("/wire/");
   }
 
-  private Reply answer(Router.Match match, Request request, Call call) {
+  private Reply answer(Router.Match match, Request request, Caller caller, Call call) {
     try {
       if (tls) {
         Https.check(request, betweenNodes(match));
       }
-      credentials.check(match.pattern(), call.header("Authorization"));
+      credentials.authorize(caller, request.getMethod(), match.pattern());
       return match.route().answer(call);
     } catch (ProblemException e) {
       return e.reply();

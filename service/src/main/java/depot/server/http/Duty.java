@@ -1,6 +1,6 @@
 package depot.server.http;
 
-import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
@@ -8,27 +8,43 @@ import java.util.Set;
 public enum Duty {
   /// To save batches.
   INGEST,
-  /// To ask for plans, and to read them and the drops.
+  /// To read plans and see the map.
+  READ,
+  /// To ask for plans and withdraw requests, and to read plans.
   PLAN,
-  /// To drain, remove, activate and give up nodes.
+  /// To read the drops themselves, and the plans that they verify.
+  EXPORT,
+  /// To drain, remove, activate and give up nodes, and to ask for plans under any name.
   ADMIN;
 
   /// These describe the cluster, and show neither a drop nor a site.
   private static final Set<String> COMMON =
-      Set.of("/v1/partitions", "/v1/status", "/metrics", "/openapi.json", Router.NO_PATTERN);
+      Set.of("/v1/partitions", "/v1/loads", "/v1/status", "/metrics", "/openapi.json");
 
-  /// The duties whose tokens open a route. Only the secret opens the calls between nodes.
-  static Set<Duty> opening(String pattern) {
+  /// The duties whose tokens open a route, the usual one first. Only the secret opens the calls
+  /// between nodes, and a change that is not listed here needs an administrator.
+  static List<Duty> opening(String method, String pattern) {
+    boolean reads = method.equals("GET") || method.equals("HEAD");
     if (pattern.startsWith("/wire/")) {
-      return EnumSet.noneOf(Duty.class);
+      return List.of();
     }
     if (pattern.startsWith("/v1/admin/")) {
-      return EnumSet.of(ADMIN);
+      return List.of(ADMIN);
     }
-    if (pattern.startsWith("/v1/partitions/{p}/batches")) {
-      return EnumSet.of(INGEST);
+    if (pattern.equals(Router.NO_PATTERN) || (reads && COMMON.contains(pattern))) {
+      return List.of(values());
     }
-    return COMMON.contains(pattern) ? EnumSet.allOf(Duty.class) : EnumSet.of(PLAN);
+    if (pattern.equals("/v1/partitions/{p}/drops")) {
+      return List.of(reads ? EXPORT : ADMIN);
+    }
+    if (pattern.startsWith("/v1/partitions/{p}/")) {
+      return reads ? List.of(INGEST, EXPORT) : List.of(INGEST);
+    }
+    if (reads) {
+      return List.of(READ, PLAN, EXPORT, ADMIN);
+    }
+    boolean asks = pattern.equals("/v1/plans") || pattern.startsWith("/v1/requests/");
+    return asks ? List.of(PLAN, ADMIN) : List.of(ADMIN);
   }
 
   /// Where a node looks for this token if it is given no file.

@@ -26,6 +26,7 @@ final class JettyCall implements Call, AutoCloseable {
 
   private final Request request;
   private final Map<String, String> pathValues;
+  private final Caller caller;
   private final BodyBudget budget;
   private int share;
   private byte[] body = new byte[0];
@@ -34,9 +35,10 @@ final class JettyCall implements Call, AutoCloseable {
   private boolean ended;
   private boolean broken;
 
-  JettyCall(Request request, Map<String, String> pathValues, BodyBudget budget) {
+  JettyCall(Request request, Map<String, String> pathValues, Caller caller, BodyBudget budget) {
     this.request = request;
     this.pathValues = pathValues;
+    this.caller = caller;
     this.budget = budget;
   }
 
@@ -57,6 +59,11 @@ final class JettyCall implements Call, AutoCloseable {
   @Override
   public Optional<String> header(String name) {
     return Optional.ofNullable(request.getHeaders().get(name));
+  }
+
+  @Override
+  public boolean isAdministrator() {
+    return caller.has(Duty.ADMIN);
   }
 
   @Override

@@ -25,6 +25,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class HttpServerTest {
   private static final String SECRET = "the-secret-of-the-cluster";
   private static final String TOKEN = "the-token-of-the-clients";
+  private static final String SMALL = "/v1/partitions/{p}/small";
+  private static final String LARGE = "/v1/partitions/{p}/large";
+  private static final String HOLD = "/v1/partitions/{p}/hold";
   private static final int LIMIT = 32 << 20;
 
   private final CountDownLatch holding = new CountDownLatch(1);
@@ -36,14 +39,16 @@ class HttpServerTest {
               "/echo/{word}",
               call -> Reply.json(200, List.of(call.path("word"), call.query("q").orElse(""))))
           .get("/v1/admin/thing", _ -> Reply.json(200, "done"))
+          .get("/v1/partitions/{p}/drops", call -> Reply.json(200, call.isAdministrator()))
           .get("/broken", _ -> Reply.json(200, List.of().getFirst()))
-          .put("/small", call -> Reply.json(200, call.body(10).length))
-          .put("/large", call -> Reply.json(200, call.body(LIMIT).length))
-          .put("/hold", this::hold);
+          .put(SMALL, call -> Reply.json(200, call.body(10).length))
+          .put(LARGE, call -> Reply.json(200, call.body(LIMIT).length))
+          .put(HOLD, this::hold);
   private final HttpServer server;
 
   HttpServerTest() throws IOException {
-    var credentials = new Credentials(Optional.of(SECRET), Map.of(Duty.PLAN, TOKEN));
+    var credentials =
+        new Credentials(Optional.of(SECRET), Map.of(Duty.PLAN, TOKEN, Duty.INGEST, TOKEN));
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -75,7 +80,7 @@ class HttpServerTest {
   @Test
   void everyRefusalIsAProblem() {
     assertProblem(404, send(head("GET /nowhere", TOKEN)));
-    assertProblem(405, send(head("DELETE /small", TOKEN)));
+    assertProblem(405, send(head("DELETE /v1/partitions/0/small", TOKEN)));
     assertProblem(400, send(head("GET /echo/a?q=%zz", TOKEN)));
     assertProblem(400, send(head("GET /echo/%zz", TOKEN)));
     assertProblem(500, send(head("GET /broken", TOKEN)));
@@ -94,6 +99,12 @@ class HttpServerTest {
   }
 
   @Test
+  void thePlanTokenExportsIfThereIsNoExportToken() {
+    assertThat(send(head("GET /v1/partitions/0/drops", TOKEN))).endsWith("false");
+    assertThat(send(head("GET /v1/partitions/0/drops", SECRET))).endsWith("true");
+  }
+
+  @Test
   void withoutASecretItListensOnlyOnLoopback() {
     assertThatThrownBy(() ->
             new HttpServer(
@@ -107,12 +118,13 @@ class HttpServerTest {
 
   @Test
   void aBodyOverTheLimitIsRefusedWhetherAnnouncedOrNot() {
-    String chunked = head("PUT /small", TOKEN, "Transfer-Encoding: chunked");
+    String chunked = head("PUT /v1/partitions/0/small", TOKEN, "Transfer-Encoding: chunked");
 
-    assertThat(send(put("/small", 10))).endsWith("10");
-    assertProblem(413, send(put("/small", 11)));
-    assertProblem(413, send(put("/small", 8 << 20)));
-    assertProblem(413, send(head("PUT /small", TOKEN, "Content-Length: 99999999999")));
+    assertThat(send(put("/v1/partitions/0/small", 10))).endsWith("10");
+    assertProblem(413, send(put("/v1/partitions/0/small", 11)));
+    assertProblem(413, send(put("/v1/partitions/0/small", 8 << 20)));
+    assertProblem(
+        413, send(head("PUT /v1/partitions/0/small", TOKEN, "Content-Length: 99999999999")));
     assertThat(send(chunked + "4\r\nabcd\r\n3\r\nefg\r\n0\r\n\r\n")).endsWith("7");
     assertProblem(413, send(chunked + "6\r\nabcdef\r\n6\r\nabcdef\r\n0\r\n\r\n"));
   }
@@ -120,26 +132,30 @@ class HttpServerTest {
   @Test
   void bodiesBeyondTheBudgetGet429AndSmallOnesStillPass() throws InterruptedException {
     var held =
-        CompletableFuture.supplyAsync(() -> send(put("/hold", LIMIT)), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> send(put("/v1/partitions/0/hold", LIMIT)), Thread::startVirtualThread);
     holding.await();
 
-    String refused = send(put("/large", 1 << 20));
+    String refused = send(put("/v1/partitions/0/large", 1 << 20));
     assertProblem(429, refused);
     assertThat(refused).contains("Retry-After");
-    assertThat(send(put("/large", 1000))).endsWith("1000");
+    assertThat(send(put("/v1/partitions/0/large", 1000))).endsWith("1000");
 
     released.countDown();
     assertThat(held.join()).endsWith("" + LIMIT);
-    assertThat(send(put("/large", 1 << 20))).endsWith("" + (1 << 20));
+    assertThat(send(put("/v1/partitions/0/large", 1 << 20))).endsWith("" + (1 << 20));
   }
 
   @Test
   void slowClientsHoldNoRoomAndAreSentAway() throws IOException {
     var slow = new ArrayList<>(List.of(open("GET /echo/a HTTP/1.1\r\nHo"), open("GE")));
     for (int i = 0; i < 50; i++) {
-      slow.add(open(head("PUT /large", TOKEN, "Content-Length: " + LIMIT) + "a few bytes"));
+      slow.add(
+          open(
+              head("PUT /v1/partitions/0/large", TOKEN, "Content-Length: " + LIMIT)
+                  + "a few bytes"));
     }
-    assertThat(send(put("/large", 1 << 20))).endsWith("" + (1 << 20));
+    assertThat(send(put("/v1/partitions/0/large", 1 << 20))).endsWith("" + (1 << 20));
     for (Socket socket : slow) {
       assertProblem(408, reply(socket));
     }
