@@ -44,11 +44,23 @@ public record Question(
   /// What is to be found.
   public enum Kind {
     /// The smallest radius that k new sites reach.
-    PLAN,
+    PLAN("plan"),
     /// The fewest new sites that reach a radius.
-    FEWEST,
+    FEWEST("fewest"),
     /// The radius that the fixed depots reach by themselves.
-    SCORE
+    SCORE("score");
+
+    private final String label;
+
+    Kind(String label) {
+      this.label = label;
+    }
+
+    /// The name under which it is stored and transmitted.
+    @Override
+    public String toString() {
+      return label;
+    }
   }
 
   public Question {

@@ -111,7 +111,7 @@ public final class Node implements AutoCloseable {
     var relocations = new Relocations(wire, cache, replicas, settings.seeds());
     var catalog =
         new CatalogClient(
-            wire, cache, relocations::endpoint, () -> replicas.get(Assignment.CATALOG));
+            wire, cache, relocations::endpoint, state, () -> replicas.get(Assignment.CATALOG));
     return new Membership.Parts(wire, cache, replicas, state, catalog, relocations);
   }
 

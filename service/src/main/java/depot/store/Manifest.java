@@ -59,12 +59,14 @@ record Manifest(
 
   static Manifest decode(byte[] sealed) {
     ByteBuffer bytes = Seal.open(sealed, 0, "the manifest");
+    if (bytes.remaining() <= Integer.BYTES || bytes.getInt() != MAGIC) {
+      throw new DamagedSegmentException("the manifest does not begin with DMAN");
+    }
+    byte format = bytes.get();
+    if (format != FORMAT) {
+      throw new UnknownFormatException("a manifest of format %s, not %s".formatted(format, FORMAT));
+    }
     try {
-      int magic = bytes.getInt();
-      byte format = bytes.get();
-      if (magic != MAGIC || format != FORMAT) {
-        throw new IllegalArgumentException("it has format %s, not %s".formatted(format, FORMAT));
-      }
       return decodeBody(bytes);
     } catch (BufferUnderflowException | IllegalArgumentException e) {
       throw new DamagedSegmentException("the manifest makes no sense: " + e);

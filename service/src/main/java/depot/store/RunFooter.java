@@ -29,8 +29,11 @@ record RunFooter(
     ByteBuffer bytes = Seal.open(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
     int magic = bytes.getInt();
     byte format = bytes.get();
-    if (magic != MAGIC || format != FORMAT) {
-      throw new DamagedSegmentException("not a run of format %s, but %s".formatted(FORMAT, format));
+    if (magic != MAGIC) {
+      throw new DamagedSegmentException("the footer does not begin with DRUN");
+    }
+    if (format != FORMAT) {
+      throw new UnknownFormatException("a run of format %s, not %s".formatted(format, FORMAT));
     }
     long from = bytes.getLong();
     long to = bytes.getLong();

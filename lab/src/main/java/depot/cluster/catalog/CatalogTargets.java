@@ -39,18 +39,15 @@ public final class CatalogTargets {
   }
 
   /// A log of changes, each tried both as a whole entry and inside a sound one. An entry that threw
-  /// would stop every replica, at every start, so a bad one must be answered.
+  /// would stop every replica, so whatever passes validation must be answered.
   private static void apply(byte[] input) throws IOException {
     var state = new CatalogState(Map.of(), CatalogTargets::useAdopted);
-    try {
-      for (byte[] part : Samples.parts(input)) {
-        byte[] change = Samples.choosing(PLAIN, part);
-        state.apply(change);
-        state.apply(
-            Codec.encode(new CatalogState.Command(FOUNDING.identity(), CatalogState.MAP, change)));
+    for (byte[] part : Samples.parts(input)) {
+      byte[] change = Samples.choosing(PLAIN, part);
+      var wrapped = new CatalogState.Command(FOUNDING.identity(), CatalogState.MAP, change);
+      for (byte[] entry : List.of(change, Codec.encode(wrapped))) {
+        Target.applyIfValid(entry, state::validate, state::apply);
       }
-    } catch (IllegalArgumentException e) {
-      throw new AssertionError("a command was thrown out instead of being refused", e);
     }
   }
 

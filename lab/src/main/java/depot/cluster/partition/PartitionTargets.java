@@ -37,7 +37,7 @@ public final class PartitionTargets {
   }
 
   /// A log of commands, each after a byte for its length. An entry that threw would stop every
-  /// replica, at every start, so a bad one must be answered.
+  /// replica, so whatever passes validation must be answered.
   private static void apply(byte[] input) throws IOException {
     try (var scratch = Scratch.open();
         var machine =
@@ -50,7 +50,10 @@ public final class PartitionTargets {
                 damage -> Target.require(false, "no command damages a store: " + damage))) {
       machine.restore(scratch.directory("empty"));
       for (var log = new ByteArrayInputStream(input); log.available() > 0; ) {
-        Answer.decode(machine.apply(log.readNBytes(log.read())));
+        Target.applyIfValid(
+            log.readNBytes(log.read()),
+            machine::validate,
+            entry -> Answer.decode(machine.apply(entry)));
       }
       Path checkpoint = scratch.directory("checkpoint");
       machine.checkpoint(checkpoint);

@@ -1,16 +1,19 @@
 package depot.lab.fuzz;
 
 import com.sun.management.ThreadMXBean;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /// A parser of outside or stored bytes, and its contract: it accepts an input, or throws the
-/// exception that it documents, and either way it allocates little.
+/// exception that it documents (or says that the format is unknown), and either way it allocates
+/// little.
 ///
 /// A target for a parser that its package hides lives in that package, though in this module.
 ///
@@ -36,13 +39,28 @@ public record Target(
     }
   }
 
+  /// Treats a log entry as a leader does. One that is valid, and then throws when it is applied,
+  /// would stop every replica.
+  public static void applyIfValid(byte[] entry, Consumer<byte[]> validate, Parser apply) {
+    try {
+      validate.accept(entry);
+    } catch (IllegalArgumentException neverAppended) {
+      return;
+    }
+    try {
+      apply.parse(entry);
+    } catch (Exception e) {
+      throw new AssertionError("a valid entry was not answered", e);
+    }
+  }
+
   /// Says whether the parser accepted the input. Whatever this throws is a bug.
   boolean accepts(byte[] input) throws Exception {
     try {
       parser.parse(input.clone());
       return true;
     } catch (Exception failure) {
-      if (refusal.isInstance(failure)) {
+      if (refusal.isInstance(failure) || failure instanceof UnknownFormatException) {
         return false;
       }
       throw failure;

@@ -1,19 +1,21 @@
 package depot.cluster.archive;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// What can be done to the [PlanChain]. Each may be applied twice without harm. They are stored in
-/// the catalog's log as JSON, so their names are part of a format.
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "command")
+/// the catalog's log as JSON, so their type names and components are part of a format.
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "command")
 sealed interface Command {
   /// Appends a plan, unless it is stale or its request is answered or closed; finds the answer.
   ///
   /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#LONGEST_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
+  @JsonTypeName("publish")
   record Publish(
       Header header, long[] versions, List<String> holders, long newestSeen, long unnamedLimitBytes)
       implements Command {
@@ -25,14 +27,18 @@ sealed interface Command {
   }
 
   /// Finds the newest complete plan over all partitions, of any name or of the one given.
+  @JsonTypeName("latest")
   record Latest(@Nullable String name) implements Command {}
 
   /// Finds the newest complete plan on a subject, preferring one of the given name.
+  @JsonTypeName("earlier")
   record Earlier(String subject, @Nullable String name) implements Command {}
 
   /// Finds up to `limit` plans with ids below `before`, the newest first.
+  @JsonTypeName("list-before")
   record Before(long before, @Nullable String name, int limit) implements Command {}
 
+  @JsonTypeName("held-by")
   record HeldBy(String node) implements Command {
     public HeldBy {
       Objects.requireNonNull(node, "node");
@@ -40,6 +46,7 @@ sealed interface Command {
   }
 
   /// Changes a plan's holders, if they are still as expected.
+  @JsonTypeName("move-body")
   record Move(long id, List<String> from, List<String> to) implements Command {
     public Move {
       from = List.copyOf(from);
@@ -49,6 +56,7 @@ sealed interface Command {
 
   /// Finds the plan that answered a request, and the note on it, after replacing that if given one.
   /// A new note reopens the request.
+  @JsonTypeName("trace-request")
   record Trace(String request, @Nullable String note) implements Command {
     public Trace {
       Objects.requireNonNull(request, "request");
@@ -57,6 +65,7 @@ sealed interface Command {
 
   /// Replaces a request's note with its last, and takes no plan for it from now on; unless it is
   /// closed already. Finds what [Trace] does.
+  @JsonTypeName("close-request")
   record Close(String request, String note) implements Command {
     public Close {
       Objects.requireNonNull(request, "request");
@@ -65,6 +74,7 @@ sealed interface Command {
   }
 
   /// Takes a plan for a request again.
+  @JsonTypeName("reopen-request")
   record Reopen(String request) implements Command {
     public Reopen {
       Objects.requireNonNull(request, "request");
@@ -72,6 +82,7 @@ sealed interface Command {
   }
 
   /// Joins the queue for turns, or shows that a ticket is alive; evicts the stalled.
+  @JsonTypeName("join-queue")
   record Attend(String ticket, boolean join, List<Turns.Place> stalled) implements Command {
     public Attend {
       Objects.requireNonNull(ticket, "ticket");
@@ -79,5 +90,6 @@ sealed interface Command {
     }
   }
 
+  @JsonTypeName("leave-queue")
   record Leave(String ticket) implements Command {}
 }

@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Ledger;
+import depot.store.UnknownFormatException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The order of all published plans, kept in the catalog. Along it no partition's version falls.
@@ -59,6 +61,11 @@ public final class PlanChain implements Ledger {
   private SortedSet<String> closed = new TreeSet<>();
 
   private Turns turns = new Turns(List.of());
+
+  @Override
+  public void validate(byte[] command) {
+    parse(command, Command.class);
+  }
 
   @Override
   public byte[] apply(byte[] command) {
@@ -214,7 +221,7 @@ public final class PlanChain implements Ledger {
   public void restore(byte[] bytes) {
     Saved saved = parse(bytes, Saved.class);
     if (saved.format() != FORMAT) {
-      throw new IllegalArgumentException(
+      throw new UnknownFormatException(
           "a plan chain in format %s, not %s".formatted(saved.format(), FORMAT));
     }
     listings = new TreeMap<>();
@@ -227,10 +234,15 @@ public final class PlanChain implements Ledger {
 
   private static <T> T parse(byte[] bytes, Class<T> type) {
     try {
-      return Optional.ofNullable(JsonMapper.shared().readValue(bytes, type))
-          .orElseThrow(() -> new IllegalArgumentException("null is no " + type.getSimpleName()));
+      Object value =
+          JsonMapper.shared()
+              .readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(bytes);
+      return Optional.ofNullable(type.cast(value))
+          .orElseThrow(() -> new UnknownFormatException("null is no " + type.getSimpleName()));
     } catch (JacksonException e) {
-      throw new IllegalArgumentException("not a " + type.getSimpleName(), e);
+      throw new UnknownFormatException("not a " + type.getSimpleName(), e);
     }
   }
 }

@@ -47,16 +47,23 @@ public final class CatalogClient implements Catalog {
   private volatile String likelyLeader = "";
 
   /// @param endpoints where to reach each member
+  /// @param state validates each command before this node appends it
   /// @param local this node's replica of the catalog, while it has one
   public CatalogClient(
       Wire wire,
       MapCache cache,
       Function<Member, Endpoint> endpoints,
+      CatalogState state,
       Supplier<Optional<Replica>> local) {
     this.wire = wire;
     this.cache = cache;
     this.endpoints = endpoints;
-    wire.handle(METHOD, command -> Codec.encode(answer(local.get(), command)));
+    wire.handle(
+        METHOD,
+        command -> {
+          state.validate(command);
+          return Codec.encode(answer(local.get(), command));
+        });
   }
 
   private static Answer answer(Optional<Replica> local, byte[] command) {

@@ -1,9 +1,12 @@
 package depot.cluster.catalog;
 
 import depot.cluster.replication.StateMachine;
+import depot.store.Disk;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -42,34 +45,62 @@ public final class CatalogState implements StateMachine {
     return Codec.encode(new Command(found.identity(), MAP, Codec.encode(found)));
   }
 
+  /// Parses a command before it is appended, from any thread. One that passes cannot stop a replica
+  /// that runs this program.
+  ///
+  /// @throws UnknownFormatException if it cannot be parsed
+  void validate(byte[] bytes) {
+    Command command = Codec.decodeStored(bytes, Command.class);
+    if (command.ledger().equals(MAP)) {
+      Codec.decodeStored(command.body(), Change.class);
+    } else {
+      named(emptyLedgers, command.ledger()).get().validate(command.body());
+    }
+  }
+
   @Override
   public byte[] apply(byte[] bytes) {
-    Optional<String> refusal = Optional.empty();
-    byte[] reply = new byte[0];
     try {
-      reply = apply(Codec.decode(bytes, Command.class));
-    } catch (IllegalArgumentException e) {
-      refusal = Optional.of(String.valueOf(e.getMessage()));
+      return verdict(Optional.empty(), apply(Codec.decodeStored(bytes, Command.class)));
+    } catch (UnknownFormatException unknown) {
+      throw unknown;
+    } catch (IllegalArgumentException refused) {
+      return verdict(Optional.of(String.valueOf(refused.getMessage())), new byte[0]);
     }
+  }
+
+  private byte[] verdict(Optional<String> refusal, byte[] reply) {
     return Codec.encode(new Verdict(refusal, map == null ? 0 : map.epoch(), reply));
   }
 
   private byte[] apply(Command command) {
-    if (map == null && Codec.decode(command.body(), Change.class) instanceof Change.Found found) {
+    if (!command.ledger().equals(MAP)) {
+      Ledger ledger = named(ledgers, command.ledger());
+      mapOf(command.identity());
+      return ledger.apply(command.body());
+    }
+    Change change = Codec.decodeStored(command.body(), Change.class);
+    if (map == null && change instanceof Change.Found found) {
       adopt(found.firstMap());
     }
-    if (map == null || !map.identity().equals(command.identity())) {
-      throw new IllegalArgumentException("this is not the catalog of " + command.identity());
+    adopt(change.applyTo(mapOf(command.identity())));
+    return new byte[0];
+  }
+
+  /// @throws IllegalArgumentException unless this is the catalog of that cluster
+  private Atlas mapOf(String identity) {
+    if (map == null || !map.identity().equals(identity)) {
+      throw new IllegalArgumentException("this is not the catalog of " + identity);
     }
-    if (command.ledger().equals(MAP)) {
-      adopt(Codec.decode(command.body(), Change.class).applyTo(map));
-      return new byte[0];
+    return map;
+  }
+
+  private static <T> T named(Map<String, T> byLedger, String ledger) {
+    T found = byLedger.get(ledger);
+    if (found == null) {
+      throw new UnknownFormatException("the catalog has no ledger '%s'".formatted(ledger));
     }
-    Ledger ledger = ledgers.get(command.ledger());
-    if (ledger == null) {
-      throw new IllegalArgumentException("there is no ledger " + command.ledger());
-    }
-    return ledger.apply(command.body());
+    return found;
   }
 
   private void adopt(Atlas next) {
@@ -92,17 +123,18 @@ public final class CatalogState implements StateMachine {
   public void restore(Path checkpoint) throws IOException {
     map = null;
     emptyLedgers.forEach((name, empty) -> ledgers.put(name, empty.get()));
-    if (!Files.exists(checkpoint.resolve(MAP))) {
+    List<String> files = Disk.list(checkpoint).stream().map(Disk::name).toList();
+    if (files.isEmpty()) {
       return;
     }
-    try {
-      for (var ledger : ledgers.entrySet()) {
-        ledger.getValue().restore(Files.readAllBytes(checkpoint.resolve(ledger.getKey())));
+    // A ledger that is newer than the checkpoint has no file, and starts empty.
+    for (String file : files) {
+      if (!file.equals(MAP)) {
+        named(ledgers, file).restore(Files.readAllBytes(checkpoint.resolve(file)));
       }
-      adopt(
-          Atlas.of(Codec.decode(Files.readAllBytes(checkpoint.resolve(MAP)), Atlas.Update.class)));
-    } catch (IllegalArgumentException e) {
-      throw new IOException("the catalog's checkpoint is unusable", e);
     }
+    byte[] stored = Files.readAllBytes(checkpoint.resolve(MAP));
+    Codec.verifyChecksum(stored);
+    adopt(Atlas.of(Codec.decodeStored(stored, Atlas.Update.class)));
   }
 }

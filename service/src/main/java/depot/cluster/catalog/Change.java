@@ -1,17 +1,19 @@
 package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /// A command that changes the [Atlas]. Applying one twice is the same as applying it once.
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "change")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
 public sealed interface Change {
   /// @throws IllegalArgumentException if the change is refused, with the reason
   Atlas applyTo(Atlas map);
 
   /// The first command of a cluster. Once there is a map, it does nothing.
+  @JsonTypeName("found-cluster")
   record Found(String identity, Charter charter, List<Member> founders) implements Change {
     public Atlas firstMap() {
       List<String> ids = founders.stream().map(Member::id).toList();
@@ -28,6 +30,7 @@ public sealed interface Change {
   }
 
   /// A node says that it is here: new, back, or changed.
+  @JsonTypeName("join")
   record Join(Member member) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
@@ -40,6 +43,7 @@ public sealed interface Change {
   /// A group's leader asks that a silent node be replaced.
   ///
   /// @param seenEpoch of the node's record; a report made before it last joined is void
+  @JsonTypeName("mark-away")
   record Away(String node, long seenEpoch) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
@@ -49,6 +53,7 @@ public sealed interface Change {
   }
 
   /// The operator's word on a node.
+  @JsonTypeName("set-node-state")
   record Rule(String node, Standing standing) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
@@ -69,6 +74,7 @@ public sealed interface Change {
   }
 
   /// Places groups, starts moves or calls them off. A step made from an outdated record is skipped.
+  @JsonTypeName("place-groups")
   record Aim(List<Step> steps) implements Change {
     /// @param seenEpoch of the group's record; 0 if it has none
     public record Step(int group, long seenEpoch, List<String> target) {}
@@ -91,6 +97,7 @@ public sealed interface Change {
   }
 
   /// A leader says that these groups have come to life.
+  @JsonTypeName("groups-founded")
   record Founded(List<Integer> groups) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
@@ -106,6 +113,7 @@ public sealed interface Change {
   }
 
   /// Changes nothing, and is refused unless the group's record is still the one seen.
+  @JsonTypeName("confirm-placement")
   record Confirm(int group, long seenEpoch) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
@@ -118,6 +126,7 @@ public sealed interface Change {
   }
 
   /// A leader says that its group now consists of the target in the record seen.
+  @JsonTypeName("group-moved")
   record Moved(int group, long seenEpoch) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.Nulls;
+import depot.store.UnknownFormatException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The bytes of the catalog's records: a format byte, then JSON, plain (1) or gzipped (2).
@@ -23,7 +24,6 @@ public final class Codec {
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
-          .disable(EnumFeature.WRITE_ENUMS_USING_TO_STRING, EnumFeature.READ_ENUMS_USING_TO_STRING)
           .build();
 
   private Codec() {}
@@ -44,6 +44,11 @@ public final class Codec {
     return gzipped(JSON.writeValueAsBytes(value));
   }
 
+  /// Tells damage to what [#encodeChecked] wrote from a format that this program does not know.
+  public static void verifyChecksum(byte[] stored) throws IOException {
+    json(stored);
+  }
+
   private static byte[] gzipped(byte[] json) {
     var bytes = new ByteArrayOutputStream();
     bytes.write(GZIPPED);
@@ -55,17 +60,31 @@ public final class Codec {
     return bytes.toByteArray();
   }
 
+  /// Reads a message from a peer. Fields that a newer peer has added are ignored.
+  ///
   /// @throws IllegalArgumentException if the bytes are not such a value
   public static <T> T decode(byte[] bytes, Class<T> type) {
+    return read(bytes, type, JSON.readerFor(type));
+  }
+
+  /// Reads a log entry or a file. An unknown field is an error, since a replica that ignored it
+  /// would differ from one that did not.
+  ///
+  /// @throws UnknownFormatException if the bytes are not exactly such a value
+  public static <T> T decodeStored(byte[] bytes, Class<T> type) {
+    return read(
+        bytes, type, JSON.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+  }
+
+  private static <T> T read(byte[] bytes, Class<T> type, ObjectReader reader) {
     try {
-      T value = JSON.readValue(json(bytes), type);
+      T value = type.cast(reader.readValue(json(bytes)));
       if (value == null) {
         throw new IOException("null");
       }
       return value;
     } catch (IOException | JacksonException e) {
-      throw new IllegalArgumentException(
-          "malformed %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);
+      throw new UnknownFormatException("not a " + type.getSimpleName(), e);
     }
   }
 

@@ -60,11 +60,17 @@ sealed interface Command {
         throw new IllegalArgumentException(
             "a command of format %s and kind %s".formatted(format, kind));
       }
-      return switch (kind) {
-        case 'P' -> new Pin(partition);
-        case 'F' -> new Find(partition, readMarks(bytes));
-        default -> new Save(partition, Part.read(bytes), readMarks(bytes), bytes);
-      };
+      Command decoded =
+          switch (kind) {
+            case 'P' -> new Pin(partition);
+            case 'F' -> new Find(partition, readMarks(bytes));
+            default -> new Save(partition, Part.read(bytes), readMarks(bytes), bytes);
+          };
+      if (!(decoded instanceof Save) && bytes.hasRemaining()) {
+        throw new IllegalArgumentException(
+            "%s unknown bytes after a command of kind %s".formatted(bytes.remaining(), kind));
+      }
+      return decoded;
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("a command of only %s bytes".formatted(command.length), e);
     }

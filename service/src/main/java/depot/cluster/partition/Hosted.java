@@ -33,6 +33,11 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes,
     if (status.phase() != Phase.LEADING) {
       return Answer.of(Kind.ELSEWHERE, status.leader().map(Peer::id).orElse(""));
     }
+    try {
+      machine.validate(encoded);
+    } catch (IllegalArgumentException malformed) {
+      return Answer.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage());
+    }
     if (command instanceof Command.Save) {
       return save(encoded, timeout);
     }

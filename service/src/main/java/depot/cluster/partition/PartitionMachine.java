@@ -11,6 +11,7 @@ import depot.store.Part;
 import depot.store.PartitionStore;
 import depot.store.Saving;
 import depot.store.Tuning;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -57,10 +58,20 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
     close();
     try {
       store = new PartitionStore(partition, space, checkpoint, scratch, tuning, clock);
+    } catch (UnknownFormatException unknown) {
+      throw unknown;
     } catch (DamagedSegmentException | IllegalArgumentException damage) {
       throw new IOException(
           "%s is unusable: %s".formatted(checkpoint, damage.getMessage()), damage);
     }
+  }
+
+  /// Parses a command before it is appended, from any thread. One that passes cannot stop a replica
+  /// that runs this program.
+  ///
+  /// @throws IllegalArgumentException if it cannot be parsed
+  void validate(byte[] command) {
+    var _ = parse(command);
   }
 
   @Override
@@ -68,8 +79,8 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
     Use<Answer> step;
     try {
       step = parse(command);
-    } catch (IllegalArgumentException malformed) {
-      return Answer.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage()).encode();
+    } catch (IllegalArgumentException unknown) {
+      throw new UnknownFormatException("not a command of partition " + partition, unknown);
     }
     return use(step).orElseThrow(this::unusable).encode();
   }

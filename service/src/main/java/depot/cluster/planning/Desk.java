@@ -1,5 +1,6 @@
 package depot.cluster.planning;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.format.QuestionJson;
 import depot.cluster.archive.Listing;
 import depot.cluster.wire.Wire;
@@ -53,8 +54,11 @@ public final class Desk {
 
   /// What to do about a request.
   enum Wish {
+    @JsonProperty("start-if-idle")
     START_IF_IDLE,
+    @JsonProperty("start")
     START,
+    @JsonProperty("withdraw")
     WITHDRAW
   }
 

@@ -1,6 +1,7 @@
 package depot.cluster.planning;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.archive.Listing;
 import depot.plan.Progress;
 import java.util.List;
@@ -8,15 +9,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// How a request for a plan stands. All but [Working] are final.
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "state")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "state")
 public sealed interface RequestState {
   /// @param progress absent until there is a first plan to improve on
+  @JsonTypeName("working")
   record Working(String planner, @Nullable Progress progress) implements RequestState {
     public Working {
       Objects.requireNonNull(planner, "planner");
     }
   }
 
+  @JsonTypeName("published")
   record Published(Listing plan) implements RequestState {
     public Published {
       Objects.requireNonNull(plan, "plan");
@@ -27,6 +30,7 @@ public sealed interface RequestState {
   sealed interface Refusal extends RequestState {}
 
   /// @param missing the partitions that did not answer, if that was the trouble
+  @JsonTypeName("unavailable")
   record Unavailable(String reason, List<Integer> missing) implements Refusal {
     public Unavailable {
       Objects.requireNonNull(reason, "reason");
@@ -34,6 +38,7 @@ public sealed interface RequestState {
     }
   }
 
+  @JsonTypeName("unanswerable")
   record Unanswerable(String reason) implements Refusal {
     public Unanswerable {
       Objects.requireNonNull(reason, "reason");
@@ -41,15 +46,18 @@ public sealed interface RequestState {
   }
 
   /// There is no room for the request now.
+  @JsonTypeName("busy")
   record Busy(String reason) implements Refusal {
     public Busy {
       Objects.requireNonNull(reason, "reason");
     }
   }
 
+  @JsonTypeName("withdrawn")
   record Withdrawn() implements Refusal {}
 
   /// The planner broke: a bug, or too little memory.
+  @JsonTypeName("failed")
   record Failed(String reason) implements Refusal {
     public Failed {
       Objects.requireNonNull(reason, "reason");

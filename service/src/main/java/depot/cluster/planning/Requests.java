@@ -45,7 +45,7 @@ public final class Requests {
   /// What another node needs in order to follow a request.
   ///
   /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
-  private record Note(Asked question, long askedAtMillis, RequestState state) {}
+  record Note(Asked question, long askedAtMillis, RequestState state) {}
 
   private final Topology topology;
   private final Wire wire;

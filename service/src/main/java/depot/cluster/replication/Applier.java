@@ -2,6 +2,7 @@ package depot.cluster.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -59,6 +60,7 @@ final class Applier extends BaseStateMachine {
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private volatile Checkpoint checkpoint;
   private volatile boolean stopped;
+  private volatile @Nullable UnknownFormatException unknownEntry;
   private volatile RaftServer.@Nullable Division division;
   private Membership members;
 
@@ -98,6 +100,11 @@ final class Applier extends BaseStateMachine {
 
   Optional<String> failure() {
     return Optional.ofNullable(failure.get());
+  }
+
+  /// Present if the failure was a committed entry that this program cannot parse.
+  Optional<UnknownFormatException> unknownEntry() {
+    return Optional.ofNullable(unknownEntry);
   }
 
   long uncheckpointedBytes() {
@@ -173,6 +180,9 @@ final class Applier extends BaseStateMachine {
       if (!stopped) {
         return CompletableFuture.completedFuture(apply(index));
       }
+    } catch (UnknownFormatException e) {
+      unknownEntry = new UnknownFormatException("committed entry " + index, e);
+      fail("entry %d can't be parsed".formatted(index), e);
     } catch (IOException | RuntimeException | Error e) {
       fail("entry %d can't be applied".formatted(index), e);
     } finally {

@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -69,6 +70,9 @@ final class HostedReplica implements Replica {
         Applier applier = recover(rest);
         rest = Duration.ZERO;
         run(applier, remembered.orElseThrow().entry());
+      } catch (UnknownFormatException e) {
+        halt(e);
+        return;
       } catch (IOException | RuntimeException e) {
         LOG.debug("{}: failed", home.group(), e);
         if (!closed) {
@@ -79,6 +83,23 @@ final class HostedReplica implements Replica {
         return;
       }
     }
+  }
+
+  /// Stops until the process ends: neither a retry nor a peer's copy can help. Peers that are
+  /// starting can still learn what this replica holds, and copy it.
+  private void halt(UnknownFormatException cause) {
+    try {
+      inspect(Duration.ZERO);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{}: cannot tell its peers what it holds", home.group(), e);
+    } catch (InterruptedException e) {
+      return;
+    }
+    String detail =
+        "stopped at data that this version of depot cannot read. Its files are kept: restart the"
+            + " node with the version that wrote them, or a later one. "
+            + cause.getMessage();
+    facade.show(new Recovery.Held(ReplicaStatus.Phase.FAILED, detail));
   }
 
   /// Rests only after reading the disk: peers that are starting need its standing, full or not.
@@ -117,6 +138,12 @@ final class HostedReplica implements Replica {
     damage.set(null);
     try {
       machine.restore(checkpoint.files());
+    } catch (UnknownFormatException e) {
+      // Damage to a large file can look like another format. The checksums tell which it is.
+      damage.set(e.toString());
+      checkpoint.verify(true);
+      damage.set(null);
+      throw new UnknownFormatException(checkpoint.directory().toString(), e);
     } catch (IOException | RuntimeException e) {
       damage.set(e.toString());
       throw e;
@@ -142,6 +169,9 @@ final class HostedReplica implements Replica {
     } finally {
       facade.conceal();
       ending = Optional.of(running.stop());
+    }
+    if (applier.unknownEntry().isPresent()) {
+      throw applier.unknownEntry().get();
     }
     if (applier.failure().isPresent()) {
       throw new IOException(applier.failure().get());

@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,14 +21,20 @@ public record ReplicaStatus(
 
   public enum Phase {
     /// Just started, and waiting to hear from its peers what it must hold.
+    @JsonProperty("waiting")
     WAITING,
     /// Copying what it lacks from a peer.
+    @JsonProperty("copying")
     COPYING,
     /// Not a member: either not added yet, or replaced and ready to be discarded.
+    @JsonProperty("outside")
     OUTSIDE,
-    /// Its disk failed it. It keeps trying.
+    /// Its disk failed it, and it keeps trying; or it met an unknown format, and has stopped.
+    @JsonProperty("failed")
     FAILED,
+    @JsonProperty("following")
     FOLLOWING,
+    @JsonProperty("leading")
     LEADING;
 
     /// Whether the replica has caught up since it started, and takes part in its group.

@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /// What a node holds of one group: its answer to a peer that is starting.
@@ -8,10 +9,13 @@ import java.util.List;
 record Standing(Kind kind, long term, Position last, Membership members) {
   enum Kind {
     /// It has a log up to `last`, or the remains of one.
+    @JsonProperty("holding")
     HOLDING,
     /// It was told that it is a member, and has nothing.
+    @JsonProperty("blank")
     BLANK,
     /// It is retired, or not yet added. Its having nothing says nothing about the group.
+    @JsonProperty("elsewhere")
     ELSEWHERE
   }
 

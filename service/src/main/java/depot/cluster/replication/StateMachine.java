@@ -1,5 +1,6 @@
 package depot.cluster.replication;
 
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -7,7 +8,8 @@ import java.nio.file.Path;
 ///
 /// [#restore], [#apply] and [#checkpoint] are never called at the same time. The state is always a
 /// checkpoint plus the commands after it, so nothing but checkpoints needs to survive a crash. If
-/// any of the three throws, the replica stops, and starts again with [#restore].
+/// any of the three throws, the replica stops, and starts again with [#restore]; but after an
+/// [UnknownFormatException] it stays stopped, and keeps its files.
 public interface StateMachine {
   /// Replaces the whole state by a checkpoint's. An empty directory means the initial state.
   ///
@@ -23,6 +25,9 @@ public interface StateMachine {
 
   /// Applies a committed command and returns the submitter's reply. A command that is refused must
   /// be refused in the reply, alike on every replica, not by throwing.
+  ///
+  /// @throws UnknownFormatException if it cannot be parsed. Another replica may have applied it, so
+  ///   it must never be skipped or refused. Whoever submits a command must parse it first
   byte[] apply(byte[] command) throws IOException;
 
   /// Puts the current state into an empty directory, as plain files without subdirectories.

@@ -2,11 +2,13 @@ package depot.cluster.catalog;
 
 import static depot.cluster.catalog.Maps.node;
 import static depot.cluster.catalog.Maps.nodes;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,9 @@ class CatalogStateTest {
   /// Counts its commands.
   private static final class Counter implements Ledger {
     private byte count;
+
+    @Override
+    public void validate(byte[] command) {}
 
     @Override
     public byte[] apply(byte[] command) {
@@ -83,11 +88,34 @@ class CatalogStateTest {
   }
 
   @Test
-  void garbageIsRefusedInTheReply() {
-    assertThat(Codec.decode(state.apply(new byte[] {1, '{', '}'}), Verdict.class).refusal())
-        .isPresent();
-    assertThat(apply("identity", "map", new byte[] {9}).refusal()).isPresent();
-    assertThat(apply("identity", "nothing", new byte[0]).refusal()).isPresent();
+  void anUnknownEntryIsNeverAppendedAndNeverSkipped() {
+    for (byte[] entry :
+        List.of(
+            new byte[] {1, '{', '}'},
+            entry("map", new byte[] {9}),
+            entry("nothing", new byte[0]),
+            entry("map", plain("{'change':'of-a-later-version'}")),
+            entry("map", plain("{'change':'groups-founded','groups':[],'later':1}")))) {
+      assertThatThrownBy(() -> state.validate(entry)).isInstanceOf(UnknownFormatException.class);
+      assertThatThrownBy(() -> state.apply(entry)).isInstanceOf(UnknownFormatException.class);
+    }
+    state.validate(entry("map", plain("{'change':'groups-founded','groups':[]}")));
+  }
+
+  @Test
+  void anUnknownFileInACheckpointIsNotDropped() throws IOException {
+    state.checkpoint(checkpoint);
+    Files.write(checkpoint.resolve("later-ledger"), new byte[1]);
+
+    assertThatThrownBy(() -> state.restore(checkpoint)).isInstanceOf(UnknownFormatException.class);
+  }
+
+  private static byte[] entry(String ledger, byte[] body) {
+    return Codec.encode(new Command("identity", ledger, body));
+  }
+
+  private static byte[] plain(String json) {
+    return ("\1" + json.replace('\'', '"')).getBytes(UTF_8);
   }
 
   @Test

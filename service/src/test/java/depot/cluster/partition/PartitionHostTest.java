@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -12,6 +13,8 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.survey.Holding;
 import depot.store.Part;
+import depot.store.Tuning;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -139,6 +142,16 @@ class PartitionHostTest {
     byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, command, PATIENCE);
     assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.REFUSED);
     assertThat(save("a", 5).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aCommittedEntryOfAnotherFormatIsNeverSkipped() throws Exception {
+    byte[] later = new Command.Pin(0).encode();
+    later[0]++;
+    try (var machine =
+        new PartitionMachine(0, Space.GEO, root, Tuning.USUAL, InstantSource.system(), _ -> {})) {
+      assertThatThrownBy(() -> machine.apply(later)).isInstanceOf(UnknownFormatException.class);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package depot.cluster.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.store.Disk;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,9 @@ final class Diary implements StateMachine {
   private final List<String> lines = new ArrayList<>();
   private int filed;
   volatile boolean failing;
+
+  /// Whether it can parse no command, like an older version of the program.
+  volatile boolean outdated;
 
   Diary(Path directory) {
     this.directory = directory;
@@ -41,6 +45,9 @@ final class Diary implements StateMachine {
   public synchronized byte[] apply(byte[] command) throws IOException {
     if (failing) {
       throw new IOException("No space left on device");
+    }
+    if (outdated) {
+      throw new UnknownFormatException("a command of a later version");
     }
     if (command.length > 0) {
       lines.add(new String(command, UTF_8).split(" ", 2)[0]);

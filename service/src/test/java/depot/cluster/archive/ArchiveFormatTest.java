@@ -1,0 +1,24 @@
+package depot.cluster.archive;
+
+import depot.cluster.FormatSamples;
+import depot.plan.Question;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ArchiveFormatTest {
+  @Test
+  void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
+    FormatSamples.checkJson("archive entry", Command.class);
+    FormatSamples.checkJson("archive reply", Findings.class);
+    FormatSamples.checkJson("question kinds", Question.Kind[].class);
+    FormatSamples.check(
+        "archive checkpoint",
+        PlanChain.class,
+        saved -> {
+          var chain = new PlanChain();
+          chain.restore(saved);
+          return chain;
+        },
+        PlanChain::save);
+  }
+}

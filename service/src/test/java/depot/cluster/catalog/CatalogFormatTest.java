@@ -1,0 +1,21 @@
+package depot.cluster.catalog;
+
+import depot.cluster.FormatSamples;
+import depot.geometry.Space;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class CatalogFormatTest {
+  @Test
+  void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
+    FormatSamples.checkCodec("catalog entry", CatalogState.Command.class);
+    FormatSamples.checkCodec("map change", Change.class);
+    FormatSamples.checkCodec("map", Atlas.Update.class);
+    FormatSamples.checkCodec("roles", Role[].class);
+    FormatSamples.checkCodec("node states", Standing[].class);
+    FormatSamples.checkCodec("spaces", Space[].class);
+    FormatSamples.checkCodec("catalog result", CatalogState.Verdict.class);
+    FormatSamples.checkCodec("catalog reply", CatalogClient.Answer.class);
+    FormatSamples.checkCodec("map exchange", MapCache.Offer.class);
+  }
+}

@@ -1,0 +1,17 @@
+package depot.cluster.membership;
+
+import depot.cluster.FormatSamples;
+import depot.cluster.replication.ReplicaStatus;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class MembershipFormatTest {
+  @Test
+  void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
+    FormatSamples.checkCodec("hello", Bootstrap.Hello.class);
+    FormatSamples.checkCodec("node reports", Census.Returns.class);
+    FormatSamples.checkCodec("replica report", Reports.OneReplica.class);
+    FormatSamples.checkCodec("replica phases", ReplicaStatus.Phase[].class);
+    FormatSamples.checkCodec("new address", Relocations.Notice.class);
+  }
+}
