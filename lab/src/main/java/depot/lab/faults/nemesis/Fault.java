@@ -3,10 +3,13 @@ package depot.lab.faults.nemesis;
 import depot.lab.faults.rig.Link;
 import depot.lab.faults.rig.Machine;
 import depot.lab.faults.rig.Network.Ports;
+import depot.lab.faults.rig.NodeDisk;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /// The single faults, which overlap at random. Each strikes one machine, lasts some seconds, and
 /// ends with that machine switched on and its hardware sound.
@@ -25,10 +28,16 @@ enum Fault {
   FULL_DISK(Fault::fullDisk),
   WIPED_DISK(Fault::wipedDisk),
   ROLLED_BACK_DISK(Fault::rolledBackDisk),
-  FLIPPED_BITS(Fault::flippedBits);
+  FLIPPED_BITS(Fault::flippedBits),
+  FAILED_READS(Fault::failedReads),
+  FAILED_SYNCS(Fault::failedSyncs);
 
   private interface Action {
     void strike(Scene scene, Machine victim) throws IOException, InterruptedException;
+  }
+
+  private interface FileDamage {
+    void apply(Path file, long offset) throws IOException;
   }
 
   @SuppressWarnings("ImmutableEnumChecker")
@@ -39,7 +48,11 @@ enum Fault {
   }
 
   boolean damagesDisk() {
-    return this == WIPED_DISK || this == ROLLED_BACK_DISK || this == FLIPPED_BITS;
+    return this == WIPED_DISK
+        || this == ROLLED_BACK_DISK
+        || this == FLIPPED_BITS
+        || this == FAILED_READS
+        || this == FAILED_SYNCS;
   }
 
   void strike(Scene scene, Machine victim) throws IOException, InterruptedException {
@@ -167,8 +180,22 @@ enum Fault {
     victim.start();
   }
 
-  /// Bits rot under a running node as well as a stopped one.
   private static void flippedBits(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    damageFiles(
+        scene,
+        victim,
+        "flipped",
+        (file, offset) -> victim.disk().flipBit(file, offset, scene.random().nextInt(Byte.SIZE)));
+  }
+
+  private static void failedReads(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    damageFiles(scene, victim, "bad sector in", victim.disk()::addBadSector);
+  }
+
+  /// Damages one to four files, under a running node or a stopped one.
+  private static void damageFiles(Scene scene, Machine victim, String what, FileDamage damage)
       throws IOException, InterruptedException {
     scene.await(10, victim.disk()::holdsReplicas);
     boolean running = scene.random().nextBoolean();
@@ -177,12 +204,35 @@ enum Fault {
     } else {
       victim.kill();
     }
-    for (int flips = 1 + scene.random().nextInt(4); flips > 0; flips--) {
-      scene.tally().note("  flipped " + victim.disk().flipBit(scene.random()));
+    for (int files = 1 + scene.random().nextInt(4); files > 0; files--) {
+      Optional<Path> file = victim.disk().anyFile(scene.random());
+      if (file.isPresent()) {
+        int offset = scene.random().nextInt(NodeDisk.usedBytes(file.get()));
+        damage.apply(file.get(), offset);
+        scene
+            .tally()
+            .note(
+                "  %s %s@%d".formatted(what, victim.disk().root().relativize(file.get()), offset));
+      }
     }
     victim.resume();
     victim.start();
     scene.waitSeconds(1, 2);
+  }
+
+  /// One to four syncs fail. The bytes that they dropped are lost at the next power loss, which
+  /// follows soon half of the time.
+  private static void failedSyncs(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    for (int syncs = 1 + scene.random().nextInt(4); syncs > 0; syncs--) {
+      String glob = scene.any(List.of("*", "*/log_*", "!(*/log_*)"));
+      boolean failed = scene.await(2, victim.dials().failNextSync(glob));
+      scene.tally().note("  a sync of %s %s".formatted(glob, failed ? "failed" : "will fail"));
+    }
+    scene.waitSeconds(1, 4);
+    if (scene.random().nextBoolean()) {
+      powerLoss(scene, victim);
+    }
   }
 
   private static void degrade(Scene scene, Machine victim, Link link) throws InterruptedException {

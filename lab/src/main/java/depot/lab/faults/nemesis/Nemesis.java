@@ -19,7 +19,7 @@ import java.util.SplittableRandom;
 ///
 /// **The fault model.** Any number of nodes may be killed, paused, cut off, run out of disk or lose
 /// power. But at most one disk of a group is damaged until it is repaired: so each round has one
-/// *fragile* machine, and it stays the same one for as long as a flipped bit lies on its disk.
+/// *fragile* machine, and it stays the same one for as long as any damage lies on its disk.
 public final class Nemesis {
   /// Shorter than usual, so that repairs begin within a round.
   public static final int REPAIR_AFTER_SECONDS = 15;
@@ -72,10 +72,7 @@ public final class Nemesis {
             .toList();
     Machine drawn = holders.get(own.nextInt(holders.size()));
     Machine fragile =
-        rig.machines().stream()
-            .filter(it -> it.disk().holdsFlippedBits())
-            .findFirst()
-            .orElse(drawn);
+        rig.machines().stream().filter(it -> it.disk().holdsDamage()).findFirst().orElse(drawn);
     return new Scene(rig, load, tally, status, fragile, own);
   }
 

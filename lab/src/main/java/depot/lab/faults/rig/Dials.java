@@ -12,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /// The settings of one machine's hardware, in memory shared with its process. The layout is that of
 /// `dials` in `hardware.c`.
@@ -23,12 +25,19 @@ public final class Dials {
   private static final int TRAP_SPRUNG = 32;
   private static final int TRAP = 40;
   private static final int DETOURS = 128;
-  private static final int SIZE = DETOURS + Character.BYTES * 65_536;
+  private static final int MAX_FAULTS = 256;
+  private static final int BAD_SECTORS_ADDED = DETOURS + Character.BYTES * 65_536;
+  private static final int BAD_SECTORS = BAD_SECTORS_ADDED + Long.BYTES;
+  private static final int BAD_SECTOR_BYTES = 2 * Long.BYTES;
+  private static final int FAILING_SYNCS = BAD_SECTORS + MAX_FAULTS * BAD_SECTOR_BYTES;
+  private static final int FAILING_SYNC_BYTES = 128;
+  private static final int SIZE = FAILING_SYNCS + MAX_FAULTS * FAILING_SYNC_BYTES;
 
   /// About what a good disk takes, so that there is always a moment between write and sync.
   private static final Duration USUAL_SYNC = Duration.ofMillis(1);
 
   private final ByteBuffer shared;
+  private int syncsArmed;
 
   Dials(Path file) throws IOException {
     try (var channel = FileChannel.open(file, CREATE, READ, WRITE)) {
@@ -37,12 +46,13 @@ public final class Dials {
     reset();
   }
 
-  /// Back to hardware that works.
+  /// Back to hardware that works. Bad sectors stay.
   public void reset() {
     offsetClock(Duration.ZERO);
     syncAsUsual();
     freeDisk();
     disarm();
+    slots(FAILING_SYNCS, FAILING_SYNC_BYTES).forEach(slot -> shared.putLong(slot, 0));
   }
 
   public void offsetClock(Duration offset) {
@@ -80,6 +90,36 @@ public final class Dials {
 
   public void disarm() {
     shared.putLong(TRAP_COUNTDOWN, 0).putLong(TRAP_SPRUNG, 0);
+  }
+
+  /// Fails the next sync of a file or directory whose path on the disk, such as `/map`, matches an
+  /// extended glob in which `*` also matches a slash.
+  ///
+  /// @return whether that sync has failed yet; valid until the next [#reset]
+  public synchronized BooleanSupplier failNextSync(String glob) {
+    int slot = FAILING_SYNCS + syncsArmed++ % MAX_FAULTS * FAILING_SYNC_BYTES;
+    int globBytes = FAILING_SYNC_BYTES - Long.BYTES - 1;
+    shared.put(slot + Long.BYTES, Arrays.copyOf(glob.getBytes(UTF_8), globBytes)).putLong(slot, 1);
+    return () -> shared.getLong(slot) == 0;
+  }
+
+  /// Reads of the sector with this byte fail from now on, until the byte is written again.
+  synchronized void addBadSector(long inode, long offset) {
+    int slot =
+        slots(BAD_SECTORS, BAD_SECTOR_BYTES)
+            .filter(candidate -> shared.getLong(candidate) == 0)
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("over " + MAX_FAULTS + " bad sectors"));
+    shared.putLong(slot + Long.BYTES, offset).putLong(slot, inode);
+    shared.putLong(BAD_SECTORS_ADDED, shared.getLong(BAD_SECTORS_ADDED) + 1);
+  }
+
+  boolean hasBadSector(long inode) {
+    return slots(BAD_SECTORS, BAD_SECTOR_BYTES).anyMatch(slot -> shared.getLong(slot) == inode);
+  }
+
+  private static IntStream slots(int start, int slotBytes) {
+    return IntStream.range(0, MAX_FAULTS).map(slot -> start + slot * slotBytes);
   }
 
   /// Sends connections meant for `port` to `detour` instead; 0 sends them straight.

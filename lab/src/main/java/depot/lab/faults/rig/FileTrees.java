@@ -25,6 +25,10 @@ final class FileTrees {
         .toList();
   }
 
+  static long inode(Path file) throws IOException {
+    return (Long) Files.getAttribute(file, "unix:ino");
+  }
+
   static void copy(Path from, Path to) throws IOException {
     Files.createDirectories(to);
     for (Path child : children(from)) {

@@ -29,7 +29,7 @@ public final class Machine {
     this.network = network;
     Path hardware = Path.of(node.dir() + ".hardware");
     dials = new Dials(Files.createDirectories(hardware).resolve("dials"));
-    disk = new NodeDisk(Path.of(node.dir()), hardware);
+    disk = new NodeDisk(Path.of(node.dir()), hardware, dials);
     launcher =
         new ProcessBuilder(command)
             .redirectErrorStream(true)

@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
-/// A machine's disk, and the harm that can come to it. All but [#copy] need the machine stopped.
+/// A machine's disk, and the harm that can come to it. Wiping, rolling back and losing unsynced
+/// writes need the machine stopped.
 public final class NodeDisk {
   /// One damaged byte. The damage is over once the file is gone or holds something else there.
   private record Flip(Path file, long offset, int value) {
@@ -26,11 +28,15 @@ public final class NodeDisk {
 
   private final Path root;
   private final Path backup;
+  private final Path badSectorLinks;
+  private final Dials dials;
   private final Unsynced unsynced;
   private final List<Flip> flips = new ArrayList<>();
   private List<Flip> flipsInBackup = List.of();
 
-  NodeDisk(Path root, Path hardware) throws IOException {
+  NodeDisk(Path root, Path hardware, Dials dials) throws IOException {
+    this.dials = dials;
+    this.badSectorLinks = Files.createDirectories(hardware.resolve("bad-sectors"));
     this.root = root;
     this.backup = hardware.resolve("backup");
     this.unsynced = new Unsynced(hardware.resolve("unsynced"), root);
@@ -73,29 +79,79 @@ public final class NodeDisk {
     return FileTrees.files(root).size() > FILES_OF_A_NEW_NODE;
   }
 
-  /// Flips one bit of any file, and says which. Logs end in a long run of zeros, which is spared.
-  public synchronized String flipBit(RandomGenerator random) throws IOException {
-    List<Path> files =
-        FileTrees.files(root).stream().filter(file -> file.toFile().length() > 0).toList();
-    if (files.isEmpty()) {
-      return "no file";
-    }
-    Path file = files.get(random.nextInt(files.size()));
+  public Path root() {
+    return root;
+  }
+
+  public List<Path> files() {
+    return FileTrees.files(root);
+  }
+
+  /// Any file that is not empty.
+  public Optional<Path> anyFile(RandomGenerator random) {
+    List<Path> files = files().stream().filter(file -> file.toFile().length() > 0).toList();
+    return files.isEmpty()
+        ? Optional.empty()
+        : Optional.of(files.get(random.nextInt(files.size())));
+  }
+
+  /// A file's length without its trailing zeros, with which logs are padded; at least 1.
+  public static int usedBytes(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int used = bytes.length;
     while (used > 1 && bytes[used - 1] == 0) {
       used--;
     }
-    int offset = random.nextInt(used);
-    bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-    Files.write(file, bytes);
-    flips.add(new Flip(file, offset, Byte.toUnsignedInt(bytes[offset])));
-    return root.relativize(file) + "@" + offset;
+    return used;
   }
 
-  /// Whether a flipped bit still lies on the disk, found by the node or not.
-  public synchronized boolean holdsFlippedBits() {
+  public synchronized void flipBit(Path file, long offset, int bit) throws IOException {
+    try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
+      bytes.seek(offset);
+      int flipped = bytes.read() ^ (1 << bit);
+      bytes.seek(offset);
+      bytes.write(flipped);
+      flips.add(new Flip(file, offset, flipped));
+    }
+  }
+
+  /// Makes the 4 KiB around a byte unreadable, until the node writes that byte or replaces the
+  /// file.
+  public void addBadSector(Path file, long offset) throws IOException {
+    long inode = FileTrees.inode(file);
+    // The link keeps the inode's number from being given to another file.
+    Path link = badSectorLinks.resolve(Long.toString(inode));
+    if (!Files.exists(link)) {
+      Files.createLink(link, file);
+    }
+    dials.addBadSector(inode, offset);
+  }
+
+  /// What the disk itself holds of a file: without the bytes that a failed sync dropped.
+  ///
+  /// @throws IOException if the file has a bad sector
+  public byte[] read(Path file) throws IOException {
+    if (dials.hasBadSector(FileTrees.inode(file))) {
+      throw new IOException(root.relativize(file) + " has a bad sector");
+    }
+    byte[] content = Files.readAllBytes(file);
+    unsynced.revertDropped(file, content);
+    return content;
+  }
+
+  /// Whether a flipped bit, a bad sector or bytes dropped by a failed sync are still in any file,
+  /// found by the node or not.
+  public synchronized boolean holdsDamage() {
     flips.removeIf(flip -> !flip.remains());
-    return !flips.isEmpty();
+    return !flips.isEmpty() || files().stream().anyMatch(this::differsFromCache);
+  }
+
+  private boolean differsFromCache(Path file) {
+    try {
+      return dials.hasBadSector(FileTrees.inode(file))
+          || unsynced.revertDropped(file, Files.readAllBytes(file));
+    } catch (IOException deletedMeanwhile) {
+      return false;
+    }
   }
 }

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /// What a stopped node wrote but never synced, from the notes that `hardware.c` keeps.
@@ -17,13 +19,22 @@ import java.util.random.RandomGenerator;
 /// ```
 /// names-0   pairs of paths, each ended by a zero byte: moving the first to the second undoes one
 ///           creation, removal or renaming
-/// inode-N   for each write: the size before, an offset, a length, the time, and the bytes that
-///           stood there. A size of -1 instead marks a sync of all before that time
+/// inode-N   for each write: the size before, an offset, the number of bytes overwritten, the
+///           time, the write's length, and the bytes overwritten. A size of -1 instead marks a
+///           sync of all before that time, and -2 a failed sync
+/// failed-N  a link to a file whose sync has failed
 /// ```
 final class Unsynced {
   private static final int SECTOR_BYTES = 512;
 
-  private record Write(long sizeBefore, long offset, byte[] bytesBefore, long atNanos) {}
+  private static final long FAILED_SYNC = -2;
+
+  private record Write(
+      long sizeBefore, long offset, byte[] bytesBefore, long atNanos, long length) {}
+
+  /// @param pending the writes that no sync has covered yet
+  /// @param dropped by offset, what the disk holds in place of bytes that a failed sync dropped
+  private record FileNotes(List<Write> pending, NavigableMap<Long, Byte> dropped) {}
 
   private final Path notes;
   private final Path disk;
@@ -42,7 +53,9 @@ final class Unsynced {
   void loseAll() throws IOException {
     undoNames(moves(), 0);
     for (Path file : FileTrees.files(disk)) {
-      undoWrites(file, takeWrites(file), 0, 0);
+      FileNotes noted = takeNotes(file);
+      undoWrites(file, noted.pending, 0, 0);
+      loseDropped(file, noted);
     }
     keep();
   }
@@ -53,8 +66,9 @@ final class Unsynced {
     List<Path> moves = moves();
     undoNames(moves, 2 * random.nextInt(moves.size() / 2 + 1));
     for (Path file : FileTrees.files(disk)) {
-      List<Write> writes = takeWrites(file);
-      undoWrites(file, writes, random.nextInt(writes.size() + 1), random.nextInt(3));
+      FileNotes noted = takeNotes(file);
+      undoWrites(file, noted.pending, random.nextInt(noted.pending.size() + 1), random.nextInt(3));
+      loseDropped(file, noted);
     }
     keep();
   }
@@ -77,25 +91,67 @@ final class Unsynced {
     }
   }
 
-  private List<Write> takeWrites(Path file) throws IOException {
-    var bytes = ByteBuffer.wrap(take("inode-" + Files.getAttribute(file, "unix:ino")));
-    bytes.order(ByteOrder.nativeOrder());
-    var writes = new ArrayList<Write>();
-    while (bytes.remaining() >= 4 * Long.BYTES) {
+  /// Replaces the bytes that are only in the page cache, because their sync failed, by what the
+  /// disk holds there. Returns whether that changed any.
+  boolean revertDropped(Path file, byte[] content) throws IOException {
+    long inode = FileTrees.inode(file);
+    return Files.exists(notes.resolve("failed-" + inode))
+        && revert(parse(Files.readAllBytes(notes.resolve("inode-" + inode))), content);
+  }
+
+  private static boolean revert(FileNotes noted, byte[] content) {
+    boolean changed = false;
+    for (var dropped : noted.dropped.headMap((long) content.length).entrySet()) {
+      changed |= content[dropped.getKey().intValue()] != dropped.getValue();
+      content[dropped.getKey().intValue()] = dropped.getValue();
+    }
+    return changed;
+  }
+
+  private static void loseDropped(Path file, FileNotes noted) throws IOException {
+    if (!noted.dropped.isEmpty()) {
+      byte[] content = Files.readAllBytes(file);
+      revert(noted, content);
+      Files.write(file, content);
+    }
+  }
+
+  private FileNotes takeNotes(Path file) throws IOException {
+    return parse(take("inode-" + FileTrees.inode(file)));
+  }
+
+  private static FileNotes parse(byte[] note) {
+    var bytes = ByteBuffer.wrap(note).order(ByteOrder.nativeOrder());
+    var noted = new FileNotes(new ArrayList<>(), new TreeMap<>());
+    while (bytes.remaining() >= 5 * Long.BYTES) {
       var write =
           new Write(
-              bytes.getLong(), bytes.getLong(), new byte[(int) bytes.getLong()], bytes.getLong());
+              bytes.getLong(),
+              bytes.getLong(),
+              new byte[(int) bytes.getLong()],
+              bytes.getLong(),
+              bytes.getLong());
       if (bytes.remaining() < write.bytesBefore.length) {
         break;
       }
       bytes.get(write.bytesBefore);
-      if (write.sizeBefore < 0) {
-        writes.removeIf(earlier -> earlier.atNanos < write.atNanos);
-      } else {
-        writes.add(write);
+      if (write.sizeBefore >= 0) {
+        noted.pending.add(write);
+        continue;
+      }
+      while (!noted.pending.isEmpty() && noted.pending.getFirst().atNanos < write.atNanos) {
+        Write covered = noted.pending.removeFirst();
+        if (write.sizeBefore == FAILED_SYNC) {
+          for (int i = 0; i < covered.length; i++) {
+            byte before = i < covered.bytesBefore.length ? covered.bytesBefore[i] : 0;
+            noted.dropped.putIfAbsent(covered.offset + i, before);
+          }
+        } else {
+          noted.dropped.subMap(covered.offset, covered.offset + covered.length).clear();
+        }
       }
     }
-    return writes;
+    return noted;
   }
 
   private static void undoWrites(Path path, List<Write> writes, int kept, int sectorsKept)

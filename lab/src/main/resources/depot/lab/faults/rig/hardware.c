@@ -1,8 +1,10 @@
 // Unreliable hardware for one node, preloaded into its process: a disk that forgets what was not
-// synced, fills up and slows down; a clock that jumps; and cables that lead through the suite.
+// synced, fills up, slows down and fails reads and syncs; a clock that jumps; and cables that lead
+// through the suite.
 //
 //   DEPOT_DISK      the directory that counts as this machine's disk
-//   DEPOT_HARDWARE  a directory with `dials` (see Dials.java) and `unsynced/` (see Unsynced.java)
+//   DEPOT_HARDWARE  a directory with `dials` (see Dials.java) and `unsynced/` (see Unsynced.java).
+//                   If it has a file `trace`, every change and sync is appended (see FileTrace.java)
 //
 // Every change to the disk first notes in `unsynced/` how to undo it, and a sync deletes the notes
 // that it covers. The suite cuts the power by killing the process and undoing what is left.
@@ -11,6 +13,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <limits.h>
 #include <netinet/in.h>
 #include <pthread.h>
@@ -32,11 +35,19 @@
   ({ static typeof(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
 #define fail() (dprintf(2, "hardware.c:%d: %m\n", __LINE__), abort())
 #define MOST_FILES 65536
+#define MAX_FAULTS 256
+#define MAX_MAPPINGS 65536
+#define SECTOR_BYTES 4096
+#define COMPLETED_SYNC -1
+#define FAILED_SYNC -2
 
 static volatile struct {
   int64_t clock_offset_seconds, sync_delay_micros, free_bytes, trap_countdown, trap_sprung;
   char trap[88];
   uint16_t detours[65536];
+  int64_t bad_sectors_added;
+  struct { int64_t inode, offset; } bad_sectors[MAX_FAULTS];  // Inode 0 marks a free slot.
+  struct { int64_t armed; char glob[120]; } failing_syncs[MAX_FAULTS];
 } *dials;
 
 static struct { char on_disk, synchronous, resized, trapped; } files[MOST_FILES];
@@ -45,6 +56,7 @@ static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static int64_t last_noted_nanos[MOST_FILES];  // By inode; a clash only keeps a note for longer.
 static long spares_made, spares_dropped;
 static char names_unsynced = 1;
+static int trace_fd = -1;
 
 __attribute__((constructor)) static void plug_in(void) {
   char path[PATH_MAX];
@@ -54,6 +66,8 @@ __attribute__((constructor)) static void plug_in(void) {
   dials = mmap(0, sizeof *dials, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
   if (dials == MAP_FAILED) fail();
   REAL(close)(fd);
+  snprintf(path, sizeof path, "%s/trace", hardware);
+  trace_fd = REAL(open64)(path, O_WRONLY | O_APPEND | O_CLOEXEC);
 }
 
 // The clock and the cables.
@@ -110,10 +124,10 @@ static int64_t now_nanos(void) {
 // Notes the file's size and the bytes that a change to this range would destroy.
 static void note_bytes(int fd, struct stat *file, int64_t offset, int64_t length) {
   int64_t kept = offset >= file->st_size ? 0 : file->st_size - offset;
-  int64_t header[] = {file->st_size, offset, kept < length ? kept : length, now_nanos()};
+  int64_t header[] = {file->st_size, offset, kept < length ? kept : length, now_nanos(), length};
   char *old = malloc(header[2] + 1);
   if (pread(fd, old, header[2], offset) != header[2]) fail();
-  append_note("inode-", file->st_ino, (struct iovec[]){{header, 32}, {old, header[2]}}, 2);
+  append_note("inode-", file->st_ino, (struct iovec[]){{header, 40}, {old, header[2]}}, 2);
   free(old);
   last_noted_nanos[file->st_ino % MOST_FILES] = header[3];
 }
@@ -137,16 +151,21 @@ static void note_removal(const char *path) {
   note_move(spare, path);
 }
 
-// A sync covers only what was written before it began.
+static void note_sync(ino_t inode, int64_t outcome, int64_t began_nanos) {
+  int64_t header[] = {outcome, 0, 0, began_nanos, 0};
+  append_note("inode-", inode, &(struct iovec){header, 40}, 1);
+}
+
+// A sync covers only what was written before it began, and nothing that a failed sync dropped.
 static void forget_bytes(int fd, int64_t before_nanos) {
   char path[PATH_MAX];
   struct stat file;
   if (fstat(fd, &file)) return;
-  if (last_noted_nanos[file.st_ino % MOST_FILES] < before_nanos) {
+  if (last_noted_nanos[file.st_ino % MOST_FILES] < before_nanos
+      && access(note_path(path, "failed-", file.st_ino), F_OK)) {
     REAL(unlink)(note_path(path, "inode-", file.st_ino));
   } else {
-    int64_t header[] = {-1, 0, 0, before_nanos};
-    append_note("inode-", file.st_ino, &(struct iovec){header, 32}, 1);
+    note_sync(file.st_ino, COMPLETED_SYNC, before_nanos);
   }
 }
 
@@ -170,6 +189,162 @@ static void step_on_trap(int trapped) {
     dials->trap_sprung = 1;
     kill(getpid(), SIGSTOP);
   }
+}
+
+// The trace of changes and syncs, from which the states after a power loss are enumerated.
+
+static void trace(char kind, int64_t inode, int64_t offset, const void *bytes, int64_t length) {
+  int64_t header[] = {kind, inode, offset, length};
+  if (REAL(writev)(trace_fd, (struct iovec[]){{header, 32}, {(void *)bytes, length}}, 2) < 0) fail();
+}
+
+static int64_t inode_of(int fd) {
+  struct stat file;
+  return fstat(fd, &file) ? 0 : file.st_ino;
+}
+
+// Both of these pass on the result of the call that they record.
+static long trace_names(long result, char kind, const char *path, const char *new_path) {
+  char paths[2 * PATH_MAX];
+  struct stat file = {0};
+  if (trace_fd < 0 || result < 0) return result;
+  stat(path, &file);
+  trace(kind, file.st_ino, 0, paths, snprintf(paths, sizeof paths, "%s\n%s", path, new_path));
+  return result;
+}
+
+static long trace_write(long written, int fd, int64_t offset) {
+  if (trace_fd < 0 || written <= 0) return written;
+  if (offset < 0) offset = lseek(fd, 0, SEEK_CUR) - written;
+  char *bytes = malloc(written);
+  if (pread(fd, bytes, written, offset) != written) fail();
+  trace('W', inode_of(fd), offset, bytes, written);
+  free(bytes);
+  return written;
+}
+
+// Bad sectors. Reading one gives EIO, or SIGBUS through a mapping, until it is written again.
+
+static struct { char *start; int64_t inode, offset, length; } mappings[MAX_MAPPINGS];
+static int mapping_count;
+static pthread_mutex_t mappings_lock = PTHREAD_MUTEX_INITIALIZER;
+
+// The slot of a bad sector that overlaps the range, or -1.
+static int find_bad_sector(int64_t inode, int64_t offset, int64_t length) {
+  for (int i = 0; i < MAX_FAULTS; i++) {
+    int64_t start = dials->bad_sectors[i].offset / SECTOR_BYTES * SECTOR_BYTES;
+    if (dials->bad_sectors[i].inode == inode && offset < start + SECTOR_BYTES && start < offset + length) {
+      return i;
+    }
+  }
+  return -1;
+}
+
+static int read_fails(int fd, int64_t offset, int64_t length) {
+  struct stat file;
+  if (!is_disk_file(fd) || !dials->bad_sectors_added || fstat(fd, &file)) return 0;
+  if (offset < 0) offset = lseek(fd, 0, SEEK_CUR);
+  if (offset >= file.st_size || find_bad_sector(file.st_ino, offset, length) < 0) return 0;
+  errno = EIO;
+  return 1;
+}
+
+// A drive remaps a bad sector when it is written. Here the write must cover the chosen byte.
+static void remap_bad_sectors(int64_t inode, int64_t offset, int64_t length) {
+  for (int i = 0; dials->bad_sectors_added && i < MAX_FAULTS; i++) {
+    int64_t at = dials->bad_sectors[i].offset;
+    if (dials->bad_sectors[i].inode == inode && offset <= at && at < offset + length) {
+      dials->bad_sectors[i].inode = 0;
+    }
+  }
+}
+
+static size_t total_length(const struct iovec *parts, int count) {
+  size_t length = 0;
+  for (int i = 0; i < count; i++) length += parts[i].iov_len;
+  return length;
+}
+
+ssize_t read(int fd, void *bytes, size_t length) {
+  return read_fails(fd, -1, length) ? -1 : REAL(read)(fd, bytes, length);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+  return read_fails(fd, offset, length) ? -1 : REAL(pread64)(fd, bytes, length, offset);
+}
+
+ssize_t readv(int fd, const struct iovec *parts, int count) {
+  return read_fails(fd, -1, total_length(parts, count)) ? -1 : REAL(readv)(fd, parts, count);
+}
+
+// Replaces each bad page of a mapping by a page beyond the end of an empty file, which raises SIGBUS.
+static void unmap_bad_pages(int mapping) {
+  long page_bytes = sysconf(_SC_PAGESIZE);
+  for (int i = 0; i < MAX_FAULTS; i++) {
+    int64_t at = dials->bad_sectors[i].offset - mappings[mapping].offset;
+    if (dials->bad_sectors[i].inode != mappings[mapping].inode) continue;
+    if (at < 0 || at >= mappings[mapping].length) continue;
+    int empty = memfd_create("bad-sector", MFD_CLOEXEC);
+    char *page = mappings[mapping].start + at / page_bytes * page_bytes;
+    if (mmap(page, page_bytes, PROT_READ, MAP_SHARED | MAP_FIXED, empty, 0) == MAP_FAILED) fail();
+    REAL(close)(empty);
+  }
+}
+
+// A sector can go bad under a mapping that exists already.
+static void *watch_bad_sectors(void *unused) {
+  for (int64_t seen = 0;; usleep(20000)) {
+    if (seen == dials->bad_sectors_added) continue;
+    seen = dials->bad_sectors_added;
+    pthread_mutex_lock(&mappings_lock);
+    for (int i = 0; i < mapping_count; i++) unmap_bad_pages(i);
+    pthread_mutex_unlock(&mappings_lock);
+  }
+  return unused;
+}
+
+void *mmap64(void *hint, size_t length, int protection, int flags, int fd, off64_t offset) {
+  static pthread_t watcher;
+  char *start = REAL(mmap64)(hint, length, protection, flags, fd, offset);
+  if (start == MAP_FAILED || !is_disk_file(fd)) return start;
+  pthread_mutex_lock(&mappings_lock);
+  if (!watcher && pthread_create(&watcher, 0, watch_bad_sectors, 0)) fail();
+  if (mapping_count == MAX_MAPPINGS) fail();
+  mappings[mapping_count] = (typeof(*mappings)){start, inode_of(fd), offset, length};
+  unmap_bad_pages(mapping_count++);
+  pthread_mutex_unlock(&mappings_lock);
+  return start;
+}
+
+int munmap(void *start, size_t length) {
+  pthread_mutex_lock(&mappings_lock);
+  for (int i = 0; i < mapping_count; i++) {
+    if (mappings[i].start == start) mappings[i] = mappings[--mapping_count];
+  }
+  pthread_mutex_unlock(&mappings_lock);
+  return REAL(munmap)(start, length);
+}
+
+// Failed syncs. As on Linux, the pages stay in the cache, marked clean: reads still see them, later
+// syncs succeed without writing them, and they are gone after a power loss.
+
+static int fail_sync_if_armed(int fd, int64_t began_nanos) {
+  char descriptor[32], path[PATH_MAX] = "", pin[PATH_MAX];
+  snprintf(descriptor, sizeof descriptor, "/proc/self/fd/%d", fd);
+  for (int i = 0; i < MAX_FAULTS; i++) {
+    if (!dials->failing_syncs[i].armed) continue;
+    if (!path[0] && readlink(descriptor, path, sizeof path - 1) < 0) fail();
+    if (fnmatch((const char *)dials->failing_syncs[i].glob, path + strlen(disk), FNM_EXTMATCH)) continue;
+    // The link marks the inode, and keeps its number from being reused. A directory has no such pages.
+    int64_t inode = inode_of(fd);
+    if (!REAL(link)(path, note_path(pin, "failed-", inode)) || errno == EEXIST) {
+      note_sync(inode, FAILED_SYNC, began_nanos);
+    }
+    dials->failing_syncs[i].armed = 0;
+    errno = EIO;
+    return -1;
+  }
+  return 0;
 }
 
 // The disk.
@@ -196,12 +371,13 @@ static int prepare_write(int fd, int64_t offset, int64_t length) {
     __sync_bool_compare_and_swap(&dials->free_bytes, free_bytes, free_bytes - growth);
   }
   files[fd].resized |= growth > 0;
+  remap_bad_sectors(file.st_ino, offset, length);
   if (!files[fd].synchronous) note_bytes(fd, &file, offset, length);
   return 0;
 }
 
 #define WRITE(fd, offset, length, call) \
-  is_disk_file(fd) ? LOCKED(prepare_write(fd, offset, length) ?: call) : call
+  is_disk_file(fd) ? LOCKED(prepare_write(fd, offset, length) ?: trace_write(call, fd, offset)) : call
 
 ssize_t write(int fd, const void *bytes, size_t length) {
   return WRITE(fd, -1, length, REAL(write)(fd, bytes, length));
@@ -212,18 +388,17 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
 }
 
 ssize_t writev(int fd, const struct iovec *parts, int count) {
-  size_t length = 0;
-  for (int i = 0; i < count; i++) length += parts[i].iov_len;
-  return WRITE(fd, -1, length, REAL(writev)(fd, parts, count));
+  return WRITE(fd, -1, total_length(parts, count), REAL(writev)(fd, parts, count));
 }
 
 // The JDK falls back on plain writes when these two decline.
 ssize_t sendfile64(int to, int from, off64_t *offset, size_t length) {
-  return is_disk_file(to) ? (errno = EINVAL, -1) : REAL(sendfile64)(to, from, offset, length);
+  if (is_disk_file(to) || is_disk_file(from)) return errno = EINVAL, -1;
+  return REAL(sendfile64)(to, from, offset, length);
 }
 
 ssize_t copy_file_range(int from, off64_t *at, int to, off64_t *to_at, size_t length, unsigned flags) {
-  if (is_disk_file(to)) return errno = EINVAL, -1;
+  if (is_disk_file(to) || is_disk_file(from)) return errno = EINVAL, -1;
   return REAL(copy_file_range)(from, at, to, to_at, length, flags);
 }
 
@@ -232,7 +407,9 @@ static int resize(int fd, int64_t size) {
   if (fstat(fd, &file)) return -1;
   files[fd].resized = 1;
   int64_t from = size < file.st_size ? size : file.st_size;
-  return prepare_write(fd, from, llabs(file.st_size - size)) ?: REAL(ftruncate64)(fd, size);
+  if (prepare_write(fd, from, llabs(file.st_size - size)) || REAL(ftruncate64)(fd, size)) return -1;
+  if (trace_fd >= 0) trace('T', file.st_ino, size, "", 0);
+  return 0;
 }
 
 int ftruncate64(int fd, off64_t size) {
@@ -250,6 +427,7 @@ static int open_on_disk(const char *path, int flags, int mode) {
   if (fd >= MOST_FILES) fail();
   files[fd] = (typeof(*files)){1, !!(flags & O_DSYNC), 1, trapped};
   if (is_new) forget_bytes(fd, INT64_MAX);  // They would be of an earlier file with this inode.
+  if (is_new) trace_names(0, 'C', path, "");
   if (writes && (flags & O_TRUNC)) resize(fd, 0);
   return fd;
 }
@@ -270,13 +448,22 @@ int close(int fd) { return release(fd), REAL(close)(fd); }
 
 int closedir(DIR *directory) { return release(dirfd(directory)), REAL(closedir)(directory); }
 
+static int finish_sync(int fd, int with_names, int64_t began_nanos, int64_t began_in_trace) {
+  if (fail_sync_if_armed(fd, began_nanos)) return -1;
+  forget_bytes(fd, began_nanos);
+  if (with_names) forget_names();
+  if (trace_fd >= 0) trace('S', inode_of(fd), began_in_trace, "", 0);
+  return 0;
+}
+
 // The real disk is not synced: only the suite cuts its power.
 static int sync_file(int fd, int with_names) {
   int64_t began_nanos = now_nanos();
+  int64_t began_in_trace = trace_fd < 0 ? 0 : lseek(trace_fd, 0, SEEK_END);
   files[fd].resized = 0;
   usleep(dials->sync_delay_micros);
   step_on_trap(files[fd].trapped);
-  return LOCKED((forget_bytes(fd, began_nanos), with_names ? forget_names() : (void)0, 0));
+  return LOCKED(finish_sync(fd, with_names, began_nanos, began_in_trace));
 }
 
 int fsync(int fd) { return is_disk_file(fd) ? sync_file(fd, 1) : REAL(fsync)(fd); }
@@ -285,14 +472,15 @@ int fdatasync(int fd) {
   return is_disk_file(fd) ? sync_file(fd, files[fd].resized) : REAL(fdatasync)(fd);
 }
 
-#define NAME(path, notes, call) on_disk(path) ? LOCKED((notes, call)) : call
+#define NAME(kind, path, new_path, notes, call) \
+  on_disk(*new_path ? new_path : path) ? LOCKED((notes, trace_names(call, kind, path, new_path))) : call
 
 int mkdir(const char *path, mode_t mode) {
-  return NAME(path, note_creation(path), REAL(mkdir)(path, mode));
+  return NAME('D', path, "", note_creation(path), REAL(mkdir)(path, mode));
 }
 
 int link(const char *from, const char *to) {
-  return NAME(to, note_creation(to), REAL(link)(from, to));
+  return NAME('L', from, to, note_creation(to), REAL(link)(from, to));
 }
 
 static void note_renaming(const char *from, const char *to) {
@@ -302,14 +490,14 @@ static void note_renaming(const char *from, const char *to) {
 }
 
 int rename(const char *from, const char *to) {
-  return NAME(from, note_renaming(from, to), REAL(rename)(from, to));
+  return NAME('R', from, to, note_renaming(from, to), REAL(rename)(from, to));
 }
 
-int unlink(const char *path) { return NAME(path, note_removal(path), REAL(unlink)(path)); }
+int unlink(const char *path) { return NAME('U', path, "", note_removal(path), REAL(unlink)(path)); }
 
-int rmdir(const char *path) { return NAME(path, note_removal(path), REAL(rmdir)(path)); }
+int rmdir(const char *path) { return NAME('U', path, "", note_removal(path), REAL(rmdir)(path)); }
 
-int remove(const char *path) { return NAME(path, note_removal(path), REAL(remove)(path)); }
+int remove(const char *path) { return NAME('U', path, "", note_removal(path), REAL(remove)(path)); }
 
 int statvfs64(const char *path, struct statvfs64 *space) {
   int result = REAL(statvfs64)(path, space);
