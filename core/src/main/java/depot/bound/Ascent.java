@@ -116,8 +116,9 @@ final class Ascent {
   /// The first of as many stages as fit, the last of which ends at the deadline.
   private Deadline nextStage(double shortest) {
     double left = deadline.secondsLeft();
-    double stages = 1 + Math.floor(Math.max(0, Math.log(left / shortest) / Math.log(STAGE_RATIO)));
-    return deadline.fromNow(left * (STAGE_RATIO - 1) / (Math.pow(STAGE_RATIO, stages) - 1));
+    double stages =
+        1 + Math.floor(Math.max(0, StrictMath.log(left / shortest) / StrictMath.log(STAGE_RATIO)));
+    return deadline.fromNow(left * (STAGE_RATIO - 1) / (StrictMath.pow(STAGE_RATIO, stages) - 1));
   }
 
   private Inspection grow(Deadline stage) {
@@ -155,7 +156,7 @@ final class Ascent {
         return;
       }
       Inspection found = tactics.inspect(steering.radius(), progress);
-      programme.advance(found.balls(), steering.radius(), pace * Math.pow(CALMEST, progress));
+      programme.advance(found.balls(), steering.radius(), pace * StrictMath.pow(CALMEST, progress));
       proofSeconds = found.proofSeconds();
     }
   }

@@ -2,10 +2,11 @@ package depot.bound;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -34,7 +35,7 @@ public final class BoundSearch {
       Certificate start,
       DoubleSupplier bestRadius,
       Sampler sampler,
-      Effort effort,
+      Scheduler scheduler,
       Consumer<Certificate> better) {
     var translation = Translation.around(start, problem);
     var ledger =
@@ -45,7 +46,7 @@ public final class BoundSearch {
             bestRadius,
             found -> better.accept(translation.back(found)));
     if (start.lowerBound() > 0 && !ledger.closed()) {
-      Workers.run(effort, workers -> search(problem, translation.there(sampler), ledger, workers));
+      search(problem, translation.there(sampler), ledger, scheduler);
     }
   }
 
@@ -54,7 +55,7 @@ public final class BoundSearch {
   ///
   /// The old weights were just enough, so new ones are sought for the rows that are left.
   public static Certificate reprove(
-      Problem problem, Certificate certificate, IntPredicate kept, Effort effort) {
+      Problem problem, Certificate certificate, IntPredicate kept, Scheduler scheduler) {
     int[] rows = IntStream.range(0, certificate.rows().size()).filter(kept).toArray();
     if (rows.length == certificate.rows().size()) {
       return certificate;
@@ -65,62 +66,68 @@ public final class BoundSearch {
             problem, Certificate.none(problem.space()), 0.6 * before, () -> 0.98 * before, _ -> {});
     if (rows.length > problem.k() && !ledger.closed()) {
       var left = new Sampler.Sample(certificate.rows().select(rows), 0);
-      Workers.run(effort, workers -> search(problem, (_, _) -> left, ledger, workers));
+      search(problem, (_, _) -> left, ledger, scheduler);
     }
     return ledger.best();
   }
 
   /// Better witnesses than those of `start` if the drops have them, in tens of milliseconds.
-  public static Certificate pack(Problem problem, Certificate start, Points drops, Effort effort) {
+  public static Certificate pack(
+      Problem problem, Certificate start, Points drops, Scheduler scheduler) {
     var ledger = new Ledger(problem, start, 0, () -> Double.MAX_VALUE, _ -> {});
     if (start.lowerBound() > 0) {
       double chord = problem.space().toChord(start.lowerBound());
-      Workers.run(effort, workers -> pack(problem, Pool.of(drops, chord), ledger, workers));
+      scheduler.runAbortably(loop -> pack(problem, Pool.of(drops, chord), ledger, loop));
     }
     return ledger.best();
   }
 
-  private static void pack(Problem problem, Pool pool, Ledger ledger, Workers workers) {
+  private static void pack(Problem problem, Pool pool, Ledger ledger, ParallelLoop loop) {
     double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
     ledger.offer(
         GreedyPacking.widest(
-            pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, workers));
+            pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, loop));
   }
 
-  private static void search(Problem problem, Sampler sampler, Ledger ledger, Workers punctual) {
-    Space space = problem.space();
-    var overtime = new Overtime(punctual.deadline());
+  private static void search(Problem problem, Sampler sampler, Ledger ledger, Scheduler scheduler) {
+    var overtime = new Overtime(scheduler.deadline());
     // In a volume, a proof paces itself by the time that is left.
-    Workers workers = space.axes() == 2 ? punctual.until(overtime.limit()) : punctual;
+    (problem.space().axes() == 2 ? scheduler.with(overtime.limit()) : scheduler)
+        .runAbortably(loop -> search(problem, sampler, ledger, overtime, loop));
+  }
+
+  private static void search(
+      Problem problem, Sampler sampler, Ledger ledger, Overtime overtime, ParallelLoop loop) {
+    Space space = problem.space();
     int k = problem.k();
-    var supply = new Supply(space, sampler, workers, (double) FIRST_POOL * k, ledger.lowest());
+    var supply = new Supply(space, sampler, loop, (double) FIRST_POOL * k, ledger.lowest());
     boolean warm = ledger.best().rows().size() > k + 1;
     if (!warm) {
-      pack(problem, supply.pool(), ledger, workers);
+      pack(problem, supply.pool(), ledger, loop);
     }
     if (ledger.best().rows().isEmpty()) {
       return;
     }
     // Weights beat a greedy packing by about this much, and the steering corrects the guess.
     double radius = ledger.lowest() * (warm ? 1.001 : space.axes() == 2 ? 1.08 : 1.3);
-    var programme = new Programme(space, ledger.clearance(), workers);
+    var programme = new Programme(space, ledger.clearance(), loop);
     programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
-    Tactics tactics = tactics(problem, programme, supply, radius, workers);
+    Tactics tactics = tactics(problem, programme, supply, radius, loop);
     var steering = new Steering(radius, tactics.inflation(), space.axes(), ledger);
     new Ascent(k, programme, tactics, steering, ledger, overtime).run(warm);
   }
 
   private static Tactics tactics(
-      Problem problem, Programme programme, Supply supply, double radius, Workers workers) {
+      Problem problem, Programme programme, Supply supply, double radius, ParallelLoop loop) {
     if (problem.siting() instanceof Siting.Among among) {
-      var oracle = new CandidateOracle(among.candidates(), radius, workers);
-      return new ExactTactics(problem, programme, supply, oracle, workers);
+      var oracle = new CandidateOracle(among.candidates(), radius, loop);
+      return new ExactTactics(problem, programme, supply, oracle, loop);
     }
     if (problem.space().axes() == 2) {
-      var oracle = new SweepOracle(problem.space(), workers);
-      return new ExactTactics(problem, programme, supply, oracle, workers);
+      var oracle = new SweepOracle(problem.space(), loop);
+      return new ExactTactics(problem, programme, supply, oracle, loop);
     }
-    return new VolumeTactics(problem, programme, supply, workers);
+    return new VolumeTactics(problem, programme, supply, loop);
   }
 
   /// A certificate's weights on the scale where a ball may hold 1.

@@ -2,17 +2,18 @@ package depot.bound;
 
 import depot.geometry.Space;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.List;
 import java.util.concurrent.atomic.DoubleAdder;
 
 /// Finds overloaded balls in Euclidean space, by a [TubeSearch] of each of some [Regions].
-record BoxOracle(Space space, Workers workers) {
+record BoxOracle(Space space, ParallelLoop loop) {
   /// The search works with a radius this much longer, which is far above its rounding errors.
   private static final double SLACK = 1 + 1e-9;
 
   /// All the regions in which a ball of at most this radius needs to be looked for.
   List<Box> regions(Weighted rows, double radius) {
-    return Regions.shuffled(Regions.of(rows.tiling(), radius * SLACK, workers), workers.random());
+    return Regions.shuffled(Regions.of(rows.tiling(), radius * SLACK, loop), loop.random());
   }
 
   /// Lowers weights in place until no ball centred in the regions is overloaded. Weights only fall,
@@ -25,17 +26,17 @@ record BoxOracle(Space space, Workers workers) {
     double before = rows.total();
     var busySeconds = new DoubleAdder();
     List<TubeSearch> done =
-        workers.forEach(
+        loop.forEach(
             regions.size(),
-            () -> new TubeSearch(rows, radius * SLACK, finest, workers),
+            () -> new TubeSearch(rows, radius * SLACK, finest, loop),
             (search, index) -> {
-              Deadline began = workers.deadline().fromNow(0);
+              Deadline began = loop.deadline().fromNow(0);
               search.shave(regions.get(index));
               busySeconds.add(began.secondsElapsed());
             });
     return new Inspection(
         VectorList.join(space, done.stream().map(TubeSearch::trimmed).toList()),
         before - rows.total(),
-        busySeconds.sum() / workers.threads());
+        busySeconds.sum() / loop.threads());
   }
 }

@@ -6,6 +6,7 @@ import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,18 +19,18 @@ final class CandidateOracle implements Oracle {
 
   private final Space space;
   private final Tiling centres;
-  private final Workers workers;
+  private final ParallelLoop loop;
 
-  CandidateOracle(Points candidates, double radius, Workers workers) {
+  CandidateOracle(Points candidates, double radius, ParallelLoop loop) {
     this.space = candidates.space();
     this.centres = new Tiling(candidates.embed(), 2 * space.toChord(radius), TILE_SIZE);
-    this.workers = workers;
+    this.loop = loop;
   }
 
   /// Looking at every ball is cheap, so it does.
   @Override
   public Inspection inspect(Weighted rows, double radius, double share, double limit) {
-    Deadline began = workers.deadline().fromNow(0);
+    Deadline began = loop.deadline().fromNow(0);
     Shaved shaved = shave(rows, radius, limit);
     double loss = rows.total() - shaved.rows().total();
     return new Inspection(shaved.balls(), RISK_FOR_A_LOSS * loss, began.secondsElapsed());
@@ -47,13 +48,14 @@ final class CandidateOracle implements Oracle {
     List<Tile> tiles = centres.tiles();
     record Weigher(Neighbours near, VectorList found) {}
     List<Weigher> done =
-        workers.forEach(
+        loop.forEach(
             tiles.size(),
             () -> new Weigher(new Neighbours(), new VectorList()),
             (weigher, index) -> {
               Tile tile = tiles.get(index);
               rows.tiling().gather(tile.box(), reach, weigher.near);
               weigher.near.weigh(shaved.weights());
+              loop.countWork((20L + 2L * (tile.to() - tile.from())) * weigher.near.size);
               for (int centre = tile.from(); centre < tile.to(); centre++) {
                 if (trim(centre, reach * reach, limit, weigher.near)) {
                   weigher.found.add(vector(centre));

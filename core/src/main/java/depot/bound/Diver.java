@@ -3,13 +3,15 @@ package depot.bound;
 import depot.bound.Tiling.Tile;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
+import depot.search.schedule.ParallelLoop;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /// Proposes balls in a volume, cheaply and everywhere. Random ones keep the weights smooth where
 /// rows are dense. Greedy dives of a [BoxDescent] find the overlaps of heavy rows where they are
 /// sparse.
-record Diver(Space space, Workers workers) {
+record Diver(Space space, ParallelLoop loop) {
+  private static final int OPERATIONS_PER_DIVE = 20_000;
   private static final double RANDOM_BALLS_FOR_A_ROW = 0.1;
   private static final double DIVES_FOR_UNIT_WEIGHT = 4;
 
@@ -22,7 +24,7 @@ record Diver(Space space, Workers workers) {
   Vectors heavyBalls(Weighted rows, double radius) {
     List<Tile> tiles = rows.tiling().tiles();
     List<Worker> done =
-        workers.forEach(
+        loop.forEach(
             tiles.size(),
             () -> new Worker(rows, radius),
             (worker, index) -> worker.visit(tiles.get(index)));
@@ -33,7 +35,7 @@ record Diver(Space space, Workers workers) {
     private final Weighted rows;
     private final double radius;
     private final VectorList found = new VectorList();
-    private final SplittableRandom random = workers.random().split();
+    private final SplittableRandom random = loop.random().split();
     private final BoxDescent search;
 
     Worker(Weighted rows, double radius) {
@@ -55,6 +57,7 @@ record Diver(Space space, Workers workers) {
             high[axis] += FIRST_SIDE / 2 * radius;
           }
           found.add(search.dive(new Box(low, high)));
+          loop.countWork(OPERATIONS_PER_DIVE);
         }
       }
     }

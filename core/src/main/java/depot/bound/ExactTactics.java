@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.Sampler;
+import depot.search.schedule.ParallelLoop;
 
 /// In the plane, on the sphere and among candidate sites, where an exact [Oracle] is cheap: rows
 /// come by pricing, as many as the time allows, and the weights are fitted to the balls that it
@@ -46,17 +47,17 @@ final class ExactTactics implements Tactics {
   private final Problem problem;
   private final Programme programme;
   private final Supply supply;
-  private final Workers workers;
+  private final ParallelLoop loop;
   private final Oracle oracle;
   private double capacity;
   private double secondsForARound;
 
   ExactTactics(
-      Problem problem, Programme programme, Supply supply, Oracle oracle, Workers workers) {
+      Problem problem, Programme programme, Supply supply, Oracle oracle, ParallelLoop loop) {
     this.problem = problem;
     this.programme = programme;
     this.supply = supply;
-    this.workers = workers;
+    this.loop = loop;
     this.oracle = oracle;
     this.capacity = allowed(programme.rows().size());
   }
@@ -72,7 +73,7 @@ final class ExactTactics implements Tactics {
 
   @Override
   public void beginStage(double seconds, double radius) {
-    secondsForARound = Math.pow(seconds, 0.9) / ROUNDS;
+    secondsForARound = StrictMath.pow(seconds, 0.9) / ROUNDS;
   }
 
   @Override
@@ -93,15 +94,15 @@ final class ExactTactics implements Tactics {
 
   @Override
   public Inspection grow(double radius, double pace) {
-    Deadline round = workers.deadline().fromNow(0);
+    Deadline round = loop.deadline().fromNow(0);
     int rows = programme.rows().size();
     double share = rows < FEWEST_ROWS * problem.k() ? 2 * SHARE : SHARE;
     Inspection found = oracle.inspect(programme.rows(), radius, share, 1 + tolerance());
     double wanted = Math.clamp(capacity - rows + TURNOVER * rows, 20, 20 + FASTEST_GROWTH * rows);
-    Points drops = supply.pool().leastCovered((int) wanted, programme, radius, workers);
+    Points drops = supply.pool().leastCovered((int) wanted, programme, radius, loop);
     programme.advance(drops, (int) capacity, found.balls(), radius, pace);
     double haste = secondsForARound / Math.max(1e-9, round.secondsElapsed());
-    capacity = allowed(programme.rows().size() * Math.clamp(Math.pow(haste, 0.3), 0.93, 1.2));
+    capacity = allowed(programme.rows().size() * Math.clamp(StrictMath.pow(haste, 0.3), 0.93, 1.2));
     double cheap = Math.max(supply.cellsAtHand(), FETCHED_NETS * Sampler.coarseBudget(problem.k()));
     supply.request(Math.min(POOL_FOR_A_ROW * capacity, cheap), radius);
     return found;

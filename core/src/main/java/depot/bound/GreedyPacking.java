@@ -1,6 +1,7 @@
 package depot.bound;
 
 import depot.geometry.Vectors;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 
 /// The opening move: k+1 drops far apart, taken greedily along a sweep. Each lies close against the
@@ -13,22 +14,22 @@ final class GreedyPacking {
   private final int[] sweep;
   private final int k;
   private final Clearance clearance;
-  private final Workers workers;
+  private final ParallelLoop loop;
 
-  private GreedyPacking(Pool pool, int k, Clearance clearance, Workers workers) {
+  private GreedyPacking(Pool pool, int k, Clearance clearance, ParallelLoop loop) {
     this.pool = pool;
     this.vectors = pool.tiling().vectors();
     this.sweep = alongLongestAxis(vectors);
     this.k = k;
     this.clearance = clearance;
-    this.workers = workers;
+    this.loop = loop;
   }
 
   /// The widest packing that a search over the bounds from `lowest` to `highest` finds, if any.
   static Certificate widest(
-      Pool pool, int k, Clearance clearance, double lowest, double highest, Workers workers) {
-    var packing = new GreedyPacking(pool, k, clearance, workers);
-    int atOnce = Math.min(workers.threads(), TRIES / 2);
+      Pool pool, int k, Clearance clearance, double lowest, double highest, ParallelLoop loop) {
+    var packing = new GreedyPacking(pool, k, clearance, loop);
+    int atOnce = Math.min(loop.threads(), TRIES / 2);
     int[] widest = {};
     double low = lowest;
     double range = highest - lowest;
@@ -36,7 +37,7 @@ final class GreedyPacking {
       double from = low;
       double step = range / (atOnce + 1);
       var packings = new int[atOnce][];
-      workers.forEach(atOnce, i -> packings[i] = packing.pack(from + (i + 1) * step));
+      loop.forEach(atOnce, i -> packings[i] = packing.pack(from + (i + 1) * step));
       for (int i = 0; i < atOnce; i++) {
         if (packings[i].length > k) {
           widest = packings[i];
@@ -54,6 +55,7 @@ final class GreedyPacking {
   /// Up to k+1 drops, each over twice the radius from the others.
   private int[] pack(double radius) {
     double apart = pool.drops().space().toChord(2 * radius);
+    loop.countWork(30L * sweep.length);
     var blocked = new boolean[sweep.length];
     var near = new Neighbours();
     var taken = new int[k + 1];
@@ -61,7 +63,7 @@ final class GreedyPacking {
     for (int i = 0; i < sweep.length && count <= k; i++) {
       int slot = sweep[i];
       if (!blocked[slot] && clearance.clears(pool.tiling(), slot, radius)) {
-        workers.checkTime();
+        loop.abortIfOver();
         taken[count++] = pool.tiling().sources()[slot];
         Box point = Box.around(vectors.values(), vectors.components(), slot, slot + 1);
         pool.tiling().gather(point, apart, near);

@@ -4,6 +4,7 @@ import static depot.bound.Neighbours.below;
 import static depot.bound.Neighbours.square;
 
 import depot.bound.Tiling.Tile;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,14 +30,14 @@ final class IterativeScaling {
   /// No price need exceed 1. At a slow pace one can overshoot far, and would wreck a faster one.
   private static final double HIGHEST_PRICE = 2;
 
-  private final Workers workers;
+  private final ParallelLoop loop;
   private final List<Block> blocks;
 
-  IterativeScaling(Workers workers) {
-    this.workers = workers;
+  IterativeScaling(ParallelLoop loop) {
+    this.loop = loop;
     this.blocks =
-        IntStream.range(0, BLOCKS_FOR_A_THREAD * workers.threads())
-            .mapToObj(_ -> new Block(workers.random().split()))
+        IntStream.range(0, BLOCKS_FOR_A_THREAD * loop.threads())
+            .mapToObj(_ -> new Block(loop.random().split()))
             .toList();
   }
 
@@ -45,7 +46,7 @@ final class IterativeScaling {
     double[] weights = rows.weights();
     double[] cover = new double[weights.length];
     List<Tile> tiles = balls.tiling().tiles();
-    workers.forEach(
+    loop.forEach(
         blocks.size(),
         Neighbours::new,
         (near, index) -> {
@@ -59,21 +60,21 @@ final class IterativeScaling {
     double floor = FLOOR * rows.total() / weights.length;
     for (int step = 0; step < steps; step++) {
       boolean first = step == 0;
-      workers.forEach(
+      loop.forEach(
           blocks.size(),
           index -> {
             int end = share(weights.length, index + 1);
             for (int row = share(weights.length, index); row < end; row++) {
               // Scaling keeps the ratio equal to the exponential, so covers are summed only once.
               double growth =
-                  first ? Math.exp(pace * (1 - cover[row])) : weights[row] / before[row];
+                  first ? StrictMath.exp(pace * (1 - cover[row])) : weights[row] / before[row];
               before[row] = Math.clamp(weights[row], floor, Math.max(1, floor));
               weights[row] = before[row] * growth;
             }
           });
-      workers.forEach(blocks.size(), index -> blocks.get(index).scale(weights));
+      loop.forEach(blocks.size(), index -> blocks.get(index).scale(weights));
     }
-    workers.forEach(blocks.size(), index -> blocks.get(index).close(balls.weights(), pace));
+    loop.forEach(blocks.size(), index -> blocks.get(index).close(balls.weights(), pace));
   }
 
   private int share(int count, int block) {
@@ -100,8 +101,9 @@ final class IterativeScaling {
       starts = new int[tiles.isEmpty() ? 1 : tiles.getLast().to() - firstBall + 1];
       double limit = square(chord) * (1 + 1e-7);
       for (Tile tile : tiles) {
-        workers.checkTime();
+        loop.abortIfOver();
         rows.gather(tile.box(), Math.sqrt(limit), near);
+        loop.countWork((20L + 2L * (tile.to() - tile.from())) * near.size);
         for (int ball = tile.from(); ball < tile.to(); ball++) {
           list(ball - firstBall, near.squaredChords(balls.values(), ball), limit, near);
         }
@@ -128,7 +130,7 @@ final class IterativeScaling {
         order[ball] = order[place];
         order[place] = ball;
         double price = prices[firstBall + ball];
-        divisors[ball] = price > 0 ? Math.exp(pace * price) : 1;
+        divisors[ball] = price > 0 ? StrictMath.exp(pace * price) : 1;
         for (int at = starts[ball]; price > 0 && at < starts[ball + 1]; at++) {
           cover[members[at]] += price;
         }
@@ -136,6 +138,7 @@ final class IterativeScaling {
     }
 
     void scale(double[] weights) {
+      loop.countWork(2L * starts[order.length]);
       for (int i = 0; i < order.length; i++) {
         int swapped = i + random.nextInt(order.length - i);
         int ball = order[swapped];
@@ -152,7 +155,7 @@ final class IterativeScaling {
 
     void close(double[] prices, double pace) {
       for (int ball = 0; ball < divisors.length; ball++) {
-        prices[firstBall + ball] = Math.min(HIGHEST_PRICE, Math.log(divisors[ball]) / pace);
+        prices[firstBall + ball] = Math.min(HIGHEST_PRICE, StrictMath.log(divisors[ball]) / pace);
       }
     }
 

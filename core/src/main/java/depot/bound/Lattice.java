@@ -4,6 +4,7 @@ import static depot.bound.Neighbours.square;
 
 import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /// Thins drops to the one nearest each node of a body-centred cubic lattice. Balls then hold nearly
 /// equal numbers of them wherever the drops are dense, which a random choice is far from doing.
-record Lattice(Pool pool, Workers workers) {
+record Lattice(Pool pool, ParallelLoop loop) {
   private static final int BISECTIONS = 8;
 
   /// Nodes are counted from one in so many.
@@ -49,8 +50,9 @@ record Lattice(Pool pool, Workers workers) {
     double[] values = pool.tiling().vectors().values();
     int axes = pool.tiling().vectors().components();
     List<Tile> tiles = pool.tiling().tiles();
+    loop.countWork(20L * pool.drops().size());
     var byNode = new ConcurrentHashMap<Long, Nearest>((1 << 18) / oneIn);
-    workers.forEach(
+    loop.forEach(
         tiles.size(),
         index -> {
           for (int slot = tiles.get(index).from(); slot < tiles.get(index).to(); slot++) {

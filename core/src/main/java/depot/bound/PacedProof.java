@@ -42,7 +42,7 @@ record PacedProof(BoxOracle oracle, int k) {
       List<Box> part =
           regions.subList(
               (done - 1) * regions.size() / INSTALMENTS, done * regions.size() / INSTALMENTS);
-      Deadline began = oracle.workers().deadline().fromNow(0);
+      Deadline began = oracle.loop().deadline().fromNow(0);
       Inspection found = oracle.shave(shaved, radius / (1 + room), finest(radius, room), part);
       balls = VectorList.concat(balls, found.balls());
       seconds += (began.secondsElapsed() - seconds) / Math.min(done, 4);
@@ -50,10 +50,10 @@ record PacedProof(BoxOracle oracle, int k) {
       int left = INSTALMENTS - done;
       double strain = strain(left * seconds, left * loss, INSTALMENTS * seconds, shaved);
       if (strain > 1) {
-        double step = Math.min(GREATEST_STEP, Math.pow(strain, RESPONSE));
+        double step = Math.min(GREATEST_STEP, StrictMath.pow(strain, RESPONSE));
         room *= step;
-        seconds /= Math.pow(step, 1 / RESPONSE);
-        loss /= Math.pow(step, 1 / RESPONSE);
+        seconds /= StrictMath.pow(step, 1 / RESPONSE);
+        loss /= StrictMath.pow(step, 1 / RESPONSE);
       }
     }
     return new Proved(new Shaved(shaved, balls), room);
@@ -62,7 +62,7 @@ record PacedProof(BoxOracle oracle, int k) {
   /// By how many times the rest of the proof would overdraw the time or the weight. Weight may run
   /// out while there is time for a second proof, which loses far less.
   private double strain(double seconds, double loss, double wholeSeconds, Weighted shaved) {
-    double affordable = OF_TIME_LEFT * oracle.workers().deadline().secondsLeft();
+    double affordable = OF_TIME_LEFT * oracle.loop().deadline().secondsLeft();
     double surplus = shaved.total() - k;
     boolean lastChance = seconds + 1.5 * wholeSeconds > affordable && surplus > 0;
     return Math.max(seconds / affordable, lastChance ? loss / surplus : 0);

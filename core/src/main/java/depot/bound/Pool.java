@@ -4,6 +4,7 @@ import static depot.bound.Neighbours.square;
 
 import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,18 +31,19 @@ record Pool(Points drops, Tiling tiling) {
 
   /// The least covered drop in each of about `count` random tiles, unless it is well covered or a
   /// row.
-  Points leastCovered(int count, Programme programme, double radius, Workers workers) {
+  Points leastCovered(int count, Programme programme, double radius, ParallelLoop loop) {
     List<Tile> tiles = tiling.tiles();
     double chord = drops.space().toChord(radius);
     double[] appeals = tiles.stream().mapToDouble(tile -> appeal(tile, chord)).toArray();
     double chance = count / Arrays.stream(appeals).sum();
     int[] picks =
         IntStream.range(0, tiles.size())
-            .filter(tile -> workers.random().nextDouble() < chance * appeals[tile])
+            .filter(tile -> loop.random().nextDouble() < chance * appeals[tile])
             .toArray();
-    workers.forEach(
+    loop.countWork(5_000L * picks.length);
+    loop.forEach(
         picks.length,
-        () -> new Pricer(programme, radius, workers.random().split()),
+        () -> new Pricer(programme, radius, loop.random().split()),
         (pricer, pick) -> picks[pick] = pricer.leastCovered(tiles.get(picks[pick])));
     return drops.select(IntStream.of(picks).filter(drop -> drop >= 0).toArray());
   }

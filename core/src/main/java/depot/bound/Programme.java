@@ -4,6 +4,7 @@ import depot.bound.Tiling.Tile;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,17 +28,17 @@ final class Programme {
 
   private final Space space;
   private final Clearance clearance;
-  private final Workers workers;
+  private final ParallelLoop loop;
   private final IterativeScaling scaling;
   private Points drops;
   private Weighted rows;
   private Weighted balls;
 
-  Programme(Space space, Clearance clearance, Workers workers) {
+  Programme(Space space, Clearance clearance, ParallelLoop loop) {
     this.clearance = clearance;
     this.space = space;
-    this.workers = workers;
-    this.scaling = new IterativeScaling(workers);
+    this.loop = loop;
+    this.scaling = new IterativeScaling(loop);
     this.drops = Points.of(space);
     this.rows = Weighted.of(drops.embed(), new double[0], 0);
     this.balls = rows;
@@ -72,7 +73,7 @@ final class Programme {
     restart(fresh, new double[fresh.size()], radius);
     double chord = space.toChord(radius);
     List<Tile> tiles = rows.tiling().tiles();
-    workers.forEach(
+    loop.forEach(
         tiles.size(),
         Neighbours::new,
         (near, index) -> {
@@ -99,11 +100,12 @@ final class Programme {
   /// the weights by [IterativeScaling].
   void advance(Points freshDrops, int capacity, Vectors freshBalls, double radius, double pace) {
     double chord = space.toChord(radius);
-    SplittableRandom random = workers.random().split();
+    loop.countWork(300L * (rows.size() + balls.size()));
+    SplittableRandom random = loop.random().split();
     Runnable[] revisions = {
       () -> reviseRows(freshDrops, capacity, radius), () -> reviseBalls(freshBalls, chord, random)
     };
-    workers.forEach(revisions.length, index -> revisions[index].run());
+    loop.forEach(revisions.length, index -> revisions[index].run());
     scaling.solve(rows, balls, chord, pace, STEPS);
   }
 

@@ -1,5 +1,6 @@
 package depot.bound;
 
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,13 +31,13 @@ final class Regions {
   private Regions() {}
 
   /// Boxes that hold the centre of the smallest ball around any rows, if it is within the radius.
-  static List<Box> of(Tiling rows, double radius, Workers workers) {
+  static List<Box> of(Tiling rows, double radius, ParallelLoop loop) {
     var regions = new ArrayList<Box>();
     List<Box> pending = List.of(rows.box());
     int along = rows.box().longestAxis();
     while (!pending.isEmpty()) {
       Box[] boxes = pending.toArray(Box[]::new);
-      workers.forEach(
+      loop.forEach(
           boxes.length,
           i -> boxes[i] = boxes[i].intersection(rows.boxOfTilesNear(boxes[i], radius)));
       double side = radius * (regions.size() + boxes.length < WANTED ? NARROWEST : WIDEST);

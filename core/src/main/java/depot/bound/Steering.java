@@ -46,9 +46,9 @@ final class Steering {
   void steer(double ratio, double inflation) {
     trust = Math.clamp(trust * (ratio > 1 == rising ? 1.4 : 0.5), leastTrust, MOST_TRUST);
     rising = ratio > 1;
-    double newton = Math.abs(gain * Math.log(ratio));
+    double newton = Math.abs(gain * StrictMath.log(ratio));
     double step = Math.clamp(newton, LEAST_STEP * trust, trust);
-    radius = allowed(radius * Math.exp(rising ? step : -step), inflation);
+    radius = allowed(radius * StrictMath.exp(rising ? step : -step), inflation);
   }
 
   /// After many rows have been added at once, which can bear a longer radius.

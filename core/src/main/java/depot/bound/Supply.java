@@ -1,8 +1,10 @@
 package depot.bound;
 
+import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Background;
 import depot.search.Sampler;
+import depot.search.schedule.AsyncCall;
+import depot.search.schedule.ParallelLoop;
 
 /// Keeps the search supplied with a [Pool]: it works on one net while a finer one is fetched.
 final class Supply {
@@ -17,15 +19,15 @@ final class Supply {
 
   private final Space space;
   private final Sampler sampler;
-  private final Workers workers;
+  private final ParallelLoop loop;
   private int budget;
-  private Background<Pool> current;
-  private Background<Pool> next;
+  private AsyncCall<Pool> current;
+  private AsyncCall<Pool> next;
 
-  Supply(Space space, Sampler sampler, Workers workers, double wanted, double radius) {
+  Supply(Space space, Sampler sampler, ParallelLoop loop, double wanted, double radius) {
     this.space = space;
     this.sampler = sampler;
-    this.workers = workers;
+    this.loop = loop;
     this.current = fetch(wanted, radius);
     this.next = current;
   }
@@ -48,21 +50,25 @@ final class Supply {
   /// The finest net that has arrived. Waits only for the first, and passes on the sampler's
   /// failure.
   Pool pool() {
-    return workers.await(next.isDone() ? next : current);
+    return loop.await(next.isDone() ? next : current);
   }
 
   /// The same, after some patience if the net at hand has fewer drops than are needed.
   Pool pool(double needed, double patienceSeconds) {
     if (pool().drops().size() < needed) {
-      var _ = next.await(workers.deadline().fromNow(patienceSeconds));
+      var _ = loop.scheduler().with(loop.deadline().fromNow(patienceSeconds)).await(next);
     }
     return pool();
   }
 
-  private Background<Pool> fetch(double wanted, double radius) {
+  private AsyncCall<Pool> fetch(double wanted, double radius) {
     int cells = (int) Math.clamp(wanted, FEWEST, MOST);
     budget = cells;
-    return new Background<>(
-        () -> Pool.of(sampler.sample(FINEST * radius, cells).points(), space.toChord(radius)));
+    return loop.scheduler()
+        .start(() -> {
+          Points net = sampler.sample(FINEST * radius, cells).points();
+          loop.countWork(100L * net.size());
+          return Pool.of(net, space.toChord(radius));
+        });
   }
 }

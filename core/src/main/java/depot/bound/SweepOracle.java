@@ -4,12 +4,13 @@ import depot.bound.Tiling.Tile;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
 
 /// Finds overloaded balls on a surface, by a [CircleSweep] around each row.
-record SweepOracle(Space space, Workers workers) implements Oracle {
+record SweepOracle(Space space, ParallelLoop loop) implements Oracle {
   /// Measured: settling loses about this part of the weight that lies above the limit.
   private static final double RISK_FOR_AN_EXCESS = 0.34;
 
@@ -22,7 +23,7 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
   /// @param share the chance for a row of the mean weight
   @Override
   public Inspection inspect(Weighted rows, double radius, double share, double limit) {
-    Deadline began = workers.deadline().fromNow(0);
+    Deadline began = loop.deadline().fromNow(0);
     double chanceByWeight = share * rows.size() / rows.total();
     List<Sweeper> done =
         sweep(
@@ -69,7 +70,7 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
 
   private List<Sweeper> sweep(Weighted rows, double radius, ObjIntConsumer<Sweeper> visit) {
     List<Tile> tiles = rows.tiling().tiles();
-    return workers.forEach(
+    return loop.forEach(
         tiles.size(),
         () -> new Sweeper(rows, radius),
         (sweeper, index) -> {
@@ -77,6 +78,7 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
           rows.tiling().gather(tile.box(), sweeper.sweep.reach(), sweeper.near);
           sweeper.near.weigh(rows.weights());
           sweeper.count(SWEEPS_FOR_A_GATHER, true);
+          loop.countWork(20L * SWEEPS_FOR_A_GATHER * sweeper.near.size);
           for (int row = tile.from(); row < tile.to(); row++) {
             visit.accept(sweeper, row);
           }
@@ -90,7 +92,7 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
   private final class Sweeper {
     private final Neighbours near = new Neighbours();
     private final VectorList found = new VectorList();
-    private final SplittableRandom random = workers.random().split();
+    private final SplittableRandom random = loop.random().split();
     private final double[] rows;
     private final CircleSweep sweep;
     private final Centring centring;
@@ -112,6 +114,7 @@ record SweepOracle(Space space, Workers workers) implements Oracle {
 
     /// Keeps the row's heaviest ball if its load is above the limit, and returns the load less 1.
     double excess(int row, double limit) {
+      loop.countWork(500 + 20L * near.size);
       double load = sweep.heaviest(rows, row, near, limit);
       if (load <= limit) {
         return 0;

@@ -3,6 +3,7 @@ package depot.bound;
 import static depot.bound.Neighbours.below;
 import static depot.bound.Neighbours.square;
 
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 
 /// Branch and bound over *tubes* of centres: boxes that are long on one axis, along which a
@@ -21,7 +22,7 @@ final class TubeSearch {
   private final double radius;
   private final int axes;
   private final double finest;
-  private final Workers workers;
+  private final ParallelLoop loop;
   private final Neighbours near = new Neighbours();
   private final Profile profile = new Profile();
   private final VectorList trimmed = new VectorList();
@@ -40,12 +41,12 @@ final class TubeSearch {
   private double[] spare = new double[0];
 
   /// @param finest a box with no longer side is shaved as if it were one ball
-  TubeSearch(Weighted rows, double radius, double finest, Workers workers) {
+  TubeSearch(Weighted rows, double radius, double finest, ParallelLoop loop) {
     this.rows = rows;
     this.axes = rows.tiling().vectors().components();
     this.radius = radius;
     this.finest = finest;
-    this.workers = workers;
+    this.loop = loop;
   }
 
   /// Lowers the rows' weights until no ball centred in the box holds more than 1. They must be
@@ -53,6 +54,7 @@ final class TubeSearch {
   void shave(Box box) {
     rows.tiling().gather(box, radius, near);
     near.weigh(rows.weights());
+    loop.countWork(1_000 + 30L * near.size);
     along = box.longestAxis();
     for (int axis = 0; axis < axes; axis++) {
       centre[axis] = box.side(axis) / 2;
@@ -81,8 +83,9 @@ final class TubeSearch {
   /// Searches the stretch from `low` to `high` with the rows listed at `[from, to)`.
   private void search(int from, int to, double low, double high) {
     if (++tubes % TUBES_BETWEEN_CHECKS == 0) {
-      workers.checkTime();
+      loop.abortIfOver();
     }
+    loop.countWork(300 + 10L * (to - from));
     int axis = widestAxis();
     double width = Math.max(2 * half[axis], finest);
     profile.begin(low, high, width / BINS_IN_A_WIDTH);

@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.geometry.Vectors;
 import depot.search.Deadline;
 import depot.search.Problem;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -67,7 +68,7 @@ final class VolumeTactics implements Tactics {
   private final Problem problem;
   private final Programme programme;
   private final Supply supply;
-  private final Workers workers;
+  private final ParallelLoop loop;
   private final BoxOracle oracle;
   private double room = FIRST_ROOM;
 
@@ -83,12 +84,12 @@ final class VolumeTactics implements Tactics {
   private double proofSeconds;
   private List<Box> regions = List.of();
 
-  VolumeTactics(Problem problem, Programme programme, Supply supply, Workers workers) {
+  VolumeTactics(Problem problem, Programme programme, Supply supply, ParallelLoop loop) {
     this.problem = problem;
     this.programme = programme;
     this.supply = supply;
-    this.workers = workers;
-    this.oracle = new BoxOracle(problem.space(), workers);
+    this.loop = loop;
+    this.oracle = new BoxOracle(problem.space(), loop);
   }
 
   /// The rows are about to be replaced, so only the radius is inherited.
@@ -102,17 +103,17 @@ final class VolumeTactics implements Tactics {
     leastRoom = Math.max(LEAST_ROOM, 0.8 * leastRoom);
     secondsForAProof = PROOF_SHARE * seconds;
     if (regions.isEmpty()) {
-      layOut(new Lattice(supply.pool(), workers).thin(COARSEST * radius), radius);
+      layOut(new Lattice(supply.pool(), loop).thin(COARSEST * radius), radius);
       return;
     }
     double most = Math.min(MOST_ROWS_IN_ALL, (double) MOST_ROWS * problem.k());
-    double affordable = Math.pow(seconds / (ROUNDS * roundSeconds), 0.85);
+    double affordable = StrictMath.pow(seconds / (ROUNDS * roundSeconds), 0.85);
     double growth = Math.min(Math.min(affordable, FASTEST_GROWTH), most / laidOut);
     // With time to spare, the rows that were let go at one radius come back for another.
     if (growth > SLOWEST_GROWTH || affordable > FASTEST_GROWTH) {
       double wanted = Math.max(1, growth) * laidOut;
       var lattice =
-          new Lattice(supply.pool(LEAST_POOL_FOR_A_ROW * wanted, WAITING * seconds), workers);
+          new Lattice(supply.pool(LEAST_POOL_FOR_A_ROW * wanted, WAITING * seconds), loop);
       layOut(lattice.thin(lattice.spacingFor(wanted, FINEST * radius, COARSEST * radius)), radius);
     }
   }
@@ -144,14 +145,15 @@ final class VolumeTactics implements Tactics {
   @Override
   public Inspection grow(double radius, double pace) {
     Inspection found = inspect(radius, 0);
-    Deadline round = workers.deadline().fromNow(0);
-    Vectors proposed = new Diver(problem.space(), workers).heavyBalls(programme.rows(), radius);
+    Deadline round = loop.deadline().fromNow(0);
+    Vectors proposed = new Diver(problem.space(), loop).heavyBalls(programme.rows(), radius);
     programme.advance(VectorList.concat(found.balls(), proposed), radius, pace);
     // The first rounds of a process run on cold code.
     roundSeconds = Math.min(blend(roundSeconds, round.secondsElapsed()), round.secondsElapsed());
     double strain =
         Math.max(proofSeconds / secondsForAProof, found.risk() / (BEARABLE_RISK * problem.k()));
-    room = Math.clamp(room * Math.clamp(Math.pow(strain, 0.2), 0.8, 1.1), leastRoom, FIRST_ROOM);
+    room =
+        Math.clamp(room * Math.clamp(StrictMath.pow(strain, 0.2), 0.8, 1.1), leastRoom, FIRST_ROOM);
     return new Inspection(found.balls(), risk(found.risk()), HURRIED * proofSeconds);
   }
 
@@ -192,7 +194,7 @@ final class VolumeTactics implements Tactics {
     double factor = ((1 + UNSEEN_RISK) * problem.k() + lastLoss) / rows.total();
     if (factor > 1 && factor < MOST_MADE_UP && rows.size() > THIN * problem.k()) {
       Arrays.setAll(rows.weights(), row -> factor * rows.weights()[row]);
-      room = inflation() * Math.cbrt(factor) - 1;
+      room = inflation() * StrictMath.cbrt(factor) - 1;
     }
   }
 

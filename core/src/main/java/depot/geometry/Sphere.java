@@ -39,7 +39,7 @@ public final class Sphere {
   }
 
   static double toChord(double arc) {
-    return 2 * RADIUS_METRES * Math.sin(Math.min(arc / (2 * RADIUS_METRES), Math.PI / 2));
+    return 2 * RADIUS_METRES * StrictMath.sin(Math.min(arc / (2 * RADIUS_METRES), Math.PI / 2));
   }
 
   static double toArc(double chord) {

@@ -2,6 +2,7 @@ package depot.solver;
 
 import depot.geometry.Vectors;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +31,7 @@ final class ConditionalModes implements Annealer {
   private static final double NOISE = 10;
 
   private final int movable;
-  private final Crew crew;
+  private final ParallelLoop loop;
   private final SplittableRandom random;
   private final Outskirts outskirts;
   private final double[][] sites;
@@ -38,18 +39,18 @@ final class ConditionalModes implements Annealer {
 
   /// @param sites those that may move, each at a known drop, then the fixed depots
   ConditionalModes(
-      double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
+      double[][] sites, int movable, double radius, ParallelLoop loop, SplittableRandom random) {
     this.sites = sites.clone();
     this.movable = movable;
     this.radius = radius;
-    this.crew = crew;
+    this.loop = loop;
     this.random = random;
-    this.outskirts = new Outskirts(DROPS_FOR_A_SITE, 1, sites[0].length, crew, random);
+    this.outskirts = new Outskirts(DROPS_FOR_A_SITE, 1, sites[0].length, loop, random);
   }
 
   @Override
   public double bandAt(double fraction) {
-    return WIDEST * Math.pow(NARROWEST / WIDEST, fraction);
+    return WIDEST * StrictMath.pow(NARROWEST / WIDEST, fraction);
   }
 
   @Override
@@ -65,13 +66,14 @@ final class ConditionalModes implements Annealer {
   @Override
   public void sweep(WorkingSet known, double band, Deadline deadline) {
     Fringe[] fringes = outskirts.collect(known, sites, radius * (1 - band - MARGIN));
-    List<Ints[]> byRival = crew.map(fringes.length, share -> fringes[share].byRival(sites.length));
+    List<Ints[]> byRival = loop.map(fringes.length, share -> fringes[share].byRival(sites.length));
     List<double[][]> places =
-        crew.map(movable, site -> known.around(sites[site], LEASH * radius, PLACES_FOR_A_SITE));
+        loop.map(movable, site -> known.around(sites[site], LEASH * radius, PLACES_FOR_A_SITE));
     var reaches = new double[movable];
     for (int pass = 0; pass < PASSES_IN_A_SWEEP && (pass == 0 || !deadline.passed()); pass++) {
+      loop.countWork(200L * Arrays.stream(fringes).mapToInt(Fringe::size).sum());
       long seed = random.nextLong();
-      crew.forEach(
+      loop.forEach(
           movable,
           site -> {
             var choice = new Choice(places.get(site), radius * (1 - band));

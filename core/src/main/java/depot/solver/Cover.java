@@ -1,6 +1,7 @@
 package depot.solver;
 
 import depot.geometry.KdTree;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -75,14 +76,15 @@ final class Cover {
 
   /// Puts the sites in place, takes in the drops that have become known, and counts afresh what may
   /// have changed. Weights stay. Not while sites move.
-  void recount(double[][] at, double newRadius, Crew crew) {
+  void recount(double[][] at, double newRadius, ParallelLoop loop) {
     boolean same = newRadius == radius && Arrays.deepEquals(at, sites());
     radius = newRadius;
     for (int site = 0; site < at.length; site++) {
       sites[site].at = at[site];
     }
+    loop.countWork((same ? 1L : 30L) * known.netSize());
     var tree = new KdTree(Arrows.pack(Arrows.concat(at, fixed)));
-    crew.forEach(
+    loop.forEach(
         tallies.length,
         bucket -> {
           if (!same || tallies[bucket].size() < known.bucket(bucket).size()) {
@@ -169,8 +171,8 @@ final class Cover {
   }
 
   /// Not while sites move.
-  void reweigh(Weighing weighing, Crew crew) {
-    crew.forEach(
+  void reweigh(Weighing weighing, ParallelLoop loop) {
+    loop.forEach(
         tallies.length,
         bucket -> {
           for (int drop : tallies[bucket].weighted()) {

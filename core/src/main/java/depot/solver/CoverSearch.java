@@ -1,6 +1,7 @@
 package depot.solver;
 
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 /// The weights are what it has learnt of where sites are short. They outlast a change of radius,
 /// and fade as the search goes on.
 final class CoverSearch {
+  private static final int OPERATIONS_PER_STEP = 8_000;
   private static final int STEPS_IN_A_ROUND = 400;
   private static final int STEPS_BETWEEN_CLOCK_READINGS = 8;
   private static final int SITES_FOR_AN_IDLE_ONE = 64;
@@ -31,7 +33,7 @@ final class CoverSearch {
   private static final double SAFE_DEPTH = 0.8;
 
   private final Cover cover;
-  private final Crew crew;
+  private final ParallelLoop loop;
   private final List<Breakout> threads = new ArrayList<>();
   private final LongAdder weighings = new LongAdder();
   private int[] open = {};
@@ -41,11 +43,11 @@ final class CoverSearch {
       int siteCount,
       double[][] fixed,
       Function<SplittableRandom, Placer> placers,
-      Crew crew,
+      ParallelLoop loop,
       SplittableRandom random) {
     cover = new Cover(known, siteCount, fixed);
-    this.crew = crew;
-    for (int thread = 0; thread < crew.size(); thread++) {
+    this.loop = loop;
+    for (int thread = 0; thread < loop.threads(); thread++) {
       SplittableRandom own = random.split();
       threads.add(new Breakout(cover, placers.apply(own), own));
     }
@@ -63,7 +65,7 @@ final class CoverSearch {
 
   /// Sets where the sites start and the radius of their balls, and takes in new drops.
   void aim(double[][] start, double radius) {
-    cover.recount(start, radius, crew);
+    cover.recount(start, radius, loop);
     open = cover.openBuckets();
   }
 
@@ -73,7 +75,7 @@ final class CoverSearch {
       round(manner, deadline);
       if (weighings.sum() > LEAST_MEMORY + (long) MEMORY_FOR_A_SITE * cover.siteCount()) {
         weighings.reset();
-        cover.reweigh(this::faded, crew);
+        cover.reweigh(this::faded, loop);
       }
     }
     return open.length == 0;
@@ -87,11 +89,12 @@ final class CoverSearch {
     }
     int[] idle = idleSites();
     var over = new AtomicBoolean();
-    crew.forEach(
+    loop.forEach(
         hands,
         hand -> {
           Breakout thread = threads.get(hand);
           for (int step = 1; thread.open().size() > 0 && !over.get(); step++) {
+            loop.countWork(OPERATIONS_PER_STEP);
             if (thread.step(idle, manner)) {
               weighings.increment();
             }

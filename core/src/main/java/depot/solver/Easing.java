@@ -76,7 +76,7 @@ final class Easing {
       Strain strain = relax(tight);
       double lateness = (double) round / ROUNDS;
       if (strain.sites.cardinality() > tolerated) {
-        double share = Math.max(LEAST_RISE, Math.pow(lateness, 3));
+        double share = Math.max(LEAST_RISE, StrictMath.pow(lateness, 3));
         radius += tolerated > 0 ? strain.sum / strain.count : share * strain.greatest;
       } else if (tolerated > 0 && lateness > 0.5) {
         break;

@@ -61,7 +61,7 @@ public final class FarthestFirst {
       traversal.approach(1, taken, takenVectors, one);
     }
     // Rounded up, so that chords which pass it are truly that far apart.
-    double floor = Math.pow(points.space().toChord(apart) * (1 + 1e-7), 2);
+    double floor = StrictMath.pow(points.space().toChord(apart) * (1 + 1e-7), 2);
     for (int next = taken.isEmpty() ? 0 : traversal.farthestUnder[1];
         picks.size() < count && traversal.squares[next] > floor;
         next = traversal.farthestUnder[1]) {

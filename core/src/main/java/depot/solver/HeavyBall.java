@@ -2,6 +2,7 @@ package depot.solver;
 
 import depot.geometry.Space;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ final class HeavyBall implements Annealer {
   private static final double LEASH = 0.5;
 
   private final int movable;
-  private final Crew crew;
+  private final ParallelLoop loop;
   private final Outskirts outskirts;
   private final Pulls[] pulls;
 
@@ -43,20 +44,22 @@ final class HeavyBall implements Annealer {
   private double radius;
 
   /// @param sites those that may move, then the fixed depots
-  HeavyBall(double[][] sites, int movable, double radius, Crew crew, SplittableRandom random) {
+  HeavyBall(
+      double[][] sites, int movable, double radius, ParallelLoop loop, SplittableRandom random) {
     this.sites = sites;
     this.movable = movable;
     this.radius = radius;
-    this.crew = crew;
-    outskirts = new Outskirts(DROPS_FOR_A_SITE, FIRST_STRIDE, sites[0].length, crew, random);
-    pulls = Stream.generate(() -> new Pulls(sites.length)).limit(crew.size()).toArray(Pulls[]::new);
+    this.loop = loop;
+    outskirts = new Outskirts(DROPS_FOR_A_SITE, FIRST_STRIDE, sites[0].length, loop, random);
+    pulls =
+        Stream.generate(() -> new Pulls(sites.length)).limit(loop.threads()).toArray(Pulls[]::new);
     positions = new double[4 * sites.length];
     velocities = new double[4 * sites.length];
   }
 
   @Override
   public double bandAt(double fraction) {
-    return WIDEST * Math.pow(NARROWEST / WIDEST, fraction * fraction);
+    return WIDEST * StrictMath.pow(NARROWEST / WIDEST, fraction * fraction);
   }
 
   @Override
@@ -77,9 +80,10 @@ final class HeavyBall implements Annealer {
     }
     double free = radius * (1 - band);
     for (int step = 0; step < STEPS_IN_A_SWEEP && !deadline.passed(); step++) {
-      crew.forEach(
+      loop.forEach(
           pulls.length, share -> pulls[share].measure(fringes[share], positions, free, radius));
-      crew.forEach(movable, site -> advance(site, LEASH * band * radius));
+      loop.countWork(25L * Arrays.stream(fringes).mapToInt(Fringe::size).sum());
+      loop.forEach(movable, site -> advance(site, LEASH * band * radius));
     }
     conclude(known.space(), band);
   }
@@ -114,7 +118,8 @@ final class HeavyBall implements Annealer {
       // At a radius near zero, the rounding of a position is an infinite excess.
       double step = GAIN * force / stiffness;
       velocities[at] = MOMENTUM * velocities[at] + (Double.isFinite(step) ? step : 0);
-      square += Math.pow(positions[at] + velocities[at] - anchor[component], 2);
+      double offset = positions[at] + velocities[at] - anchor[component];
+      square += offset * offset;
     }
     double kept = square > leash * leash ? leash / Math.sqrt(square) : 1;
     for (int component = 0, at = 4 * site; component < anchor.length; component++, at++) {

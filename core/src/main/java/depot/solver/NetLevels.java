@@ -2,6 +2,7 @@ package depot.solver;
 
 import depot.geometry.Grid;
 import depot.geometry.Points;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 
 /// The coarser nets inside a net. In Z-order, a drop opens a new cell at the level where it parts
@@ -11,10 +12,10 @@ final class NetLevels {
   private final short[] levels;
   private final int[] cellsAtLevel = new int[Grid.NEVER + 1];
 
-  NetLevels(Points net, Crew crew) {
+  NetLevels(Points net, ParallelLoop loop) {
     this.net = net;
     levels = new short[net.size()];
-    crew.forEach(net.size() - 1, drop -> levels[drop + 1] = splitLevel(net, drop));
+    loop.forEach(net.size() - 1, drop -> levels[drop + 1] = splitLevel(net, drop));
     for (short level : levels) {
       cellsAtLevel[level]++;
     }
@@ -43,11 +44,11 @@ final class NetLevels {
   double dimension(long cells) {
     int level = finestWith(Math.min(cells, net.size() - 1));
     int coarser = Math.max(0, level - net.space().axes());
-    return Math.log((double) cellsAtLevel[level] / cellsAtLevel[coarser]) / Math.log(2);
+    return StrictMath.log((double) cellsAtLevel[level] / cellsAtLevel[coarser]) / StrictMath.log(2);
   }
 
   /// One bucket for each cell of a level, with the net of another level as its landmarks.
-  Bucket[] buckets(int level, int landmarkLevel, Crew crew) {
+  Bucket[] buckets(int level, int landmarkLevel, ParallelLoop loop) {
     var starts = new Ints();
     for (int drop = 0; drop < levels.length; drop++) {
       if (levels[drop] <= level) {
@@ -55,7 +56,7 @@ final class NetLevels {
       }
     }
     starts.add(net.size());
-    return crew.map(
+    return loop.map(
             starts.size() - 1, at -> bucket(starts.get(at), starts.get(at + 1), landmarkLevel))
         .toArray(Bucket[]::new);
   }

@@ -1,6 +1,7 @@
 package depot.solver;
 
 import depot.geometry.KdTree;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -14,7 +15,7 @@ final class Outskirts {
   private static final double MOST_CELLS = 0.7;
 
   private final int dropsForASite;
-  private final Crew crew;
+  private final ParallelLoop loop;
   private final SplittableRandom random;
   private final Fringe[] fringes;
 
@@ -22,13 +23,17 @@ final class Outskirts {
   private int stride;
 
   Outskirts(
-      int dropsForASite, int firstStride, int components, Crew crew, SplittableRandom random) {
+      int dropsForASite,
+      int firstStride,
+      int components,
+      ParallelLoop loop,
+      SplittableRandom random) {
     this.dropsForASite = dropsForASite;
     this.stride = firstStride;
-    this.crew = crew;
+    this.loop = loop;
     this.random = random;
     fringes =
-        Stream.generate(() -> new Fringe(components)).limit(crew.size()).toArray(Fringe[]::new);
+        Stream.generate(() -> new Fringe(components)).limit(loop.threads()).toArray(Fringe[]::new);
   }
 
   /// The top of the next band, given how far each site reaches. Where a few sites decide the
@@ -42,8 +47,9 @@ final class Outskirts {
 
   Fringe[] collect(WorkingSet known, double[][] sites, double beyond) {
     var tree = new KdTree(Arrows.pack(sites));
+    loop.countWork(100L * known.netSize() / stride + 1_000L * known.bucketCount());
     long seed = random.nextLong();
-    crew.forEach(
+    loop.forEach(
         fringes.length,
         share -> {
           var own = new SplittableRandom(seed + share);

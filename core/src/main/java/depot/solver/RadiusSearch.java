@@ -1,13 +1,12 @@
 package depot.solver;
 
 import depot.search.Auditor;
-import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /// The anytime search for sites with a smaller radius.
@@ -30,12 +29,10 @@ public final class RadiusSearch {
       boolean warm,
       Sampler sampler,
       Auditor auditor,
-      Effort effort,
+      Scheduler scheduler,
       Consumer<Layout> better) {
     Consumer<Layout> worthwhile = warm ? new Thrift(start, better) : better;
-    try (var crew = new Crew(effort.threads());
-        var referee =
-            new Referee(start, auditor, effort.deadline().orWhen(crew::hasFailed), worthwhile)) {
+    try (var referee = new Referee(start, auditor, scheduler, worthwhile)) {
       if (start.radius() == 0) {
         return;
       }
@@ -43,19 +40,17 @@ public final class RadiusSearch {
         // Only to learn what an audit costs. If audits fail, the next will say so.
         var _ = referee.startAudit(start.sites(), referee.bestRadius());
       }
-      Supplies.fetch(problem, start.radius(), warm, sampler, effort)
-          .ifPresent(supplies -> {
-            int racers = Math.max(1, crew.size() / Math.ceilDiv(problem.k(), SITES_FOR_A_THREAD));
-            crew.forEach(
-                racers,
-                racer -> {
-                  try (var own = new Crew((crew.size() + racer) / racers)) {
-                    var random = new SplittableRandom(effort.seed() + racer);
-                    race(
-                        new Venture(problem, supplies, referee, own, random), problem, start, warm);
-                  }
-                });
-          });
+      int racers = Math.max(1, scheduler.threads() / Math.ceilDiv(problem.k(), SITES_FOR_A_THREAD));
+      Supplies.fetch(problem, start.radius(), warm, sampler, scheduler)
+          .ifPresent(supplies ->
+              scheduler.runPortfolio(
+                  racers,
+                  (own, loop) ->
+                      race(
+                          new Venture(problem, supplies, referee, loop, loop.random()),
+                          problem,
+                          start,
+                          warm)));
     }
   }
 
@@ -68,9 +63,9 @@ public final class RadiusSearch {
     var sites = new double[problem.k()][];
     Arrays.setAll(sites, site -> given[site % given.length]);
     if (warm) {
-      new WarmStart(venture, sites).run(venture.referee().deadline());
+      new WarmStart(venture, sites).run(venture.deadline());
     } else {
-      FreshStart.run(venture, sites, venture.referee().deadline());
+      FreshStart.run(venture, sites, venture.deadline());
     }
   }
 }

@@ -3,14 +3,18 @@ package depot.solver;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.Auditor;
-import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Layout;
+import depot.search.schedule.AsyncCall;
+import depot.search.schedule.Scheduler;
 import java.util.function.Consumer;
 
 /// Has sites audited, reports each layout that beats all before it, and keeps track of what audits
 /// cost. Its lengths are chords. Safe to share between threads.
 final class Referee implements AutoCloseable {
+  private static final long OPERATIONS_PER_AUDITED_SITE = 40_000;
+
+  private final Scheduler scheduler;
   private final Auditor auditor;
   private final Deadline deadline;
   private final Consumer<Layout> better;
@@ -21,17 +25,14 @@ final class Referee implements AutoCloseable {
   private boolean timed;
   private boolean closed;
 
-  Referee(Layout start, Auditor auditor, Deadline deadline, Consumer<Layout> better) {
+  Referee(Layout start, Auditor auditor, Scheduler scheduler, Consumer<Layout> better) {
+    this.scheduler = scheduler;
     this.auditor = auditor;
-    this.deadline = deadline;
+    this.deadline = scheduler.deadline();
     this.better = better;
     space = start.sites().space();
     best = start;
     madeAt = deadline.secondsElapsed();
-  }
-
-  Deadline deadline() {
-    return deadline;
   }
 
   synchronized double bestRadius() {
@@ -49,18 +50,19 @@ final class Referee implements AutoCloseable {
   }
 
   /// @param beyond see [Auditor#audit]
-  Background<Auditor.Findings> startAudit(Points sites, double beyond) {
-    return new Background<>(() -> audit(sites, beyond));
+  AsyncCall<Auditor.Findings> startAudit(Points sites, double beyond) {
+    return scheduler.start(() -> audit(sites, beyond));
   }
 
   /// See [Auditor#nearest].
-  Background<Points> startNearest(Points points, double within) {
-    return new Background<>(() -> auditor.nearest(points, space.toDistance(within)));
+  AsyncCall<Points> startNearest(Points points, double within) {
+    return scheduler.start(() -> auditor.nearest(points, space.toDistance(within)));
   }
 
   private Auditor.Findings audit(Points sites, double beyond) {
     double from = deadline.secondsElapsed();
     try {
+      scheduler.countWork(OPERATIONS_PER_AUDITED_SITE * sites.size());
       Auditor.Findings findings = auditor.audit(sites, space.toDistance(beyond));
       record(new Layout(sites, findings.radius()));
       return new Auditor.Findings(space.toChord(findings.radius()), findings.worst());

@@ -1,8 +1,8 @@
 package depot.solver;
 
 import depot.search.Auditor;
-import depot.search.Background;
 import depot.search.Deadline;
+import depot.search.schedule.AsyncCall;
 import org.jspecify.annotations.Nullable;
 
 /// Anneals all sites together with an [Annealer] whose band narrows over the time allowed, while
@@ -15,7 +15,7 @@ final class Relaxation {
 
   private final Venture venture;
   private final Annealer annealer;
-  private @Nullable Background<Auditor.Findings> audit;
+  private @Nullable AsyncCall<Auditor.Findings> audit;
   private double auditedAt;
 
   Relaxation(Venture venture, Annealer annealer) {
@@ -29,7 +29,7 @@ final class Relaxation {
       double band = annealer.bandAt(span.fraction());
       annealer.sweep(venture.known(), band, span);
       if (audit != null && audit.isDone()) {
-        audit.await(span).ifPresent(findings -> venture.learn(findings.worst()));
+        venture.scheduler().await(audit).ifPresent(findings -> venture.learn(findings.worst()));
         audit = null;
       }
       if (audit == null && span.secondsElapsed() - auditedAt >= pauseSeconds(span)) {

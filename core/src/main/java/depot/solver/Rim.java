@@ -1,6 +1,7 @@
 package depot.solver;
 
 import depot.geometry.KdTree;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -35,10 +36,11 @@ record Rim(List<Drop> drops, List<Gap> gaps) {
   }
 
   /// @param width how far a site may move
-  static Rim of(WorkingSet known, double[][] depots, double radius, double width, Crew crew) {
+  static Rim of(
+      WorkingSet known, double[][] depots, double radius, double width, ParallelLoop loop) {
     var tree = new KdTree(Arrows.pack(depots));
     List<Drop> drops =
-        crew
+        loop
             .map(known.bucketCount(), at -> dropsOf(known.bucket(at), depots, tree, radius, width))
             .stream()
             .flatMap(List::stream)

@@ -2,12 +2,12 @@ package depot.solver;
 
 import depot.geometry.Points;
 import depot.geometry.ZOrder;
-import depot.search.Background;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.AsyncCall;
+import depot.search.schedule.Scheduler;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -46,22 +46,23 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
   /// One of a series of ever finer nets.
   ///
   /// @param next on its way, or null if there is no time or no use for it
-  record Delivery(WorkingSet net, @Nullable Background<Delivery> next) {}
+  record Delivery(WorkingSet net, @Nullable AsyncCall<Delivery> next) {}
 
   /// Empty if the deadline comes before the coarse net does.
   static Optional<Supplies> fetch(
-      Problem problem, double radius, boolean warm, Sampler sampler, Effort effort) {
+      Problem problem, double radius, boolean warm, Sampler sampler, Scheduler scheduler) {
     int depots = problem.k() + problem.fixed().size();
     double useful = CHEAP_NET + (double) FINE_DROPS_FOR_A_DEPOT * depots;
-    double work = effort.threads() * effort.deadline().secondsLeft();
+    double work = scheduler.threads() * scheduler.deadline().secondsLeft();
     double affordable = Math.max(CHEAP_NET, CELLS_FOR_A_SECOND * Math.sqrt(work));
     double remembered = warm ? Math.min(sampler.cellsAtHand(), WARM_CELLS * affordable) : 0;
     int mostCells = (int) Math.min(useful, Math.max(affordable, remembered));
-    var carrier = new Carrier(sampler, depots, radius, mostCells, effort);
-    return new Background<>(() -> carrier.supplies(problem.siting())).await(effort.deadline());
+    var carrier = new Carrier(sampler, depots, radius, mostCells, scheduler);
+    return scheduler.await(scheduler.start(() -> carrier.supplies(problem.siting())));
   }
 
-  private record Carrier(Sampler sampler, int depots, double radius, int mostCells, Effort effort) {
+  private record Carrier(
+      Sampler sampler, int depots, double radius, int mostCells, Scheduler scheduler) {
     Supplies supplies(Siting siting) {
       Delivery first = deliver(Sampler.coarseBudget(depots));
       return new Supplies(
@@ -72,16 +73,17 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
     }
 
     private Delivery deliver(int budget) {
-      Deadline trip = effort.deadline().fromNow(effort.deadline().secondsLeft());
+      Deadline trip = scheduler.deadline().fromNow(scheduler.deadline().secondsLeft());
       Sampler.Sample sample = sampler.sample(0, budget);
       int cells = sample.points().size();
+      scheduler.countWork(100L * cells);
       double fetchable = MOST_GROWTH * (double) budget;
       int finer = (int) Math.min(mostCells(sample), Math.max(fetchable, sampler.cellsAtHand()));
       double growth = (double) finer / cells;
       // Much of a trip's time does not depend on the size of its net.
       boolean timely = trip.secondsElapsed() * Math.sqrt(growth) < TIMELY * trip.secondsLeft();
       boolean wanted = sample.error() > 0 && finer > budget && growth >= LEAST_GROWTH;
-      Background<Delivery> next = wanted && timely ? new Background<>(() -> deliver(finer)) : null;
+      AsyncCall<Delivery> next = wanted && timely ? scheduler.start(() -> deliver(finer)) : null;
       return new Delivery(index(sample.points()), next);
     }
 
@@ -91,16 +93,13 @@ record Supplies(Supplies.Delivery first, @Nullable WorkingSet candidates) {
       if (net.space().axes() > 2 || net.size() <= Sampler.coarseBudget(depots)) {
         return mostCells;
       }
-      try (var crew = new Crew(effort.threads())) {
-        boolean solid = new NetLevels(net, crew).dimension(net.size()) > SOLID;
-        return solid ? SHARE_IF_SOLID * mostCells : mostCells;
-      }
+      boolean solid =
+          scheduler.compute(loop -> new NetLevels(net, loop)).dimension(net.size()) > SOLID;
+      return solid ? SHARE_IF_SOLID * mostCells : mostCells;
     }
 
     private WorkingSet index(Points sorted) {
-      try (var crew = new Crew(effort.threads())) {
-        return WorkingSet.of(sorted, depots, radius, crew);
-      }
+      return scheduler.compute(loop -> WorkingSet.of(sorted, depots, radius, loop));
     }
   }
 }

@@ -2,10 +2,12 @@ package depot.solver;
 
 import depot.geometry.Points;
 import depot.search.Auditor;
-import depot.search.Background;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.Siting;
+import depot.search.schedule.AsyncCall;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -22,24 +24,37 @@ final class Venture {
 
   private final Problem problem;
   private final Referee referee;
-  private final Crew crew;
+  private final ParallelLoop loop;
   private final SplittableRandom random;
   private final Points.Builder foundWhileCoarse;
   private final double[][] fixed;
   private final @Nullable WorkingSet candidates;
   private WorkingSet known;
-  private @Nullable Background<Supplies.Delivery> fine;
+  private @Nullable AsyncCall<Supplies.Delivery> fine;
 
-  Venture(Problem problem, Supplies supplies, Referee referee, Crew crew, SplittableRandom random) {
+  Venture(
+      Problem problem,
+      Supplies supplies,
+      Referee referee,
+      ParallelLoop loop,
+      SplittableRandom random) {
     this.problem = problem;
     fine = supplies.first().next();
     candidates = supplies.candidates();
     fixed = Arrows.unpack(problem.fixed().embed());
     this.referee = referee;
-    this.crew = crew;
+    this.loop = loop;
     this.random = random;
     foundWhileCoarse = new Points.Builder(problem.space());
     known = supplies.first().net().copy();
+  }
+
+  Deadline deadline() {
+    return loop.deadline();
+  }
+
+  Scheduler scheduler() {
+    return loop.scheduler();
   }
 
   WorkingSet known() {
@@ -51,7 +66,7 @@ final class Venture {
   }
 
   CoverSearch newCoverSearch() {
-    return new CoverSearch(known, problem.k(), fixed, this::newPlacer, crew, random);
+    return new CoverSearch(known, problem.k(), fixed, this::newPlacer, loop, random);
   }
 
   private Placer newPlacer(SplittableRandom own) {
@@ -73,11 +88,11 @@ final class Venture {
   }
 
   HeavyBall newHeavyBall(double[][] sites) {
-    return new HeavyBall(withFixed(sites), sites.length, radiusOf(sites), crew, random);
+    return new HeavyBall(withFixed(sites), sites.length, radiusOf(sites), loop, random);
   }
 
   ConditionalModes newConditionalModes(double[][] sites) {
-    return new ConditionalModes(withFixed(sites), sites.length, radiusOf(sites), crew, random);
+    return new ConditionalModes(withFixed(sites), sites.length, radiusOf(sites), loop, random);
   }
 
   boolean isAtDrops() {
@@ -92,9 +107,10 @@ final class Venture {
             .mapToDouble(at -> known.nearest(at).bucket().reach())
             .sorted()
             .toArray();
-    referee
-        .startNearest(Arrows.pack(points).locate(problem.space()), reaches[reaches.length / 2] / 2)
-        .await(referee.deadline())
+    scheduler()
+        .await(
+            referee.startNearest(
+                Arrows.pack(points).locate(problem.space()), reaches[reaches.length / 2] / 2))
         .ifPresent(this::learn);
   }
 
@@ -106,14 +122,14 @@ final class Venture {
   Fit ease(Fit wanted, int tolerated) {
     double[][] depots = withFixed(wanted.sites());
     double leash = LEASH * wanted.radius();
-    Rim rim = Rim.of(known, depots, wanted.radius(), leash, crew);
-    return new Easing(problem, rim, depots, leash)
-        .run(wanted.radius(), tolerated, referee.deadline());
+    Rim rim = Rim.of(known, depots, wanted.radius(), leash, loop);
+    loop.countWork(3_000L * rim.drops().size());
+    return new Easing(problem, rim, depots, leash).run(wanted.radius(), tolerated, deadline());
   }
 
   /// The radius over the known drops.
   double radiusOf(double[][] sites) {
-    return known.radiusOf(withFixed(sites), crew);
+    return known.radiusOf(withFixed(sites), loop);
   }
 
   boolean awaitsFineNet() {
@@ -126,12 +142,12 @@ final class Venture {
 
   /// For how much longer a new net would leave time for the audits that must follow it.
   private double secondsToRefine() {
-    return referee.deadline().secondsLeft() - AUDITS_AFTER_REFINING * referee.auditSeconds();
+    return deadline().secondsLeft() - AUDITS_AFTER_REFINING * referee.auditSeconds();
   }
 
   /// Takes up the fine net if it has come, and says whether the working set is a new one.
   boolean refine() {
-    return canRefine() && refine(referee.deadline());
+    return canRefine() && refine(deadline());
   }
 
   /// The same, after waiting for the net.
@@ -140,7 +156,7 @@ final class Venture {
       return false;
     }
     Supplies.Delivery arrived =
-        fine.await(patience.orWhen(() -> secondsToRefine() <= 0)).orElse(null);
+        scheduler().with(patience.orWhen(() -> secondsToRefine() <= 0)).await(fine).orElse(null);
     if (arrived == null) {
       return false;
     }
@@ -149,12 +165,12 @@ final class Venture {
       return false;
     }
     known = arrived.net().copy();
-    known.add(foundWhileCoarse.build(), crew);
+    known.add(foundWhileCoarse.build(), loop);
     return true;
   }
 
   void learn(Points drops) {
-    known.add(drops, crew);
+    known.add(drops, loop);
     if (fine != null) {
       foundWhileCoarse.addAll(drops);
     }
@@ -163,7 +179,7 @@ final class Venture {
   /// Has sites audited and learns what is found, unless the deadline comes first.
   Optional<Auditor.Findings> audit(double[][] sites, double beyond) {
     Optional<Auditor.Findings> findings =
-        referee.startAudit(locate(sites), beyond).await(referee.deadline());
+        scheduler().await(referee.startAudit(locate(sites), beyond));
     findings.ifPresent(found -> learn(found.worst()));
     return findings;
   }
@@ -174,7 +190,7 @@ final class Venture {
       return Arrows.pack(sites).locate(problem.space());
     }
     var points = new Points.Builder(problem.space(), sites.length);
-    crew.map(sites.length, site -> places().nearest(sites[site]))
+    loop.map(sites.length, site -> places().nearest(sites[site]))
         .forEach(place -> points.add(place.bucket().drops(), place.index()));
     return points.build();
   }

@@ -5,6 +5,7 @@ import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
+import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,14 +37,14 @@ final class WorkingSet {
 
   /// @param net drops in Z-order
   /// @param radius the scale of the search: no bucket reaches farther
-  static WorkingSet of(Points net, int k, double radius, Crew crew) {
-    var levels = new NetLevels(net, crew);
+  static WorkingSet of(Points net, int k, double radius, ParallelLoop loop) {
+    var levels = new NetLevels(net, loop);
     int level =
         Math.max(
             levels.finestWith(net.size() / DROPS_IN_A_BUCKET),
             Grid.levelFor(net.space(), 2 * radius));
     Bucket[] buckets =
-        levels.buckets(level, levels.finestWith((long) LANDMARKS_FOR_A_SITE * k), crew);
+        levels.buckets(level, levels.finestWith((long) LANDMARKS_FOR_A_SITE * k), loop);
     Vectors centres =
         Arrows.pack(Arrays.stream(buckets).map(Bucket::centre).toArray(double[][]::new));
     return new WorkingSet(buckets, new KdTree(centres), net.size(), levels.dimension(64L * k));
@@ -133,10 +134,11 @@ final class WorkingSet {
   }
 
   /// The longest chord from a known drop to its nearest site.
-  double radiusOf(double[][] sites, Crew crew) {
+  double radiusOf(double[][] sites, ParallelLoop loop) {
     var tree = new KdTree(Arrows.pack(sites));
+    loop.countWork(15L * netSize);
     var greatest = new DoubleAccumulator(Math::max, 0);
-    crew.forEach(
+    loop.forEach(
         buckets.length,
         index -> greatest.accumulate(squaredRadius(buckets[index], sites, tree, greatest.get())));
     return Math.sqrt(greatest.get());
@@ -158,9 +160,10 @@ final class WorkingSet {
   }
 
   /// Makes landmarks of these drops, and adds those that are new. Not while another thread reads.
-  void add(Points drops, Crew crew) {
+  void add(Points drops, ParallelLoop loop) {
+    loop.countWork(1_000L * drops.size());
     Vectors vectors = drops.embed();
-    List<Integer> homes = crew.map(drops.size(), drop -> markOrHouse(Arrows.at(vectors, drop)));
+    List<Integer> homes = loop.map(drops.size(), drop -> markOrHouse(Arrows.at(vectors, drop)));
     var newcomers = new HashMap<Integer, Points.Builder>();
     for (int drop = 0; drop < drops.size(); drop++) {
       if (homes.get(drop) >= 0) {

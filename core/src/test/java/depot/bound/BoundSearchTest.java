@@ -8,10 +8,10 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import depot.plan.planner.BruteForce;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import depot.solver.FarthestFirst;
 import depot.verify.CertificateCheck;
 import java.util.ArrayList;
@@ -111,15 +111,17 @@ class BoundSearchTest {
     Points drops = square();
     Problem problem = problem(drops, 50);
     Certificate whole = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(30_000, 1, 1));
-    Effort effort = Efforts.ofTicks(30_000, 1, 2);
+    Scheduler scheduler = Efforts.ofTicks(30_000, 1, 2);
     Certificate part =
-        BoundSearch.reprove(problem, whole, row -> whole.rows().coordinate(row, 0) < 0.95, effort);
+        BoundSearch.reprove(
+            problem, whole, row -> whole.rows().coordinate(row, 0) < 0.95, scheduler);
     assertThat(part.lowerBound()).isBetween(0.9 * whole.lowerBound(), whole.lowerBound());
     assertThat(CertificateCheck.objection(part, 50, 2)).isEmpty();
     assertThat(IntStream.range(0, part.rows().size()))
         .allMatch(row -> part.rows().coordinate(row, 0) < 0.95);
-    assertThat(BoundSearch.reprove(problem, whole, _ -> true, effort)).isSameAs(whole);
-    assertThat(BoundSearch.reprove(problem, whole, row -> row < 50, effort).lowerBound()).isZero();
+    assertThat(BoundSearch.reprove(problem, whole, _ -> true, scheduler)).isSameAs(whole);
+    assertThat(BoundSearch.reprove(problem, whole, row -> row < 50, scheduler).lowerBound())
+        .isZero();
   }
 
   @Test
@@ -145,26 +147,26 @@ class BoundSearchTest {
         (_, _) -> {
           throw new IllegalStateException("partition 3 is away");
         };
-    Effort effort = Efforts.ofTicks(1_000_000, 2, 1);
+    Scheduler scheduler = Efforts.ofTicks(1_000_000, 2, 1);
     assertThatThrownBy(() ->
             BoundSearch.improve(
-                problem(drops, 5), witnesses(drops, 5), () -> 1, broken, effort, _ -> {}))
+                problem(drops, 5), witnesses(drops, 5), () -> 1, broken, scheduler, _ -> {}))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("partition 3 is away");
   }
 
   /// The last certificate, once all of them have been held to the search's promises.
-  private static Certificate search(Points drops, int k, Certificate start, Effort effort) {
-    return search(problem(drops, k), drops, start, effort);
+  private static Certificate search(Points drops, int k, Certificate start, Scheduler scheduler) {
+    return search(problem(drops, k), drops, start, scheduler);
   }
 
   private static Certificate search(
-      Problem problem, Points drops, Certificate start, Effort effort) {
+      Problem problem, Points drops, Certificate start, Scheduler scheduler) {
     Points sorted = drops.select(ZOrder.of(drops));
     var net = new Sampler.Sample(sorted.select(distinct(sorted)), 0);
     var found = new ArrayList<>(List.of(start));
     // No radius is known, so nothing but the proof keeps the bound down.
-    BoundSearch.improve(problem, start, () -> 1e20, (_, _) -> net, effort, found::add);
+    BoundSearch.improve(problem, start, () -> 1e20, (_, _) -> net, scheduler, found::add);
     for (int i = 1; i < found.size(); i++) {
       Points rows = found.get(i).rows();
       assertThat(found.get(i).lowerBound()).isGreaterThan(found.get(i - 1).lowerBound());

@@ -1,8 +1,8 @@
 package depot.bound;
 
 import depot.search.Deadline;
-import depot.search.Effort;
-import java.util.SplittableRandom;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
 import java.util.concurrent.atomic.AtomicLong;
 
 /// Efforts that are counted in work done, so that no test depends on the machine's speed.
@@ -10,14 +10,14 @@ final class Efforts {
   private Efforts() {}
 
   /// Lasts one second on a clock that advances only when it is read, this many times in all.
-  static Effort ofTicks(int ticks, int threads, long seed) {
+  static Scheduler ofTicks(int ticks, int threads, long seed) {
     var nanos = new AtomicLong();
-    return new Effort(
+    return new Scheduler(
         threads, Deadline.after(1, () -> nanos.addAndGet(1_000_000_000L / ticks)), seed);
   }
 
   /// One thread, the caller's, on a clock that stands still.
-  static Workers tireless(long seed) {
-    return new Workers(1, Deadline.after(1, () -> 0), new SplittableRandom(seed));
+  static ParallelLoop tireless(long seed) {
+    return Scheduler.unlimited(1, seed).compute(loop -> loop);
   }
 }

@@ -6,6 +6,7 @@ import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.plan.planner.BruteForce;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -46,10 +47,10 @@ class OracleTest {
     }
 
     Weighted shaved(double radius) {
-      Workers workers = Efforts.tireless(1);
+      ParallelLoop loop = Efforts.tireless(1);
       return drops.space().axes() == 2
-          ? new SweepOracle(drops.space(), workers).shave(rows, radius).rows()
-          : shavedByBoxes(new BoxOracle(drops.space(), workers), radius);
+          ? new SweepOracle(drops.space(), loop).shave(rows, radius).rows()
+          : shavedByBoxes(new BoxOracle(drops.space(), loop), radius);
     }
 
     private Weighted shavedByBoxes(BoxOracle oracle, double radius) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.Deadline;
+import depot.search.schedule.Scheduler;
 import depot.verify.CertificateCheck;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +52,11 @@ class PacedProofTest {
 
   private PacedProof.Proved prove(int k, double clockReadings) {
     var deadline = Deadline.after(clockReadings, () -> 1_000_000_000 * readings.incrementAndGet());
-    var workers = new Workers(1, deadline, new SplittableRandom(3));
-    return new PacedProof(new BoxOracle(drawn.space(), workers), k).shave(rows, RADIUS, ROOM);
+    var scheduler = new Scheduler(1, deadline, 3);
+    var proved = new ArrayList<PacedProof.Proved>();
+    scheduler.runAbortably(loop ->
+        proved.add(
+            new PacedProof(new BoxOracle(drawn.space(), loop), k).shave(rows, RADIUS, ROOM)));
+    return proved.getFirst();
   }
 }

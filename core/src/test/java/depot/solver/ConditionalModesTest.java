@@ -7,6 +7,7 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -28,16 +29,15 @@ class ConditionalModesTest {
     Points corner = drops.select(0);
     double radius = Shapes.radius(drops, corner);
 
-    try (var crew = new Crew(1)) {
-      var known = WorkingSet.of(drops, 1, radius, crew);
-      var modes = new ConditionalModes(Arrows.unpack(corner.embed()), 1, radius, crew, random);
-      for (int sweep = 0; sweep <= 40; sweep++) {
-        modes.sweep(known, modes.bandAt(sweep / 40.0), Deadline.after(1, () -> 0));
-      }
-      Points site = Arrows.pack(modes.sites()).locate(space);
-
-      assertThat(Shapes.gap(site, 0, drops)).isZero();
-      assertThat(Shapes.radius(drops, site)).isLessThan(1.02 * best);
+    ParallelLoop loop = Fixtures.loop(1);
+    var known = WorkingSet.of(drops, 1, radius, loop);
+    var modes = new ConditionalModes(Arrows.unpack(corner.embed()), 1, radius, loop, random);
+    for (int sweep = 0; sweep <= 40; sweep++) {
+      modes.sweep(known, modes.bandAt(sweep / 40.0), Deadline.after(1, () -> 0));
     }
+    Points site = Arrows.pack(modes.sites()).locate(space);
+
+    assertThat(Shapes.gap(site, 0, drops)).isZero();
+    assertThat(Shapes.radius(drops, site)).isLessThan(1.02 * best);
   }
 }

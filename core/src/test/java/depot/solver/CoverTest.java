@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,23 +24,22 @@ class CoverTest {
     Points drops = Fixtures.even(space, 2000, 1, random);
     double[][] places = Arrows.unpack(drops.embed());
     double radius = space == Space.GEO ? 25_000 : 0.1 * space.axes();
-    try (var crew = new Crew(THREADS)) {
-      WorkingSet known = Fixtures.known(drops, SITES, radius, crew);
-      var cover = new Cover(known, SITES, new double[0][]);
-      cover.recount(Arrays.copyOf(places, SITES), radius, crew);
-      for (int round = 0; round < 3; round++) {
-        int[] dealt = cover.openBuckets();
-        long base = random.nextLong();
-        List<Ints> lists = crew.map(THREADS, t -> stir(cover, places, dealt, t, base + t));
-        assertMatchesAScan(cover);
-        assertThat(lists.stream().flatMapToInt(list -> Arrays.stream(list.toArray())).toArray())
-            .containsExactlyInAnyOrder(cover.openBuckets());
+    ParallelLoop loop = Fixtures.loop(THREADS);
+    WorkingSet known = Fixtures.known(drops, SITES, radius, loop);
+    var cover = new Cover(known, SITES, new double[0][]);
+    cover.recount(Arrays.copyOf(places, SITES), radius, loop);
+    for (int round = 0; round < 3; round++) {
+      int[] dealt = cover.openBuckets();
+      long base = random.nextLong();
+      List<Ints> lists = loop.map(THREADS, t -> stir(cover, places, dealt, t, base + t));
+      assertMatchesAScan(cover);
+      assertThat(lists.stream().flatMapToInt(list -> Arrays.stream(list.toArray())).toArray())
+          .containsExactlyInAnyOrder(cover.openBuckets());
 
-        cover.reweigh((_, _, tally) -> Tally.weight(tally) / 9, crew);
-        known.add(Fixtures.even(space, 20, 1, random), crew);
-        cover.recount(cover.sites(), round == 0 ? radius : 0.9 * cover.radius(), crew);
-        assertMatchesAScan(cover);
-      }
+      cover.reweigh((_, _, tally) -> Tally.weight(tally) / 9, loop);
+      known.add(Fixtures.even(space, 20, 1, random), loop);
+      cover.recount(cover.sites(), round == 0 ? radius : 0.9 * cover.radius(), loop);
+      assertMatchesAScan(cover);
     }
   }
 

@@ -9,6 +9,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.search.Problem;
 import depot.search.Siting;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -76,11 +77,10 @@ class EasingTest {
 
   private static Fit ease(
       Problem problem, Points drops, double[][] depots, double radius, double leash) {
-    try (var crew = new Crew(1)) {
-      WorkingSet known = Fixtures.known(drops, depots.length, radius, crew);
-      Rim rim = Rim.of(known, depots, radius, leash, crew);
-      return new Easing(problem, rim, depots, leash).run(radius, 0, Fixtures.afterReadings(1_000));
-    }
+    ParallelLoop loop = Fixtures.loop(1);
+    WorkingSet known = Fixtures.known(drops, depots.length, radius, loop);
+    Rim rim = Rim.of(known, depots, radius, leash, loop);
+    return new Easing(problem, rim, depots, leash).run(radius, 0, Fixtures.afterReadings(1_000));
   }
 
   private static Points lattice(double spacing) {

@@ -5,6 +5,8 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import depot.search.Deadline;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
 import depot.summary.Net;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,10 +21,15 @@ final class Fixtures {
   }
 
   /// A working set of all the distinct drops.
-  static WorkingSet known(Points drops, int k, double radius, Crew crew) {
+  static WorkingSet known(Points drops, int k, double radius, ParallelLoop loop) {
     var sorted = new Net(Grid.FINEST, drops.select(ZOrder.of(drops)), true);
     return WorkingSet.of(
-        sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, crew);
+        sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, loop);
+  }
+
+  /// On the common pool, with no time limit.
+  static ParallelLoop loop(int threads) {
+    return Scheduler.unlimited(threads, 1).compute(loop -> loop);
   }
 
   /// Passes after so many readings, however fast the machine is.

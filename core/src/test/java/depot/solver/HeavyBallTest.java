@@ -6,6 +6,7 @@ import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -20,24 +21,23 @@ class HeavyBallTest {
     Points drops = Fixtures.even(space, 2000, 1, random);
     double[][] sites =
         Arrows.unpack(Fixtures.even(space, random.nextInt(1, 40), 1, random).embed());
-    try (var crew = new Crew(1)) {
-      double beyond = random.nextDouble() * Fixtures.known(drops, 1, 1, crew).radiusOf(sites, crew);
-      WorkingSet known = Fixtures.known(drops, sites.length, beyond, crew);
-      var fringe = new Fringe(space.components());
-      var tree = new KdTree(Arrows.pack(sites));
-      for (int bucket = 0; bucket < known.bucketCount(); bucket++) {
-        fringe.collect(known.bucket(bucket), 0, 1, beyond, sites, tree);
-      }
-      assertThat((long) fringe.size())
-          .isEqualTo(
-              Arrays.stream(Arrows.unpack(drops.embed()))
-                  .filter(drop -> Fixtures.chord(drop, sites) > beyond)
-                  .count());
-      for (int row = 0; row < fringe.size(); row++) {
-        double[] drop = Arrays.copyOfRange(fringe.drops(), 4 * row, 4 * row + space.components());
-        assertThat(Math.sqrt(Arrows.squaredChord(drop, sites[fringe.rival(row, 0)])))
-            .isEqualTo(Fixtures.chord(drop, sites));
-      }
+    ParallelLoop loop = Fixtures.loop(1);
+    double beyond = random.nextDouble() * Fixtures.known(drops, 1, 1, loop).radiusOf(sites, loop);
+    WorkingSet known = Fixtures.known(drops, sites.length, beyond, loop);
+    var fringe = new Fringe(space.components());
+    var tree = new KdTree(Arrows.pack(sites));
+    for (int bucket = 0; bucket < known.bucketCount(); bucket++) {
+      fringe.collect(known.bucket(bucket), 0, 1, beyond, sites, tree);
+    }
+    assertThat((long) fringe.size())
+        .isEqualTo(
+            Arrays.stream(Arrows.unpack(drops.embed()))
+                .filter(drop -> Fixtures.chord(drop, sites) > beyond)
+                .count());
+    for (int row = 0; row < fringe.size(); row++) {
+      double[] drop = Arrays.copyOfRange(fringe.drops(), 4 * row, 4 * row + space.components());
+      assertThat(Math.sqrt(Arrows.squaredChord(drop, sites[fringe.rival(row, 0)])))
+          .isEqualTo(Fixtures.chord(drop, sites));
     }
   }
 
@@ -46,13 +46,12 @@ class HeavyBallTest {
     var random = new SplittableRandom(1);
     Points drops = Fixtures.even(Space.EUCLIDEAN_3, 30_000, 1, random);
     double[][] rough = Arrows.unpack(FarthestFirst.traverse(drops, 8).embed());
-    try (var crew = new Crew(2)) {
-      WorkingSet known = Fixtures.known(drops, 8, 0.5, crew);
-      var ball = new HeavyBall(rough, 8, known.radiusOf(rough, crew), crew, random);
-      for (double band = 0.35; band > 0.01; band *= 0.98) {
-        ball.sweep(known, band, Fixtures.afterReadings(1_000));
-      }
-      assertThat(known.radiusOf(ball.sites(), crew)).isLessThan(Math.sqrt(3) / 4);
+    ParallelLoop loop = Fixtures.loop(2);
+    WorkingSet known = Fixtures.known(drops, 8, 0.5, loop);
+    var ball = new HeavyBall(rough, 8, known.radiusOf(rough, loop), loop, random);
+    for (double band = 0.35; band > 0.01; band *= 0.98) {
+      ball.sweep(known, band, Fixtures.afterReadings(1_000));
     }
+    assertThat(known.radiusOf(ball.sites(), loop)).isLessThan(Math.sqrt(3) / 4);
   }
 }

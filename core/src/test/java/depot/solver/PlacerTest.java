@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -66,17 +67,16 @@ class PlacerTest {
   void amongFewDropsTheScanFindsTheBest(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Scene scene = Scene.of(Shapes.anySpace(random), random);
-    try (var crew = new Crew(1)) {
-      WorkingSet known = Fixtures.known(scene.points(), 3, scene.radius(), crew);
-      Placer.Placement placement = scene.place(new PlaceScan(known, random), Manner.BOLD);
-      long best =
-          Arrays.stream(scene.drops())
-              .filter(site -> scene.covers(site, 0))
-              .mapToLong(scene::weightAt)
-              .max()
-              .orElseThrow();
-      assertThat(Fixtures.chord(placement.at(), scene.drops())).isZero();
-      assertThat(scene.weightAt(placement.at())).isEqualTo(placement.weight()).isEqualTo(best);
-    }
+    ParallelLoop loop = Fixtures.loop(1);
+    WorkingSet known = Fixtures.known(scene.points(), 3, scene.radius(), loop);
+    Placer.Placement placement = scene.place(new PlaceScan(known, random), Manner.BOLD);
+    long best =
+        Arrays.stream(scene.drops())
+            .filter(site -> scene.covers(site, 0))
+            .mapToLong(scene::weightAt)
+            .max()
+            .orElseThrow();
+    assertThat(Fixtures.chord(placement.at(), scene.drops())).isZero();
+    assertThat(scene.weightAt(placement.at())).isEqualTo(placement.weight()).isEqualTo(best);
   }
 }

@@ -15,11 +15,11 @@ import depot.plan.survey.Holding;
 import depot.plan.survey.LocalDrops;
 import depot.search.Auditor;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,8 +78,8 @@ class RadiusSearchTest {
     List<Layout> from(Points sites, boolean warm, int threads, Deadline deadline) {
       var start = new Layout(sites, Shapes.radius(drops, sites.concat(problem.fixed())));
       var layouts = new ArrayList<>(List.of(start));
-      var effort = new Effort(threads, deadline, 1);
-      RadiusSearch.improve(problem, start, warm, sampler, auditor, effort, layouts::add);
+      var scheduler = new Scheduler(threads, deadline, 1);
+      RadiusSearch.improve(problem, start, warm, sampler, auditor, scheduler, layouts::add);
       return layouts;
     }
 

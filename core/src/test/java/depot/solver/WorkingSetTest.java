@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,18 +24,16 @@ class WorkingSetTest {
     double[][] drops = Arrows.unpack(net.concat(found).embed());
     double[][] sites =
         Arrows.unpack(Shapes.awkward(space, 5, random).concat(found.select(0, 1)).embed());
-    try (var crew = new Crew(2)) {
-      WorkingSet known =
-          Fixtures.known(net, sites.length, Math.pow(10, random.nextInt(-3, 7)), crew);
-      known.add(found, crew);
-      assertThat(known.radiusOf(sites, crew))
-          .isEqualTo(
-              Arrays.stream(drops).mapToDouble(d -> Fixtures.chord(d, sites)).max().orElseThrow());
-      for (double[] site : sites) {
-        WorkingSet.Place nearest = known.nearest(site);
-        assertThat(Math.sqrt(nearest.bucket().squaredChord(nearest.index(), site)))
-            .isEqualTo(Fixtures.chord(site, drops));
-      }
+    ParallelLoop loop = Fixtures.loop(2);
+    WorkingSet known = Fixtures.known(net, sites.length, Math.pow(10, random.nextInt(-3, 7)), loop);
+    known.add(found, loop);
+    assertThat(known.radiusOf(sites, loop))
+        .isEqualTo(
+            Arrays.stream(drops).mapToDouble(d -> Fixtures.chord(d, sites)).max().orElseThrow());
+    for (double[] site : sites) {
+      WorkingSet.Place nearest = known.nearest(site);
+      assertThat(Math.sqrt(nearest.bucket().squaredChord(nearest.index(), site)))
+          .isEqualTo(Fixtures.chord(site, drops));
     }
   }
 
@@ -42,13 +41,12 @@ class WorkingSetTest {
   void aKnownDropIsNotAddedAgainAndACopyGrowsApart() {
     var random = new SplittableRandom(1);
     Points net = Fixtures.even(Space.GEO, 500, 10, random);
-    try (var crew = new Crew(1)) {
-      WorkingSet original = Fixtures.known(net, 5, 100_000, crew);
-      WorkingSet copy = original.copy();
-      copy.add(net.concat(Fixtures.even(Space.GEO, 7, 10, random)), crew);
-      assertThat(size(copy)).isEqualTo(507);
-      assertThat(size(original)).isEqualTo(500);
-    }
+    ParallelLoop loop = Fixtures.loop(1);
+    WorkingSet original = Fixtures.known(net, 5, 100_000, loop);
+    WorkingSet copy = original.copy();
+    copy.add(net.concat(Fixtures.even(Space.GEO, 7, 10, random)), loop);
+    assertThat(size(copy)).isEqualTo(507);
+    assertThat(size(original)).isEqualTo(500);
   }
 
   @Test
@@ -56,11 +54,10 @@ class WorkingSetTest {
     Points volume = Fixtures.even(Space.EUCLIDEAN_4, 50_000, 1, new SplittableRandom(1));
     double[] flattened = volume.coordinates().clone();
     Arrays.setAll(flattened, at -> at % 4 < 2 ? flattened[at] : 0.3);
-    try (var crew = new Crew(1)) {
-      assertThat(Fixtures.known(volume, 50, 1, crew).dimension()).isCloseTo(4, within(0.2));
-      assertThat(Fixtures.known(new Points(volume.space(), flattened), 50, 1, crew).dimension())
-          .isCloseTo(2, within(0.2));
-    }
+    ParallelLoop loop = Fixtures.loop(1);
+    assertThat(Fixtures.known(volume, 50, 1, loop).dimension()).isCloseTo(4, within(0.2));
+    assertThat(Fixtures.known(new Points(volume.space(), flattened), 50, 1, loop).dimension())
+        .isCloseTo(2, within(0.2));
   }
 
   private static int size(WorkingSet known) {

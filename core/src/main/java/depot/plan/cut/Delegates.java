@@ -45,7 +45,7 @@ final class Delegates {
   }
 
   private static boolean isSolid(NetMemory.Known known) {
-    return known.growthPerLevel() >= Math.log(SOLID_GROWTH);
+    return known.growthPerLevel() >= StrictMath.log(SOLID_GROWTH);
   }
 
   /// The fewest partitions that hold so many drops, or all.

@@ -29,7 +29,8 @@ public final class NetMemory {
     /// The logarithm of the factor by which the last few levels each multiplied the cells.
     double growthPerLevel() {
       int axes = net.points().space().axes();
-      return Math.log((double) net.size() / cellsByLevel[Math.max(0, net.level() - axes)]) / axes;
+      return StrictMath.log((double) net.size() / cellsByLevel[Math.max(0, net.level() - axes)])
+          / axes;
     }
   }
 

@@ -143,7 +143,8 @@ public final class Nets implements Sampler {
 
   private Net finerThan(Known guide, int level, int budget) {
     Net coarse = guide.net();
-    double expected = coarse.size() * Math.exp((level - coarse.level()) * guide.growthPerLevel());
+    double expected =
+        coarse.size() * StrictMath.exp((level - coarse.level()) * guide.growthPerLevel());
     Function<Cut, Net> fetch = from -> fetch(from, level, budget, coarse.points(), expected);
     return toleratedGrowth == 0
         ? fetch.apply(cut)
@@ -179,6 +180,7 @@ public final class Nets implements Sampler {
     }
     return (int)
         Math.min(
-            wanted - net.level(), Math.log((double) budget / net.size()) / finest.growthPerLevel());
+            wanted - net.level(),
+            StrictMath.log((double) budget / net.size()) / finest.growthPerLevel());
   }
 }

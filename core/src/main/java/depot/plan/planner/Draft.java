@@ -11,12 +11,11 @@ import depot.plan.cut.Cut;
 import depot.plan.cut.Nets;
 import depot.plan.survey.RollCallSurvey;
 import depot.search.Auditor.Findings;
-import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import depot.solver.Recentring;
 import depot.summary.Net;
 import java.util.BitSet;
@@ -114,18 +113,18 @@ record Draft(
   private Draft packed(Sampler nets) {
     Points drops =
         nets.sample(0, Math.clamp(PACKING_CELLS_PER_SITE * problem.k(), 16_384, 1 << 20)).points();
-    var effort = new Effort(PACKING_THREADS, Deadline.after(1, () -> 0), 0);
-    return with(BoundSearch.pack(problem, certificate, drops, effort));
+    var scheduler = Scheduler.unlimited(PACKING_THREADS, 0);
+    return with(BoundSearch.pack(problem, certificate, drops, scheduler));
   }
 
   /// This draft with nothing that the cut cannot vouch for. The roll is called only when a
   /// partition has gone missing, or has lost batches.
-  Draft movedTo(Cut cut, Effort effort) {
+  Draft movedTo(Cut cut, Scheduler scheduler) {
     if (cut.descendsFrom(source)) {
       return new Draft(problem, sites, certificate, cut.coverage(), seasoned);
     }
     BitSet rows = cut.ask(new RollCallSurvey(certificate.rows()));
-    Certificate proved = BoundSearch.reprove(problem, certificate, rows::get, effort);
+    Certificate proved = BoundSearch.reprove(problem, certificate, rows::get, scheduler);
     Points allowed =
         problem.siting() instanceof Siting.AtDrops
             ? sites.select(cut.ask(new RollCallSurvey(sites)).stream().toArray())

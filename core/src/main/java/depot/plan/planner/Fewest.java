@@ -8,7 +8,7 @@ import depot.plan.Question;
 import depot.plan.cut.Cut;
 import depot.plan.cut.Nets;
 import depot.search.Deadline;
-import depot.search.Effort;
+import depot.search.schedule.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,8 @@ final class Fewest implements Approach {
     double reserve = 2 * (Math.min(pinSeconds, 0.2) + tallySeconds);
     try {
       new Narrowing(question, start, cut, nets(cut), tallySeconds)
-          .run(new Effort(question.threadsHere(), deadline.extendedBy(-reserve), planner.seed()));
+          .run(
+              new Scheduler(question.threadsHere(), deadline.extendedBy(-reserve), planner.seed()));
     } finally {
       stopwatch.charge("search");
     }

@@ -10,9 +10,9 @@ import depot.plan.cut.NetMemory;
 import depot.plan.cut.Nets;
 import depot.search.Auditor.Findings;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
+import depot.search.schedule.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,7 @@ final class Inquiry implements Approach {
     double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
     var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
     try {
-      searches.run(effort(deadline.secondsLeft() - reserve));
+      searches.run(scheduler(deadline.secondsLeft() - reserve));
     } finally {
       draft = searches.best();
       searchedRadius = searches.radius();
@@ -115,7 +115,7 @@ final class Inquiry implements Approach {
     if (tally.radius() > WORTH_MENDING * searchedRadius && !forMending.passed()) {
       var mending = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
       mending.shrinkRadius(
-          effort(Math.min(MOST_MENDING_SECONDS, MENDING_SHARE * question.seconds())));
+          scheduler(Math.min(MOST_MENDING_SECONDS, MENDING_SHARE * question.seconds())));
       if (mending.radius() < tally.radius()) {
         last = mending.best();
         draft = last;
@@ -145,7 +145,7 @@ final class Inquiry implements Approach {
       draft = Draft.solve(problem, net, cut);
       stopwatch.charge("solve");
     }
-    draft = draft.movedTo(cut, effort(2));
+    draft = draft.movedTo(cut, scheduler(2));
     return draft;
   }
 
@@ -153,7 +153,7 @@ final class Inquiry implements Approach {
     return new Nets(cut, memory, mostCells);
   }
 
-  private Effort effort(double seconds) {
-    return new Effort(threads, deadline.fromNow(seconds), seed);
+  private Scheduler scheduler(double seconds) {
+    return new Scheduler(threads, deadline.fromNow(seconds), seed);
   }
 }

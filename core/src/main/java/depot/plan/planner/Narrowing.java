@@ -5,10 +5,9 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.cut.Cut;
-import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
+import depot.search.schedule.Scheduler;
 import depot.solver.FarthestFirst;
 import java.util.List;
 import java.util.OptionalInt;
@@ -68,21 +67,21 @@ final class Narrowing {
     this.tallySeconds = tallySeconds;
     // The bracket starts as a greedy cover at the radius, and a packing at twice that.
     double doubling = (double) bracket.sites().size() / Math.max(1, bracket.leastSites());
-    this.dimension = Math.clamp(Math.log(doubling) / Math.log(2), 1, space.axes());
+    this.dimension = Math.clamp(StrictMath.log(doubling) / StrictMath.log(2), 1, space.axes());
   }
 
-  void run(Effort effort) {
-    Deadline deadline = effort.deadline().orWhen(() -> bracket.isWithin(question.factor()));
-    SideBySide.run(
-        new Effort(effort.threads(), deadline, effort.seed()), this::shedSites, this::proveMore);
+  void run(Scheduler scheduler) {
+    scheduler
+        .until(() -> bracket.isWithin(question.factor()))
+        .runSideBySide(0.5, this::shedSites, this::proveMore);
   }
 
-  private void shedSites(Effort effort) {
+  private void shedSites(Scheduler scheduler) {
     double guess =
-        Math.min(picks(RADIUS_FOR_A_GAP + RADIUS_STEP * dimension), guessFromTheFewest(effort));
+        Math.min(picks(RADIUS_FOR_A_GAP + RADIUS_STEP * dimension), guessFromTheFewest(scheduler));
     Draft last = null;
-    for (double round : rounds(guess, effort)) {
-      OptionalInt k = open(Math.ceil(guess), effort);
+    for (double round : rounds(guess, scheduler)) {
+      OptionalInt k = open(Math.ceil(guess), scheduler);
       if (k.isEmpty()) {
         return;
       }
@@ -90,7 +89,7 @@ final class Narrowing {
       int sites = k.getAsInt();
       Searches searches =
           searches(last != null && last.problem().k() <= sites ? grown(last, sites) : fresh(sites));
-      searches.shrinkRadius(share(effort, round));
+      searches.shrinkRadius(scheduler.share(round));
       last = searches.best();
       boolean met = reach.isMetBy(searches.radius());
       if (met || reach.isMetBy(searches.radius() / PATCHABLE)) {
@@ -100,8 +99,8 @@ final class Narrowing {
     }
   }
 
-  private List<Double> rounds(double guess, Effort effort) {
-    double least = TALLIES_IN_A_ROUND * tallySeconds / effort.deadline().secondsLeft();
+  private List<Double> rounds(double guess, Scheduler scheduler) {
+    double least = TALLIES_IN_A_ROUND * tallySeconds / scheduler.deadline().secondsLeft();
     return (guess < FEW ? ROUNDS_FOR_FEW : ROUNDS)
         .stream().filter(share -> share >= Math.min(ALWAYS_TRIED, least)).toList();
   }
@@ -116,24 +115,24 @@ final class Narrowing {
 
   /// The k for the question's radius, if this one gave that radius or bound.
   private double estimate(int k, double radius) {
-    return k * Math.pow(radius / question.radius(), dimension);
+    return k * StrictMath.pow(radius / question.radius(), dimension);
   }
 
   /// Where drops lie in clumps that one site each can serve, the greedy cover is far too large, and
   /// the lower bound nearly enough. A first plan of that many sites shows it.
-  private double guessFromTheFewest(Effort effort) {
-    OptionalInt k = open(0, effort);
+  private double guessFromTheFewest(Scheduler scheduler) {
+    OptionalInt k = open(0, scheduler);
     if (k.isEmpty()) {
       return 0;
     }
     return estimate(k.getAsInt(), cut.tally(fresh(k.getAsInt()).network()).radius() / USUAL_GAIN);
   }
 
-  private void proveMore(Effort effort) {
+  private void proveMore(Scheduler scheduler) {
     double guess = picks(BOUND_FOR_A_GAP);
     Draft last = null;
-    for (double round : rounds(guess, effort)) {
-      OptionalInt k = open(Math.floor(guess), effort);
+    for (double round : rounds(guess, scheduler)) {
+      OptionalInt k = open(Math.floor(guess), scheduler);
       if (k.isEmpty()) {
         return;
       }
@@ -143,7 +142,7 @@ final class Narrowing {
         start = start.with(last.certificate());
       }
       var searches = new Searches(start, 2 * question.radius(), cut, nets, 1, _ -> {});
-      searches.raiseBound(share(effort, round));
+      searches.raiseBound(scheduler.share(round));
       last = searches.best();
       double bound = last.certificate().lowerBound();
       boolean proved = bound >= reach.beyond();
@@ -156,10 +155,10 @@ final class Narrowing {
 
   /// The k nearest to a guess that is not yet known to be enough or too few; empty if there is
   /// none, or no time to try it.
-  private OptionalInt open(double guess, Effort effort) {
+  private OptionalInt open(double guess, Scheduler scheduler) {
     int least = Math.max(1, bracket.leastSites());
     int most = bracket.sites().size() - 1;
-    return effort.deadline().passed() || least > most
+    return scheduler.isOver() || least > most
         ? OptionalInt.empty()
         : OptionalInt.of(Math.clamp((long) guess, least, most));
   }
@@ -186,11 +185,5 @@ final class Narrowing {
 
   private Searches searches(Draft start) {
     return new Searches(start, cut.tally(start.network()).radius(), cut, nets, 1, _ -> {});
-  }
-
-  private static Effort share(Effort effort, double round) {
-    Deadline deadline = effort.deadline();
-    return new Effort(
-        effort.threads(), deadline.fromNow(round * deadline.secondsLeft()), effort.seed());
   }
 }

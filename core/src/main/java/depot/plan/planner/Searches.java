@@ -6,9 +6,9 @@ import depot.geometry.Rounding;
 import depot.plan.Progress;
 import depot.plan.cut.Cut;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Sampler;
+import depot.search.schedule.Scheduler;
 import depot.solver.RadiusSearch;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
@@ -52,35 +52,35 @@ final class Searches {
     return radius;
   }
 
-  void run(Effort effort) {
+  void run(Scheduler scheduler) {
     report();
-    Deadline deadline = effort.deadline().orWhen(() -> best.keeps(Math.max(goal, SETTLED), radius));
-    SideBySide.run(
-        new Effort(effort.threads(), deadline, effort.seed()),
-        best.problem().space().axes() == 2 ? BOUND_SHARE_ON_A_SURFACE : 0.5,
-        this::shrinkRadius,
-        this::raiseBound);
+    scheduler
+        .until(() -> best.keeps(Math.max(goal, SETTLED), radius))
+        .runSideBySide(
+            best.problem().space().axes() == 2 ? BOUND_SHARE_ON_A_SURFACE : 0.5,
+            this::shrinkRadius,
+            this::raiseBound);
     over = true;
   }
 
-  void shrinkRadius(Effort effort) {
+  void shrinkRadius(Scheduler scheduler) {
     Draft start = best;
-    if (!effort.deadline().passed() && !start.sites().isEmpty() && !start.keeps(SETTLED, radius)) {
+    if (!scheduler.isOver() && !start.sites().isEmpty() && !start.keeps(SETTLED, radius)) {
       RadiusSearch.improve(
           start.problem(),
           new Layout(start.sites(), radius),
           start.seasoned(),
           nets,
           cut.beside(start.problem().fixed()),
-          effort,
+          scheduler,
           this::offer);
     }
   }
 
-  void raiseBound(Effort effort) {
-    if (!effort.deadline().passed()) {
+  void raiseBound(Scheduler scheduler) {
+    if (!scheduler.isOver()) {
       BoundSearch.improve(
-          best.problem(), best.certificate(), () -> radius, nets, effort, this::offer);
+          best.problem(), best.certificate(), () -> radius, nets, scheduler, this::offer);
     }
   }
 

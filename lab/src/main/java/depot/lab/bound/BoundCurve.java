@@ -9,10 +9,10 @@ import depot.plan.cut.Cut;
 import depot.plan.cut.Nets;
 import depot.plan.survey.Drops;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import depot.solver.FarthestFirst;
 import depot.verify.CertificateCheck;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ public final class BoundCurve implements Runnable {
         start,
         () -> radius,
         new Nets(cut),
-        new Effort(course.threads, deadline, course.seed++),
+        new Scheduler(course.threads, deadline, course.seed++),
         better -> {
           found.set(0, better);
           if (deadline.secondsElapsed() > 1.5 * shown[0]) {

@@ -6,10 +6,10 @@ import depot.plan.cut.Nets;
 import depot.plan.survey.Drops;
 import depot.search.Auditor;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Layout;
 import depot.search.Problem;
 import depot.search.Sampler;
+import depot.search.schedule.Scheduler;
 import depot.solver.FarthestFirst;
 import depot.solver.RadiusSearch;
 import depot.solver.Recentring;
@@ -63,7 +63,7 @@ final class Arena {
     return start;
   }
 
-  void search(Effort effort, Consumer<Layout> better) {
-    RadiusSearch.improve(problem, start, false, sampler, auditor, effort, better);
+  void search(Scheduler scheduler, Consumer<Layout> better) {
+    RadiusSearch.improve(problem, start, false, sampler, auditor, scheduler, better);
   }
 }

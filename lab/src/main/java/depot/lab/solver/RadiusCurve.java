@@ -2,9 +2,9 @@ package depot.lab.solver;
 
 import depot.plan.survey.Drops;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -45,7 +45,7 @@ public final class RadiusCurve implements Runnable {
     radiusByShare.put(0.0, arena.start().radius());
     Deadline deadline = Deadline.after(seconds, System::nanoTime);
     arena.search(
-        new Effort(course.threads, deadline, course.seed++),
+        new Scheduler(course.threads, deadline, course.seed++),
         layout -> radiusByShare.put(deadline.fraction(), layout.radius()));
     String radii =
         DoubleStream.of(0, 0.1, 0.3, 0.5, 0.7, 0.9, 1)

@@ -6,9 +6,9 @@ import depot.index.Segment;
 import depot.plan.survey.Holding;
 import depot.plan.survey.LocalDrops;
 import depot.search.Deadline;
-import depot.search.Effort;
 import depot.search.Problem;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +60,8 @@ public final class Tsplib implements Callable<Integer> {
     var best = new DoubleAccumulator(Math::min, arena.start().radius());
     Deadline deadline =
         Deadline.after(seconds, System::nanoTime).orWhen(() -> best.get() <= published + ROUNDING);
-    arena.search(new Effort(threads, deadline, seed), layout -> best.accumulate(layout.radius()));
+    arena.search(
+        new Scheduler(threads, deadline, seed), layout -> best.accumulate(layout.radius()));
     double radius = best.get();
     System.out.printf(
         "%s, k %s: %.2f, published %.2f, after %.2f s%n",
