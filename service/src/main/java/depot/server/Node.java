@@ -60,7 +60,15 @@ public final class Node implements AutoCloseable {
     HttpWire wire =
         open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret(), tls));
     WireRoute.addTo(router, wire);
-    open(new HttpServer(address(self.port()), settings.credentials(), tls, router, metrics));
+    open(
+        new HttpServer(
+            address(self.port()),
+            settings.credentials(),
+            settings.allowedHosts(),
+            HttpServer.MAX_CONNECTIONS,
+            tls,
+            router,
+            metrics));
     open(
         new NodeDirectory(
             settings.directory(), new NodeDirectory.Owner(settings.cluster(), self.id())));

@@ -5,6 +5,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.planning.Schedule;
 import depot.cluster.tls.TlsFiles;
 import depot.cluster.wire.Endpoint;
+import depot.server.http.AllowedHosts;
 import depot.server.http.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public record NodeSettings(
     List<Endpoint> seeds,
     Optional<Charter> charter,
     Credentials credentials,
+    AllowedHosts allowedHosts,
     Optional<TlsFiles> tls,
     Duration repairDelay,
     Optional<Schedule> schedule) {

@@ -87,6 +87,13 @@ class TokensIT {
       assertThat(status(port, "stranger", "GET", "/")).isEqualTo(200);
       assertThat(node.info().commandLine().orElseThrow()).doesNotContain(token(""));
       assertThat(Files.readString(log)).contains("serves").doesNotContain(token(""));
+      assertThat(Files.readString(log))
+          .contains(
+              "127.0.0.1 with the export token: GET /v1/partitions/0/drops",
+              "127.0.0.1 with the plan token: POST /v1/plans",
+              "127.0.0.1 with the admin token: DELETE /v1/requests/r",
+              "127.0.0.1 with the admin token: POST /v1/admin/nodes/n/drain",
+              "127.0.0.1 with no valid token: refused with 401");
     } finally {
       node.destroyForcibly().onExit().join();
     }

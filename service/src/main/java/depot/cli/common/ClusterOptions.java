@@ -3,10 +3,13 @@ package depot.cli.common;
 import depot.client.Connection;
 import depot.client.tls.Trust;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
@@ -40,7 +43,25 @@ public final class ClusterOptions {
   }
 
   public Connection connect(Duration patience) throws IOException {
-    return new Connection(urls, secret(tokenFile, "DEPOT_TOKEN"), trust(), patience);
+    Optional<String> token = secret(tokenFile, "DEPOT_TOKEN");
+    var connection = new Connection(urls, token, trust(), patience);
+    if (token.isPresent()) {
+      urls.stream()
+          .filter(url -> url.getScheme().equals("http") && !isLoopback(url.getHost()))
+          .findFirst()
+          .ifPresent(url ->
+              System.err.printf("Warning: the token goes to %s unencrypted; use https://%n", url));
+    }
+    return connection;
+  }
+
+  /// Whether every address of a host is a loopback address. False for a name that does not resolve.
+  public static boolean isLoopback(String host) {
+    try {
+      return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+    } catch (UnknownHostException _) {
+      return false;
+    }
   }
 
   private Optional<SSLContext> trust() throws IOException {

@@ -9,6 +9,8 @@ import depot.cluster.wire.Endpoint;
 import depot.geometry.Space;
 import depot.server.Node;
 import depot.server.NodeSettings;
+import depot.server.http.AllowedHosts;
+import depot.server.http.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -18,6 +20,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,6 +69,13 @@ public final class NodeCommand implements Callable<Integer> {
       paramLabel = "ADDRESS",
       description = "Where to listen (default: the advertised name).")
   private @Nullable String bind;
+
+  @Option(
+      names = "--allow-host",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Further domain names under which clients reach this node, such as a proxy's.")
+  private List<String> allowedHosts = List.of();
 
   @Option(names = "--port", description = "For the API (default: ${DEFAULT-VALUE}).")
   private int port = USUAL_PORT;
@@ -161,15 +172,25 @@ public final class NodeCommand implements Callable<Integer> {
     if (repairSeconds < 1) {
       throw new IllegalArgumentException("--repair-after must be positive, not " + repairSeconds);
     }
+    String bindHost = Objects.requireNonNullElse(bind, host);
+    List<Endpoint> seedEndpoints = seeds.stream().map(NodeCommand::seed).distinct().toList();
+    List<String> clusterHosts =
+        Stream.concat(Stream.of(bindHost, host), seedEndpoints.stream().map(Endpoint::host))
+            .toList();
+    Credentials access = credentials.read();
+    boolean hasSecret = access.secret().isPresent();
     return new NodeSettings(
         cluster,
         self(),
         directory.toAbsolutePath(),
-        Objects.requireNonNullElse(bind, host),
-        seeds.stream().map(NodeCommand::seed).distinct().toList(),
+        bindHost,
+        seedEndpoints,
         charter(),
-        credentials.read(),
-        tls.read(),
+        access,
+        new AllowedHosts(
+            Stream.concat(clusterHosts.stream(), allowedHosts.stream()).collect(Collectors.toSet()),
+            !hasSecret || !allowedHosts.isEmpty()),
+        tls.read(hasSecret ? clusterHosts : List.of()),
         Duration.ofSeconds(repairSeconds),
         nightly.read(Space.named(space)));
   }

@@ -1,7 +1,9 @@
 package depot.cli.nodes;
 
+import depot.cli.common.ClusterOptions;
 import depot.cluster.tls.TlsFiles;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,9 +25,31 @@ final class TlsOptions {
       description = "The CAs that sign the certificates of this cluster's nodes.")
   private @Nullable Path authorities;
 
-  Optional<TlsFiles> read() {
+  @Option(
+      names = "--no-tls",
+      // Or else picocli would make the flag the opposite of what a configuration file says.
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
+      description = "Gives up TLS beyond loopback: the secret, tokens and drops go unencrypted.")
+  private boolean givenUp;
+
+  /// @param secretHosts the hosts to which, or at which, the cluster secret will be sent
+  Optional<TlsFiles> read(List<String> secretHosts) {
     if (certificate == null && key == null && authorities == null) {
+      for (String host : secretHosts) {
+        if (!givenUp && !ClusterOptions.isLoopback(host)) {
+          throw new IllegalArgumentException(
+              ("%s is beyond loopback, where the cluster secret needs TLS: make certificates with"
+                      + " 'depot certs' and give --tls-cert-file, --tls-key-file and --tls-ca-file,"
+                      + " or give --no-tls if you trust the network")
+                  .formatted(host));
+        }
+      }
       return Optional.empty();
+    }
+    if (givenUp) {
+      throw new IllegalArgumentException("give either --no-tls or the TLS files, not both");
     }
     if (certificate == null || key == null || authorities == null) {
       throw new IllegalArgumentException(

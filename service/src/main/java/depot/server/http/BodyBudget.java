@@ -1,34 +1,40 @@
 package depot.server.http;
 
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/// Bounds the bytes of request bodies that a node holds at once.
+/// Bounds the bytes of request bodies that a node holds at once, in memory and in temporary files.
 final class BodyBudget {
-  private static final long PATIENCE_MILLIS = 500;
+  private final int memoryBytes;
+  private final Semaphore freeMemory;
+  private final Semaphore freeDisk;
 
-  private final int capacityBytes;
-  private final Semaphore free;
-
-  BodyBudget(int capacityBytes) {
-    this.capacityBytes = capacityBytes;
-    this.free = new Semaphore(capacityBytes, true);
+  BodyBudget(int memoryBytes, int diskBytes) {
+    this.memoryBytes = memoryBytes;
+    this.freeMemory = new Semaphore(memoryBytes, true);
+    this.freeDisk = new Semaphore(diskBytes);
   }
 
-  /// Raises one request's share from `held` to `wanted` bytes, and returns the new share. A body
-  /// larger than the whole budget takes all of it, and so is served alone.
-  ///
-  /// @throws ProblemException 429 if there is no room
-  int grow(int held, int wanted) throws InterruptedException {
-    int share = Math.min(wanted, capacityBytes);
-    if (!free.tryAcquire(share - held, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
-      throw new ProblemException(
-          429, "this node has no room for a body of %s bytes now".formatted(wanted));
-    }
-    return share;
+  /// What a buffer is charged. One larger than the whole budget takes all of it, and so is served
+  /// alone.
+  int shareFor(int bufferBytes) {
+    return Math.min(bufferBytes, memoryBytes);
   }
 
-  void release(int held) {
-    free.release(held);
+  boolean takeMemory(int bytes, Duration timeout) throws InterruptedException {
+    return bytes == 0 || freeMemory.tryAcquire(bytes, timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  boolean takeDisk(int bytes) {
+    return freeDisk.tryAcquire(bytes);
+  }
+
+  void releaseMemory(int bytes) {
+    freeMemory.release(bytes);
+  }
+
+  void releaseDisk(int bytes) {
+    freeDisk.release(bytes);
   }
 }

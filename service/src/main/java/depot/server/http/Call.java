@@ -20,6 +20,10 @@ public interface Call {
   ///   if the node has no room for it now
   byte[] body(int limitBytes);
 
+  /// Whether the client has closed its connection. Never blocks, and may be called from any thread.
+  /// False until [#body] has been read.
+  boolean clientHasLeft();
+
   /// Gives the body's share of the budget back early, before a long wait.
   void forgetBody();
 }

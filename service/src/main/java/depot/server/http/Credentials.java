@@ -19,7 +19,7 @@ public record Credentials(Optional<String> secret, Map<Duty, String> tokens) {
   private static final Pattern STRONG = Pattern.compile("[!-~]{16,512}");
 
   /// The probes, and the map's page, which holds no data and asks its reader for a token.
-  private static final Set<String> OPEN = Set.of("/healthz", "/readyz", "/");
+  static final Set<String> OPEN = Set.of("/healthz", "/readyz", "/");
 
   public Credentials {
     tokens = Map.copyOf(tokens);

@@ -6,6 +6,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -14,26 +17,43 @@ import org.eclipse.jetty.util.URIUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Takes a request through credentials and its route, and counts it.
+/// Takes a request through credentials and its route, and counts and logs it.
 final class Dispatcher extends Handler.Abstract {
   private static final Logger log = LoggerFactory.getLogger(Dispatcher.class);
-  private static final int BUDGET_BYTES = 24 << 20;
+  private static final int BODY_MEMORY_BYTES = 24 << 20;
+  private static final int BODY_DISK_BYTES = 512 << 20;
+
+  /// A load balancer may ask these under any name.
+  private static final Set<String> PROBES = Set.of("/healthz", "/readyz");
 
   private final Router router;
   private final Credentials credentials;
+  private final AllowedHosts hosts;
   private final boolean tls;
+  private final ConnectionTable connections;
+  private final AccessLog accessLog;
 
   /// Apart, so that a flood from clients leaves room for the calls that would clear it.
-  private final BodyBudget clientBudget = new BodyBudget(BUDGET_BYTES);
+  private final BodyBudget clientBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
 
-  private final BodyBudget wireBudget = new BodyBudget(BUDGET_BYTES);
+  private final BodyBudget wireBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final Counter requests;
   private final Histogram seconds;
 
-  Dispatcher(Router router, Credentials credentials, boolean tls, PrometheusRegistry metrics) {
+  Dispatcher(
+      Router router,
+      Credentials credentials,
+      AllowedHosts hosts,
+      boolean tls,
+      ConnectionTable connections,
+      AccessLog accessLog,
+      PrometheusRegistry metrics) {
     this.router = router;
     this.credentials = credentials;
+    this.hosts = hosts;
     this.tls = tls;
+    this.connections = connections;
+    this.accessLog = accessLog;
     requests =
         Counter.builder()
             .name("depot_http_requests_total")
@@ -80,10 +100,37 @@ final class Dispatcher extends Handler.Abstract {
 
   private Reply answer(Router.Match match, Request request, Caller caller, Call call) {
     try {
-      if (tls) {
-        Https.check(request, betweenNodes(match));
-      }
-      credentials.authorize(caller, request.getMethod(), match.pattern());
+      admit(match, request, caller);
+    } catch (ProblemException e) {
+      Reply refusal = e.reply();
+      accessLog.refused(request, caller, match.pattern(), refusal.status());
+      return refusal;
+    }
+    if (Credentials.OPEN.contains(match.pattern())) {
+      return route(match, call);
+    }
+    EndPoint connection = JettyCall.endPointOf(request);
+    connections.requestBegan(connection, caller, betweenNodes(match));
+    Consumer<Reply> logEnd = accessLog.began(request, caller, match.pattern());
+    Reply reply = route(match, call);
+    logEnd.accept(reply);
+    connections.requestEnded(connection);
+    return reply;
+  }
+
+  /// @throws ProblemException 400, 401 or 403
+  private void admit(Router.Match match, Request request, Caller caller) {
+    if (tls) {
+      Https.check(request, betweenNodes(match));
+    }
+    if (!PROBES.contains(match.pattern())) {
+      hosts.check(request.getHeaders());
+    }
+    credentials.authorize(caller, request.getMethod(), match.pattern());
+  }
+
+  private static Reply route(Router.Match match, Call call) {
+    try {
       return match.route().answer(call);
     } catch (ProblemException e) {
       return e.reply();

@@ -17,6 +17,8 @@ public enum Duty {
   /// To drain, remove, activate and give up nodes, and to ask for plans under any name.
   ADMIN;
 
+  static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
+
   /// These describe the cluster, and show neither a drop nor a site.
   private static final Set<String> COMMON =
       Set.of("/v1/partitions", "/v1/loads", "/v1/status", "/metrics", "/openapi.json");
@@ -24,7 +26,7 @@ public enum Duty {
   /// The duties whose tokens open a route, the usual one first. Only the secret opens the calls
   /// between nodes, and a change that is not listed here needs an administrator.
   static List<Duty> opening(String method, String pattern) {
-    boolean reads = method.equals("GET") || method.equals("HEAD");
+    boolean reads = reads(method);
     if (pattern.startsWith("/wire/")) {
       return List.of();
     }
@@ -34,7 +36,7 @@ public enum Duty {
     if (pattern.equals(Router.NO_PATTERN) || (reads && COMMON.contains(pattern))) {
       return List.of(values());
     }
-    if (pattern.equals("/v1/partitions/{p}/drops")) {
+    if (pattern.equals(DROPS_PATTERN)) {
       return List.of(reads ? EXPORT : ADMIN);
     }
     if (pattern.startsWith("/v1/partitions/{p}/")) {
@@ -45,6 +47,10 @@ public enum Duty {
     }
     boolean asks = pattern.equals("/v1/plans") || pattern.startsWith("/v1/requests/");
     return asks ? List.of(PLAN, ADMIN) : List.of(ADMIN);
+  }
+
+  static boolean reads(String method) {
+    return method.equals("GET") || method.equals("HEAD");
   }
 
   /// Where a node looks for this token if it is given no file.

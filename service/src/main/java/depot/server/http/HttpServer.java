@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -18,14 +19,31 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.slf4j.LoggerFactory;
 
 /// A [Router] on a port, with a virtual thread for each request.
 public final class HttpServer implements AutoCloseable {
-  private static final int MOST_CONNECTIONS = 4096;
+  public static final int MAX_CONNECTIONS = 4096;
+
+  /// Sockets that have been accepted but are not yet in the [ConnectionTable].
+  private static final int MAX_OPENING_CONNECTIONS = 256;
+
   private static final long IDLE_MILLIS = 30_000;
 
+  private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
   private final Server server;
   private final ServerConnector connector;
+
+  /// Starts to serve under local names only.
+  public HttpServer(
+      InetSocketAddress address,
+      Credentials credentials,
+      Optional<SSLContext> tls,
+      Router router,
+      PrometheusRegistry metrics)
+      throws IOException {
+    this(address, credentials, AllowedHosts.LOCAL, MAX_CONNECTIONS, tls, router, metrics);
+  }
 
   /// Starts to serve.
   ///
@@ -33,6 +51,8 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       InetSocketAddress address,
       Credentials credentials,
+      AllowedHosts hosts,
+      int maxConnections,
       Optional<SSLContext> tls,
       Router router,
       PrometheusRegistry metrics)
@@ -49,24 +69,31 @@ public final class HttpServer implements AutoCloseable {
     threads.setName("http");
     threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server = new Server(threads);
-    connector = connector(server, address, tls);
+    var connections = new ConnectionTable(maxConnections);
+    connector = connector(server, address, tls, connections);
     server.addConnector(connector);
-    var limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
-    limit.setEndPointIdleTimeout(IDLE_MILLIS / 10);
-    server.addBean(limit);
-    server.setHandler(new Dispatcher(router, credentials, tls.isPresent(), metrics));
+    server.addBean(new NetworkConnectionLimit(maxConnections + MAX_OPENING_CONNECTIONS, server));
+    server.setHandler(
+        new Dispatcher(
+            router, credentials, hosts, tls.isPresent(), connections, accessLog, metrics));
     server.setErrorHandler(HttpServer::refuseMalformed);
     try {
       server.start();
       HeaderDeadline.enforceOn(connector);
+      keepFlushingAccessLog();
     } catch (Exception e) {
       close();
       throw new IOException("cannot listen on %s: %s".formatted(address, e.getCause()), e);
     }
   }
 
+  private void keepFlushingAccessLog() {
+    accessLog.flush();
+    connector.getScheduler().schedule(this::keepFlushingAccessLog, AccessLog.FLUSH_INTERVAL);
+  }
+
   private static ServerConnector connector(
-      Server server, InetSocketAddress address, Optional<SSLContext> tls) {
+      Server server, InetSocketAddress address, Optional<SSLContext> tls, ConnectionTable table) {
     var http = new HttpConfiguration();
     http.setSendServerVersion(false);
     // A batch id may hold any character. Paths name no files, and are split before they are
@@ -83,11 +110,24 @@ public final class HttpServer implements AutoCloseable {
     factory.setInputBufferSize(32 << 10);
     ConnectionFactory[] protocols =
         tls.isPresent() ? Https.around(factory, tls.get()) : new ConnectionFactory[] {factory};
-    var connector = new ServerConnector(server, 1, 1, protocols);
+    var connector =
+        new ServerConnector(server, 1, 1, protocols) {
+          @Override
+          protected void onEndPointOpened(EndPoint socket) {
+            super.onEndPointOpened(socket);
+            table.opened(socket);
+          }
+
+          @Override
+          protected void onEndPointClosed(EndPoint socket) {
+            table.closed(socket);
+            super.onEndPointClosed(socket);
+          }
+        };
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_MILLIS);
-    connector.setAcceptQueueSize(MOST_CONNECTIONS);
+    connector.setAcceptQueueSize(MAX_CONNECTIONS);
     return connector;
   }
 
@@ -107,6 +147,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() throws IOException {
     try {
       server.stop();
+      accessLog.flush();
     } catch (Exception e) {
       throw new IOException("the HTTP server did not stop", e);
     }

@@ -29,8 +29,7 @@ final class Https {
   ///
   /// @throws ProblemException 400 or 403
   static void check(Request request, boolean betweenNodes) {
-    EndPoint.SslSessionData session =
-        request.getConnectionMetaData().getConnection().getEndPoint().getSslSessionData();
+    EndPoint.SslSessionData session = JettyCall.endPointOf(request).getSslSessionData();
     if (session == null) {
       throw new ProblemException(
           400,

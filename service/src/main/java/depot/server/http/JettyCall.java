@@ -1,22 +1,27 @@
 package depot.server.http;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
 
 /// A request from Jetty, whose body is read in bounded time and memory.
 final class JettyCall implements Call, AutoCloseable {
-  /// A body claims its share of the budget only once this much has come, so clients that announce a
-  /// lot and send little cannot starve the rest.
-  private static final int FREE_BYTES = 16 << 10;
+  /// A body that takes longer to arrive leaves memory for a temporary file.
+  private static final long MAX_ARRIVAL_IN_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int PROBE_BYTES = 256;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /// A body gets this long, and a second more for each [#SLOWEST_BYTES_A_SECOND] that has come.
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -28,12 +33,17 @@ final class JettyCall implements Call, AutoCloseable {
   private final Map<String, String> pathValues;
   private final Caller caller;
   private final BodyBudget budget;
-  private int share;
-  private byte[] body = new byte[0];
-  private int length;
+  private final long startNanos = System.nanoTime();
+  private @Nullable BodyBuffer body;
   private boolean started;
   private boolean ended;
   private boolean broken;
+
+  // The state of clientHasLeft, guarded by this.
+  private boolean mayProbe;
+  private long probedNanos = startNanos;
+  private boolean clientLeft;
+  private boolean pipelined;
 
   JettyCall(Request request, Map<String, String> pathValues, Caller caller, BodyBudget budget) {
     this.request = request;
@@ -71,34 +81,58 @@ final class JettyCall implements Call, AutoCloseable {
     if (request.getLength() > limitBytes) {
       throw tooLong(limitBytes);
     }
-    read(GRACE_NANOS, bytes -> append(bytes, limitBytes));
-    byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
-    body = new byte[0];
-    return whole;
-  }
-
-  private void append(ByteBuffer bytes, int limitBytes) {
-    int count = bytes.remaining();
-    long needed = (long) length + count;
-    if (needed > limitBytes) {
-      throw tooLong(limitBytes);
-    }
-    if (needed > body.length) {
-      long whole =
-          request.getLength() >= 0 ? request.getLength() : Math.min(2 * needed, limitBytes);
-      resize((int) (needed <= FREE_BYTES ? Math.min(whole, FREE_BYTES) : whole));
-    }
-    bytes.get(body, length, count);
-    length += count;
-  }
-
-  private void resize(int bytes) {
+    int maxBytes = request.getLength() >= 0 ? (int) request.getLength() : limitBytes;
+    var buffer = new BodyBuffer(budget, maxBytes);
+    body = buffer;
     try {
-      share = bytes > FREE_BYTES ? budget.grow(share, bytes) : 0;
+      read(
+          GRACE_NANOS,
+          bytes -> {
+            if (bytes.remaining() > limitBytes - buffer.length()) {
+              throw tooLong(limitBytes);
+            }
+            buffer.append(bytes);
+            if (!ended && System.nanoTime() - startNanos > MAX_ARRIVAL_IN_MEMORY_NANOS) {
+              buffer.releaseMemory();
+            }
+          });
+      allowProbes(true);
+      return buffer.finish(System.nanoTime() - startNanos);
+    } catch (IOException e) {
+      throw new ProblemException(503, "this node cannot keep the body in a temporary file: " + e);
     } catch (InterruptedException e) {
-      throw stopping();
+      Thread.currentThread().interrupt();
+      throw new ProblemException(503, "this node is stopping");
     }
-    body = Arrays.copyOf(body, bytes);
+  }
+
+  /// Jetty does not read from a connection while its request is being answered, so this does. A
+  /// byte that it finds belongs to a pipelined request, which the client must then send again.
+  @Override
+  public synchronized boolean clientHasLeft() {
+    if (mayProbe && !clientLeft && System.nanoTime() - probedNanos >= MIN_PROBE_GAP_NANOS) {
+      probedNanos = System.nanoTime();
+      try {
+        int count = endPointOf(request).fill(BufferUtil.allocate(PROBE_BYTES));
+        clientLeft = count < 0;
+        pipelined |= count > 0;
+      } catch (IOException reset) {
+        clientLeft = true;
+      }
+    }
+    return clientLeft;
+  }
+
+  private synchronized void allowProbes(boolean allowed) {
+    mayProbe = allowed;
+  }
+
+  private synchronized boolean isReusable() {
+    return ended && !pipelined && !clientLeft;
+  }
+
+  static EndPoint endPointOf(Request request) {
+    return request.getConnectionMetaData().getConnection().getEndPoint();
   }
 
   /// Reads and drops what the route left, since many clients look at no reply until they have sent
@@ -108,20 +142,28 @@ final class JettyCall implements Call, AutoCloseable {
     if (!ended && !broken && !neverSent && request.getLength() <= LARGEST_DISCARDED_BYTES) {
       try {
         read(GRACE_NANOS / 10, _ -> {});
-      } catch (ProblemException e) {
+      } catch (ProblemException | IOException e) {
+        return false;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
         return false;
       }
     }
-    return ended;
+    return isReusable();
   }
 
-  private void read(long graceNanos, Consumer<ByteBuffer> sink) {
+  /// Is given each piece of a body, and an empty one now and then while none comes.
+  private interface Sink {
+    void accept(ByteBuffer bytes) throws IOException, InterruptedException;
+  }
+
+  private void read(long graceNanos, Sink sink) throws IOException, InterruptedException {
     started = true;
     long start = System.nanoTime();
     long received = 0;
     while (!ended && received <= LARGEST_DISCARDED_BYTES) {
       long earnedNanos = TimeUnit.SECONDS.toNanos(received) / SLOWEST_BYTES_A_SECOND;
-      Content.Chunk chunk = next(start + graceNanos + earnedNanos, received);
+      Content.Chunk chunk = next(start + graceNanos + earnedNanos, received, sink);
       try {
         ended = chunk.isLast();
         received += chunk.remaining();
@@ -132,19 +174,20 @@ final class JettyCall implements Call, AutoCloseable {
     }
   }
 
-  private Content.Chunk next(long deadlineNanos, long received) {
+  private Content.Chunk next(long deadlineNanos, long received, Sink sink)
+      throws IOException, InterruptedException {
     broken = true;
     Content.Chunk chunk;
     while ((chunk = request.read()) == null) {
       var more = new CountDownLatch(1);
       request.demand(more::countDown);
-      try {
-        if (!more.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+      while (!more.await(
+          Math.min(POLL_NANOS, deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
+        if (deadlineNanos - System.nanoTime() <= 0) {
           throw new ProblemException(
               408, "the body came too slowly: %s bytes so far".formatted(received));
         }
-      } catch (InterruptedException e) {
-        throw stopping();
+        sink.accept(BufferUtil.EMPTY_BUFFER);
       }
     }
     if (Content.Chunk.isFailure(chunk)) {
@@ -159,20 +202,16 @@ final class JettyCall implements Call, AutoCloseable {
     return new ProblemException(413, "the body is longer than %s bytes".formatted(limitBytes));
   }
 
-  private static ProblemException stopping() {
-    Thread.currentThread().interrupt();
-    return new ProblemException(503, "this node is stopping");
-  }
-
   @Override
   public void close() {
+    allowProbes(false);
     forgetBody();
   }
 
   @Override
   public void forgetBody() {
-    body = new byte[0];
-    budget.release(share);
-    share = 0;
+    if (body != null) {
+      body.close();
+    }
   }
 }

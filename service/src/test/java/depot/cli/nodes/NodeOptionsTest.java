@@ -1,6 +1,7 @@
 package depot.cli.nodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import depot.cli.Run;
 import depot.cluster.catalog.Role;
@@ -10,6 +11,7 @@ import depot.server.http.Duty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +89,32 @@ class NodeOptionsTest {
       run.complains("depot");
       assertThat(run.err()).doesNotContain(SECRET);
     }
+  }
+
+  @Test
+  void theSecretLeavesTheMachineOnlyUnderTlsUnlessThatIsGivenUp() throws IOException {
+    Path secret = file("secret", SECRET);
+    for (String beyond :
+        List.of(
+            "--seeds=127.0.0.1 --bind=0.0.0.0",
+            "--seeds=127.0.0.1 --bind=127.0.0.1 --advertise=192.0.2.1",
+            "--seeds=127.0.0.1,192.0.2.1")) {
+      String options = beyond + " --dir=d --secret-file=" + secret;
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> settings(options))
+          .withMessageContaining("--no-tls");
+      assertThat(settings(options + " --no-tls").tls()).isEmpty();
+      String tls = " --tls-cert-file=c --tls-key-file=k --tls-ca-file=a";
+      assertThat(settings(options + tls).tls()).isPresent();
+      assertThatIllegalArgumentException().isThrownBy(() -> settings(options + tls + " --no-tls"));
+    }
+    assertThat(settings("--seeds=localhost --dir=d --secret-file=" + secret).tls()).isEmpty();
+  }
+
+  private static NodeSettings settings(String options) throws IOException {
+    var command = new NodeCommand();
+    new CommandLine(command).parseArgs(options.split(" ", -1));
+    return command.settings();
   }
 
   private Run node(String lines) throws IOException {

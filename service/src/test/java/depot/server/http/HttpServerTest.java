@@ -3,22 +3,30 @@ package depot.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Over raw sockets, as a hostile client would.
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,6 +36,8 @@ class HttpServerTest {
   private static final String SMALL = "/v1/partitions/{p}/small";
   private static final String LARGE = "/v1/partitions/{p}/large";
   private static final String HOLD = "/v1/partitions/{p}/hold";
+  private static final String READ_TOKEN = "the-token-of-the-readers";
+  private static final int MAX_CONNECTIONS = 256;
   private static final int LIMIT = 32 << 20;
 
   private final CountDownLatch holding = new CountDownLatch(1);
@@ -43,16 +53,24 @@ class HttpServerTest {
           .get("/broken", _ -> Reply.json(200, List.of().getFirst()))
           .put(SMALL, call -> Reply.json(200, call.body(10).length))
           .put(LARGE, call -> Reply.json(200, call.body(LIMIT).length))
+          .put(
+              "/v1/partitions/{p}/hash", call -> Reply.json(200, Arrays.hashCode(call.body(LIMIT))))
+          .post("/wire/{node}/{method}", _ -> Reply.json(200, "peer"))
+          .post("/v1/plans", this::awaitDeparture)
           .put(HOLD, this::hold);
   private final HttpServer server;
 
   HttpServerTest() throws IOException {
     var credentials =
-        new Credentials(Optional.of(SECRET), Map.of(Duty.PLAN, TOKEN, Duty.INGEST, TOKEN));
+        new Credentials(
+            Optional.of(SECRET),
+            Map.of(Duty.PLAN, TOKEN, Duty.INGEST, TOKEN, Duty.READ, READ_TOKEN));
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             credentials,
+            new AllowedHosts(Set.of("depot.example"), true),
+            MAX_CONNECTIONS,
             Optional.empty(),
             router,
             new PrometheusRegistry());
@@ -159,6 +177,112 @@ class HttpServerTest {
     for (Socket socket : slow) {
       assertProblem(408, reply(socket));
     }
+  }
+
+  @Test
+  void slowUploadsLeaveRoomForOthersAndStillArriveWhole() throws IOException {
+    String body = "0123456789abcdefghijklmnopqrstu".repeat(1 << 20);
+    int sentFirst = 25 << 20;
+    String head = head("PUT /v1/partitions/0/hash", TOKEN, "Content-Length: " + body.length());
+    var slow = new ArrayList<Socket>();
+    for (int i = 0; i < 2; i++) {
+      slow.add(open(head + body.substring(0, sentFirst)));
+    }
+    await().until(() -> send(put("/v1/partitions/0/large", 1 << 20)).endsWith("" + (1 << 20)));
+    for (Socket socket : slow) {
+      socket.getOutputStream().write(body.substring(sentFirst).getBytes(ISO_8859_1));
+      assertThat(reply(socket)).endsWith("" + Arrays.hashCode(body.getBytes(ISO_8859_1)));
+    }
+  }
+
+  /// Every flooding connection is answered too, so none is merely waiting to be accepted.
+  @ParameterizedTest
+  @CsvSource({"GET /healthz, none", "GET /echo/a, wrong", "GET /echo/a, " + TOKEN})
+  void aFloodOfConnectionsDisplacesOnlyItsOwn(String request, String token) throws IOException {
+    var flood = new ArrayList<Socket>();
+    try (Socket peer = open(keptAlive("POST /wire/n/m", SECRET));
+        Socket other = open(keptAlive("GET /echo/a", READ_TOKEN))) {
+      assertThat(nextStatus(peer)).isEqualTo(200);
+      assertThat(nextStatus(other)).isEqualTo(200);
+      for (int i = 0; i < MAX_CONNECTIONS + 200; i++) {
+        flood.add(open(keptAlive(request, token)));
+        flood.getLast().setSoTimeout(20_000);
+        assertThat(nextStatus(flood.getLast())).isIn(200, 401);
+      }
+      assertThat(send(head("GET /echo/a", TOKEN))).startsWith("HTTP/1.1 200");
+      peer.getOutputStream().write(keptAlive("POST /wire/n/m", SECRET).getBytes(ISO_8859_1));
+      other.getOutputStream().write(keptAlive("GET /echo/a", READ_TOKEN).getBytes(ISO_8859_1));
+      assertThat(nextStatus(peer)).isEqualTo(200);
+      assertThat(nextStatus(other)).isEqualTo(200);
+      assertThat(flood.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : flood) {
+        socket.close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          127.0.0.1:7400,    ,                           ,            200
+          [::1]:7400,        ,                           ,            200
+          localhost:7400,    http://localhost:7400,      ,            200
+          node7:7400,        ,                           ,            200
+          Depot.Example,     https://depot.example,      ,            200
+          127.0.0.1:7400,    https://depot.example,      ,            200
+          127.0.0.1:7400,    https://proxy.example,      same-origin, 200
+          evil.example:7400, ,                           ,            403
+          evil.example:7400, http://evil.example:7400,   same-origin, 403
+          127.0.0.1:7400,    http://evil.example,        cross-site,  403
+          127.0.0.1:7400,    http://127.0.0.1:3000,      same-site,   403
+          127.0.0.1:7400,    http://depot.example.evil,  ,            403
+          127.0.0.1:7400,    null,                       ,            403
+          """)
+  void otherSitesPagesAreRefused(
+      String host, @Nullable String origin, @Nullable String site, int status) {
+    String headers =
+        "Host: "
+            + host
+            + (origin == null ? "" : "\r\nOrigin: " + origin)
+            + (site == null ? "" : "\r\nSec-Fetch-Site: " + site);
+    assertThat(send(head("GET /echo/a", TOKEN).replace("Host: here", headers)))
+        .startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void aRouteLearnsThatItsClientHasLeft() throws IOException, InterruptedException {
+    try (Socket _ = open(head("POST /v1/plans", TOKEN, "Content-Length: 0"))) {
+      holding.await();
+      assertThat(released.await(300, TimeUnit.MILLISECONDS)).isFalse();
+    }
+    assertThat(released.await(60, TimeUnit.SECONDS)).isTrue();
+  }
+
+  private Reply awaitDeparture(Call call) {
+    call.body(0);
+    holding.countDown();
+    await().atMost(Duration.ofMinutes(1)).until(call::clientHasLeft);
+    released.countDown();
+    return Reply.json(200, "gone");
+  }
+
+  private static String keptAlive(String request, String token) {
+    return head(request, token, "Content-Length: 0").replace("Connection: close\r\n", "");
+  }
+
+  /// Reads one reply from a connection that stays open.
+  private static int nextStatus(Socket socket) throws IOException {
+    var head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      int next = socket.getInputStream().read();
+      assertThat(next).as("the connection is open").isNotNegative();
+      head.append((char) next);
+    }
+    String length = head.toString().replaceAll("(?s).*Content-Length: (\\d+).*", "$1");
+    socket.getInputStream().skipNBytes(Integer.parseInt(length));
+    return Integer.parseInt(head.substring(9, 12));
   }
 
   private static void assertProblem(int status, String reply) {
