@@ -22,9 +22,11 @@ import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -69,12 +71,10 @@ public final class Node implements AutoCloseable {
             tls,
             router,
             metrics));
-    open(
-        new NodeDirectory(
-            settings.directory(), new NodeDirectory.Owner(settings.cluster(), self.id())));
+    var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), wire.url(self.endpoint()));
 
-    Membership.Parts parts = findCluster(wire, tls);
+    Membership.Parts parts = findCluster(wire, directory, tls);
     Services services =
         open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
     settings
@@ -106,32 +106,42 @@ public final class Node implements AutoCloseable {
     return Optional.of(tls.context());
   }
 
-  private Membership.Parts findCluster(HttpWire wire, Optional<SSLContext> tls)
+  private Membership.Parts findCluster(
+      HttpWire wire, NodeDirectory directory, Optional<SSLContext> tls)
       throws IOException, InterruptedException {
-    var replicas = new LocalReplicas(open(replication(tls)));
-    var cache = new MapCache(settings.self(), wire, settings.directory().resolve("map"));
-    var state = new CatalogState(Services.LEDGERS, cache::adopt);
-
     var bootstrap =
-        new Bootstrap(wire, cache, replicas, state, settings.seeds(), settings.charter());
+        new Bootstrap(
+            wire,
+            settings.self(),
+            settings.seeds(),
+            settings.charter(),
+            directory.storedCluster(),
+            directory.storedMap());
     problem = () -> Optional.of(bootstrap.waitingFor());
-    bootstrap.findCluster();
+    UUID cluster = bootstrap.identify();
+    directory.claim(cluster);
+    wire.setIdentity(cluster);
+
+    var replicas = new LocalReplicas(open(replication(cluster, directory.groups(), tls)));
+    var cache = new MapCache(settings.self(), wire, directory.mapFile());
+    var state = new CatalogState(Services.LEDGERS, cache::adopt);
     var relocations = new Relocations(wire, cache, replicas, settings.seeds());
+    bootstrap.findMap(cluster, cache, replicas, state, relocations);
     var catalog =
         new CatalogClient(
             wire, cache, relocations::endpoint, state, () -> replicas.get(Assignment.CATALOG));
     return new Membership.Parts(wire, cache, replicas, state, catalog, relocations);
   }
 
-  /// The cluster's name is part of the password even without a secret, so that two clusters on one
-  /// machine cannot vote in each other's groups when one takes over a port of the other.
-  private Replication replication(Optional<SSLContext> tls) throws IOException {
+  private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)
+      throws IOException {
     return Replication.start(
         new Replication.Settings(
+            cluster,
             LocalReplicas.peer(settings.self()),
             address(settings.self().replicationPort()),
-            settings.directory().resolve("groups"),
-            Optional.of(settings.cluster() + ":" + settings.credentials().secret().orElse("")),
+            groups,
+            settings.credentials().secret(),
             tls));
   }
 

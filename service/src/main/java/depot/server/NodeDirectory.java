@@ -1,23 +1,72 @@
 package depot.server;
 
+import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.Codec;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.replication.Replication;
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/// A node's hold on the directory of its state: one process at a time, and always the same node.
+/// The directory of a node's state: used by one process at a time, and always by the same node of
+/// the same cluster. Until it is [claimed][#claim], nothing in it is changed.
+///
+/// ```
+/// identity     the cluster's name and identity, and the node's name
+/// map          the cached map of the cluster
+/// groups/      the replicas
+/// partitions/  the partitions' working files
+/// plans/       the archive's bodies
+/// foreign/N/   what was found here and belongs to another cluster; never read or deleted
+/// ```
 final class NodeDirectory implements AutoCloseable {
-  record Owner(String cluster, String node) {}
+  private static final Logger log = LoggerFactory.getLogger(NodeDirectory.class);
+  private static final String IDENTITY = "identity";
+  private static final String MAP = "map";
+  private static final String GROUPS = "groups";
 
+  /// The identity is last, so that a crash while these are set aside leaves the rest foreign.
+  private static final List<String> STATE = List.of(GROUPS, "partitions", "plans", MAP, IDENTITY);
+
+  record Owner(String clusterName, UUID cluster, String node) {}
+
+  private final Path directory;
+  private final String clusterName;
+  private final String node;
   private final FileChannel lock;
+  private final Optional<Owner> recorded;
+  private final Optional<Atlas> map;
 
-  /// @throws IllegalArgumentException if the directory is in use, or is another node's
-  NodeDirectory(Path directory, Owner owner) throws IOException {
-    Files.createDirectories(directory);
+  /// The clusters that each part of the disk was found to be of.
+  private final Map<Path, Set<UUID>> parts = new TreeMap<>();
+
+  /// @throws IllegalArgumentException if the directory is in use, is another node's, or is of a
+  ///   version from before format levels
+  NodeDirectory(Path directory, String clusterName, String node) throws IOException {
+    this.directory = directory;
+    this.clusterName = clusterName;
+    this.node = node;
+    if (Files.exists(directory.resolve("owner"))) {
+      throw new IllegalArgumentException(
+          ("%s was written by a version of depot from before format level 1, and is left untouched."
+                  + " Use that version to run 'depot backup', and restore into a new cluster")
+              .formatted(directory));
+    }
+    Disk.createDirectories(directory);
     lock =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -25,36 +74,125 @@ final class NodeDirectory implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IllegalArgumentException("another process is using " + directory);
       }
-      claim(directory.resolve("owner"), owner);
+      recorded = readOwner();
+      recorded.ifPresent(this::requireSameNames);
+      map = MapCache.read(mapFile());
+      parts.putAll(Replication.clustersOnDisk(groups()));
+      mapsCluster().ifPresent(cluster -> parts.put(mapFile(), Set.of(cluster)));
+      recorded.ifPresent(owner -> parts.put(directory.resolve(IDENTITY), Set.of(owner.cluster())));
     } catch (IOException | IllegalArgumentException e) {
       lock.close();
       throw e;
     }
   }
 
-  private static void claim(Path file, Owner owner) throws IOException {
-    Optional<Owner> recorded = read(file);
-    if (recorded.isEmpty()) {
-      Files.write(file, Codec.encodeChecked(owner));
-    } else if (!recorded.get().equals(owner)) {
-      throw new IllegalArgumentException(
-          "%s belongs to node %s of cluster %s, not to %s of %s"
-              .formatted(
-                  file.getParent(),
-                  recorded.get().node(),
-                  recorded.get().cluster(),
-                  owner.node(),
-                  owner.cluster()));
+  /// Damage to the record must not keep a node down: the map and the replicas bear the identity
+  /// too.
+  private Optional<Owner> readOwner() {
+    Path file = directory.resolve(IDENTITY);
+    try {
+      return Optional.of(Codec.decode(Files.readAllBytes(file), Owner.class));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException | IllegalArgumentException e) {
+      log.warn("{} is damaged, and will be written again: {}", file, e.toString());
+      return Optional.empty();
     }
   }
 
-  /// The record guards against a slip of the operator's. Damage to it must not keep a node down.
-  private static Optional<Owner> read(Path file) throws IOException {
-    try {
-      return Optional.of(Codec.decode(Files.readAllBytes(file), Owner.class));
-    } catch (NoSuchFileException | IllegalArgumentException e) {
-      return Optional.empty();
+  /// Other names are more likely a slip in the command than a foreign disk, so the node stops.
+  private void requireSameNames(Owner owner) {
+    if (!owner.clusterName().equals(clusterName) || !owner.node().equals(node)) {
+      throw new IllegalArgumentException(
+          ("%s belongs to node %s of cluster %s, not to %s of %s, and is left untouched. Correct"
+                  + " --dir, --id or --cluster, or move the directory away")
+              .formatted(directory, owner.node(), owner.clusterName(), node, clusterName));
     }
+  }
+
+  Path mapFile() {
+    return directory.resolve(MAP);
+  }
+
+  Path groups() {
+    return directory.resolve(GROUPS);
+  }
+
+  /// The cluster that most of the disk was found to be of: the record, the map and each replica
+  /// count once.
+  Optional<UUID> storedCluster() {
+    return parts.values().stream()
+        .flatMap(Set::stream)
+        .collect(Collectors.groupingBy(id -> id, TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
+  }
+
+  /// The map of the [#storedCluster] that was found on the disk.
+  Optional<Atlas> storedMap() {
+    return map.filter(_ -> mapsCluster().equals(storedCluster()));
+  }
+
+  private Optional<UUID> mapsCluster() {
+    return map.map(it -> UUID.fromString(it.identity()));
+  }
+
+  /// Makes this the directory of a node of that cluster, and sets aside whatever is of another.
+  void claim(UUID cluster) throws IOException {
+    Optional<UUID> stored = storedCluster();
+    if (stored.filter(other -> !other.equals(cluster)).isPresent()) {
+      Path aside = setAside(STATE.stream().map(directory::resolve).filter(Files::exists).toList());
+      log.warn(
+          "{} is a foreign disk: it is from cluster {}, and the cluster here is {}. Its files are"
+              + " set aside, unchanged, in {}; delete them if they are not needed. This node joins"
+              + " as an empty one",
+          directory,
+          stored.get(),
+          cluster,
+          aside);
+    } else {
+      setAsideForeignParts(cluster);
+    }
+    var owner = new Owner(clusterName, cluster, node);
+    if (!recorded.equals(Optional.of(owner))) {
+      Disk.replace(directory.resolve(IDENTITY), Codec.encodeChecked(owner));
+    }
+    Disk.sync(directory);
+  }
+
+  private void setAsideForeignParts(UUID cluster) throws IOException {
+    List<Path> foreign =
+        parts.keySet().stream()
+            .filter(part -> !Set.of(cluster).containsAll(parts.get(part)))
+            .toList();
+    if (!foreign.isEmpty()) {
+      Path aside = setAside(foreign);
+      log.warn(
+          "{} are foreign: they are not from cluster {}, or not from the group that they are named"
+              + " for. They are set aside, unchanged, in {}, and will be replaced",
+          foreign,
+          cluster,
+          aside);
+    }
+  }
+
+  /// Renames files and directories, in order, into a new directory, and returns that.
+  private Path setAside(List<Path> paths) throws IOException {
+    Path aside;
+    int serial = 0;
+    do {
+      aside = directory.resolve("foreign").resolve(Integer.toString(++serial));
+    } while (Files.exists(aside));
+    for (Path path : paths) {
+      Path target = aside.resolve(directory.relativize(path));
+      Disk.createDirectories(target.resolveSibling(""));
+      Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+      Disk.sync(target.resolveSibling(""));
+      Disk.sync(path.resolveSibling(""));
+    }
+    return aside;
   }
 
   @Override

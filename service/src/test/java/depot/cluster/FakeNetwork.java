@@ -1,6 +1,7 @@
 package depot.cluster;
 
 import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
@@ -121,6 +122,11 @@ public final class FakeNetwork implements ClusterMap {
   @Override
   public long epoch() {
     return 1;
+  }
+
+  @Override
+  public int formatLevel() {
+    return FormatLevels.supported().newest();
   }
 
   @Override

@@ -46,7 +46,8 @@ public final class CatalogTargets {
       byte[] change = Samples.choosing(PLAIN, part);
       var wrapped = new CatalogState.Command(FOUNDING.identity(), CatalogState.MAP, change);
       for (byte[] entry : List.of(change, Codec.encode(wrapped))) {
-        Target.applyIfValid(entry, state::validate, state::apply);
+        Target.applyIfValid(
+            entry, bytes -> state.validate(bytes, FormatLevels.supported().newest()), state::apply);
       }
     }
   }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /// Fuzzing of what nodes tell each other about themselves and the map.
 public final class MembershipTargets {
@@ -49,7 +50,14 @@ public final class MembershipTargets {
             9,
             List.of(new ReplicaStatus.Follower(peer, 1, Duration.ofMillis(20))));
     var calls = new ArrayList<>(CatalogTargets.calls());
-    calls.add(new Bootstrap.Hello(member, Optional.of(new Charter(Space.GEO, 2, 3, 3)), 1));
+    calls.add(
+        new Hello(
+            member,
+            Optional.of(new Charter(Space.GEO, 2, 3, 3)),
+            Optional.of(new UUID(1, 2)),
+            Optional.of(new Hello.MapSummary(1, 1, List.of(member.endpoint()))),
+            true,
+            List.of("n1")));
     calls.add(new Relocations.Notice(member, member));
     calls.add(
         new NodeReport(

@@ -63,9 +63,10 @@ public final class StatusCommand implements Callable<Integer> {
         status.space(),
         status.nodes().size(),
         status.epoch());
+    out.printf("cluster %s, format level %s%n", status.identity(), status.formatLevel());
     table(
         out,
-        "NODE URL MACHINE ROLES REPLICAS LEADS STORED FREE STATE",
+        "NODE URL MACHINE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",
         status.nodes().stream().map(StatusCommand::row));
     boolean few = all || status.partitions().size() <= MOST_HEALTHY_SHOWN;
     List<Group> shown =
@@ -87,6 +88,7 @@ public final class StatusCommand implements Callable<Integer> {
         node.url(),
         node.machine(),
         String.join(",", node.roles()),
+        node.formatLevels().oldest() + "-" + node.formatLevels().newest(),
         "" + node.replicas(),
         "" + node.leads(),
         size(node.storedBytes()),

@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import depot.cluster.catalog.FormatLevels;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 /// the catalog's log as JSON, so their type names and components are part of a format.
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "command")
 sealed interface Command {
+  /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
+  default int formatLevel() {
+    return FormatLevels.FIRST;
+  }
+
   /// Appends a plan, unless it is stale or its request is answered or closed; finds the answer.
   ///
   /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command

@@ -63,8 +63,8 @@ public final class PlanChain implements Ledger {
   private Turns turns = new Turns(List.of());
 
   @Override
-  public void validate(byte[] command) {
-    parse(command, Command.class);
+  public int validate(byte[] command) {
+    return parse(command, Command.class).formatLevel();
   }
 
   @Override

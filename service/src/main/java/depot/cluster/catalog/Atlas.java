@@ -20,6 +20,7 @@ public final class Atlas implements ClusterMap {
   public record Update(
       String identity,
       Charter charter,
+      int formatLevel,
       long since,
       long epoch,
       List<Enrolment> enrolments,
@@ -27,6 +28,7 @@ public final class Atlas implements ClusterMap {
 
   private final String identity;
   private final Charter charter;
+  private final int formatLevel;
   private final long epoch;
   private final SortedMap<String, Enrolment> enrolments;
   private final SortedMap<Integer, Assignment> assignments;
@@ -37,6 +39,7 @@ public final class Atlas implements ClusterMap {
       SortedMap<Integer, Assignment> assignments) {
     this.identity = update.identity();
     this.charter = update.charter();
+    this.formatLevel = update.formatLevel();
     this.epoch = update.epoch();
     this.enrolments = new TreeMap<>(enrolments);
     this.assignments = new TreeMap<>(assignments);
@@ -69,6 +72,7 @@ public final class Atlas implements ClusterMap {
     return new Update(
         identity,
         charter,
+        formatLevel,
         known,
         epoch,
         enrolments.values().stream().filter(record -> record.epoch() > known).toList(),
@@ -79,7 +83,18 @@ public final class Atlas implements ClusterMap {
   Atlas with(List<Enrolment> enrolled, List<Assignment> assigned) {
     return enrolled.isEmpty() && assigned.isEmpty()
         ? this
-        : updatedBy(new Update(identity, charter, epoch, epoch + 1, enrolled, assigned));
+        : updatedBy(
+            new Update(identity, charter, formatLevel, epoch, epoch + 1, enrolled, assigned));
+  }
+
+  /// The next epoch's map, at another format level.
+  Atlas atFormatLevel(int level) {
+    return updatedBy(new Update(identity, charter, level, epoch, epoch + 1, List.of(), List.of()));
+  }
+
+  @Override
+  public int formatLevel() {
+    return formatLevel;
   }
 
   public String identity() {

@@ -42,12 +42,13 @@ public final class CatalogClient implements Catalog {
 
   private final Wire wire;
   private final MapCache cache;
+  private final CatalogState state;
   private final Function<Member, Endpoint> endpoints;
   private final Map<String, Long> timedOutAtNanos = new ConcurrentHashMap<>();
   private volatile String likelyLeader = "";
 
   /// @param endpoints where to reach each member
-  /// @param state validates each command before this node appends it
+  /// @param state validates each command before this node sends or appends it
   /// @param local this node's replica of the catalog, while it has one
   public CatalogClient(
       Wire wire,
@@ -57,11 +58,12 @@ public final class CatalogClient implements Catalog {
       Supplier<Optional<Replica>> local) {
     this.wire = wire;
     this.cache = cache;
+    this.state = state;
     this.endpoints = endpoints;
     wire.handle(
         METHOD,
         command -> {
-          state.validate(command);
+          state.validate(command, cache.map().formatLevel());
           return Codec.encode(answer(local.get(), command));
         });
   }
@@ -107,6 +109,13 @@ public final class CatalogClient implements Catalog {
 
   private Optional<Verdict> commit(String ledger, byte[] body, Duration timeout) {
     byte[] command = Codec.encode(new Command(cache.map().identity(), ledger, body));
+    try {
+      state.validate(command, cache.map().formatLevel());
+    } catch (IllegalArgumentException invalid) {
+      cache.doubt();
+      return Optional.of(
+          new Verdict(Optional.of(String.valueOf(invalid.getMessage())), 0, new byte[0]));
+    }
     long deadline = System.nanoTime() + timeout.toNanos();
     Optional<Member> hinted = cache.map().member(likelyLeader);
     int turn = 0;

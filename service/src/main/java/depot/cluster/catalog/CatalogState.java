@@ -45,16 +45,18 @@ public final class CatalogState implements StateMachine {
     return Codec.encode(new Command(found.identity(), MAP, Codec.encode(found)));
   }
 
-  /// Parses a command before it is appended, from any thread. One that passes cannot stop a replica
-  /// that runs this program.
+  /// Checks a command before it is appended, from any thread. One that passes cannot stop a replica
+  /// on any member.
   ///
-  /// @throws UnknownFormatException if it cannot be parsed
-  void validate(byte[] bytes) {
+  /// @throws IllegalArgumentException if it cannot be parsed, or is above the cluster's level
+  void validate(byte[] bytes, int clusterLevel) {
     Command command = Codec.decodeStored(bytes, Command.class);
-    if (command.ledger().equals(MAP)) {
-      Codec.decodeStored(command.body(), Change.class);
-    } else {
-      named(emptyLedgers, command.ledger()).get().validate(command.body());
+    int level =
+        command.ledger().equals(MAP)
+            ? Codec.decodeStored(command.body(), Change.class).formatLevel()
+            : named(emptyLedgers, command.ledger()).get().validate(command.body());
+    if (level > clusterLevel) {
+      throw new IllegalArgumentException(FormatLevels.notReached(level, clusterLevel));
     }
   }
 

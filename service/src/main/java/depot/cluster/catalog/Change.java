@@ -12,6 +12,11 @@ public sealed interface Change {
   /// @throws IllegalArgumentException if the change is refused, with the reason
   Atlas applyTo(Atlas map);
 
+  /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
+  default int formatLevel() {
+    return FormatLevels.FIRST;
+  }
+
   /// The first command of a cluster. Once there is a map, it does nothing.
   @JsonTypeName("found-cluster")
   record Found(String identity, Charter charter, List<Member> founders) implements Change {
@@ -20,7 +25,8 @@ public sealed interface Change {
       List<Enrolment> enrolled =
           founders.stream().map(node -> new Enrolment(node, Standing.ACTIVE, false, 1)).toList();
       var catalog = new Assignment(Assignment.CATALOG, ids, ids, true, 1);
-      return Atlas.of(new Atlas.Update(identity, charter, 0, 1, enrolled, List.of(catalog)));
+      int level = FormatLevels.newestCommonTo(founders);
+      return Atlas.of(new Atlas.Update(identity, charter, level, 0, 1, enrolled, List.of(catalog)));
     }
 
     @Override
@@ -34,6 +40,7 @@ public sealed interface Change {
   record Join(Member member) implements Change {
     @Override
     public Atlas applyTo(Atlas map) {
+      member.formatLevels().require(map.formatLevel(), member.id());
       Standing standing =
           map.enrolment(member.id()).map(Enrolment::standing).orElse(Standing.ACTIVE);
       return enrol(map, member, standing, false);
@@ -137,6 +144,19 @@ public sealed interface Change {
               .map(held ->
                   new Assignment(group, held.target(), held.target(), true, map.epoch() + 1))
               .toList());
+    }
+  }
+
+  /// Lets writers use a higher format level. Members that are away count too: they may come back.
+  @JsonTypeName("raise-format-level")
+  record RaiseFormatLevel(int level) implements Change {
+    @Override
+    public Atlas applyTo(Atlas map) {
+      if (level <= map.formatLevel()) {
+        return map;
+      }
+      map.members().forEach(node -> node.formatLevels().require(level, node.id()));
+      return map.atFormatLevel(level);
     }
   }
 

@@ -10,6 +10,10 @@ public interface ClusterMap {
   /// Rises with every change.
   long epoch();
 
+  /// The highest [format level][FormatLevels] that may be written. It never falls, so a copy that
+  /// is behind errs on the safe side.
+  int formatLevel();
+
   Space space();
 
   /// Partitions are numbered from 0 up to this, exclusive.

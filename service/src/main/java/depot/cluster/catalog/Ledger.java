@@ -8,8 +8,9 @@ public interface Ledger {
   /// Parses a command without applying it. Unlike the other methods, it is called from any thread,
   /// and must not read the state.
   ///
+  /// @return the [format level][FormatLevels] that introduced the command
   /// @throws UnknownFormatException if [#apply] could not parse it
-  void validate(byte[] command);
+  int validate(byte[] command);
 
   /// Applies a committed command and returns the reply.
   ///

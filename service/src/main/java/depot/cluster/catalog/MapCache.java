@@ -43,19 +43,21 @@ public final class MapCache implements Topology {
     this.self = self;
     this.wire = wire;
     this.file = file;
-    load();
+    read(file).ifPresent(this::adopt);
+    savedEpoch = epoch();
     wire.handle(METHOD, bytes -> Codec.encode(answer(Codec.decode(bytes, Offer.class))));
   }
 
-  private void load() {
+  /// The map that a cache saved, unless it is missing or damaged.
+  public static Optional<Atlas> read(Path file) {
     try {
-      accept(Codec.decode(Files.readAllBytes(file), Atlas.Update.class));
-      savedEpoch = epoch();
+      return Optional.of(Atlas.of(Codec.decode(Files.readAllBytes(file), Atlas.Update.class)));
     } catch (NoSuchFileException e) {
       log.debug("no map of the cluster in {}; asking the seeds", file.getParent());
     } catch (IOException | IllegalArgumentException e) {
       log.warn("{} is unreadable; asking the seeds: {}", file, e.toString());
     }
+    return Optional.empty();
   }
 
   /// Writes the map to disk if it has changed.

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 /// @param port serves the API and the wire
 /// @param machine nodes with the same label fail together, so they never share a group
 /// @param homes the partitions that it holds, and leads when it can
+/// @param formatLevels those that its program supports
 public record Member(
     String id,
     String host,
@@ -16,7 +17,8 @@ public record Member(
     int replicationPort,
     String machine,
     List<Role> roles,
-    List<Integer> homes) {
+    List<Integer> homes,
+    FormatLevels formatLevels) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
 
   public Member {
@@ -31,6 +33,18 @@ public record Member(
       throw new IllegalArgumentException(
           "node '%s' with roles %s cannot be home to %s".formatted(id, roles, homes));
     }
+  }
+
+  /// A node that runs this program.
+  public Member(
+      String id,
+      String host,
+      int port,
+      int replicationPort,
+      String machine,
+      List<Role> roles,
+      List<Integer> homes) {
+    this(id, host, port, replicationPort, machine, roles, homes, FormatLevels.supported());
   }
 
   public boolean has(Role role) {

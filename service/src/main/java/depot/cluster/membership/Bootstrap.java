@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.Assignment;
+import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.Change;
 import depot.cluster.catalog.Charter;
@@ -8,102 +9,173 @@ import depot.cluster.catalog.Codec;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.wire.Endpoint;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// How a node without a map finds its cluster.
+/// How a starting node finds its cluster: first the [identity][#identify], without changing its
+/// disk, and then the [map][#findMap].
 ///
-/// It asks the seeds. If any has a map, the cluster exists, and the node takes that. Only if every
-/// seed answers and none has one do the seeds found the catalog. So a seed with an emptied disk
-/// joins the live cluster, or waits, and the same command serves for the first start and all
-/// others.
+/// Only if every seed answers and none has an identity do the seeds found a cluster. So a seed with
+/// an emptied disk joins the live cluster, or waits, and the same command serves for the first
+/// start and all others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
-  private static final String METHOD = "node.hello";
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-  private static final int ROUNDS_BETWEEN_ROLL_CALLS = 10;
-
-  /// @param epoch of the node's map; 0 if it has none
-  record Hello(Member member, Optional<Charter> charter, long epoch) {}
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int ROUNDS_BETWEEN_POLLS = 10;
+  private static final int MAX_GROUP_PEERS_ASKED = 8;
 
   private final Wire wire;
-  private final MapCache cache;
-  private final LocalReplicas replicas;
-  private final CatalogState catalog;
+  private final Member self;
   private final List<Endpoint> seeds;
   private final Optional<Charter> charter;
-  private boolean isSeed;
+  private final List<Endpoint> groupPeers;
+  private volatile Supplier<Hello> own;
   private volatile String waitingFor = "starting";
+  private List<Endpoint> catalogMembers;
+  private boolean isSeed;
 
   /// @param charter what to found, if it comes to that
+  /// @param storedCluster the identity on the disk
+  /// @param storedMap the map of that cluster on the disk
   public Bootstrap(
       Wire wire,
-      MapCache cache,
-      LocalReplicas replicas,
-      CatalogState catalog,
+      Member self,
       List<Endpoint> seeds,
-      Optional<Charter> charter) {
+      Optional<Charter> charter,
+      Optional<UUID> storedCluster,
+      Optional<Atlas> storedMap) {
     this.wire = wire;
-    this.cache = cache;
-    this.replicas = replicas;
-    this.catalog = catalog;
+    this.self = self;
     this.seeds = seeds;
     this.charter = charter;
-    wire.handle(
-        METHOD,
-        _ ->
-            Codec.encode(
-                new Hello(
-                    cache.self(), charter, cache.known().map(map -> map.epoch()).orElse(0L))));
+    Optional<Hello.MapSummary> summary = storedMap.map(map -> summary(map, Member::endpoint));
+    var stored = new Hello(self, charter, storedCluster, summary, false, List.of());
+    this.own = () -> stored;
+    this.catalogMembers = summary.map(Hello.MapSummary::catalog).orElse(List.of());
+    this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
+    wire.handle(Wire.HELLO, _ -> Codec.encode(own.get()));
   }
 
-  /// Why [#findCluster] has not returned.
+  private static Hello.MapSummary summary(Atlas map, Function<Member, Endpoint> endpoints) {
+    List<Endpoint> catalog =
+        map.assignment(Assignment.CATALOG).stream()
+            .flatMap(group -> group.replicas().stream())
+            .map(node -> endpoints.apply(map.enrolled(node).member()))
+            .toList();
+    return new Hello.MapSummary(map.epoch(), map.formatLevel(), catalog);
+  }
+
+  /// They are asked too, so that a node can start while the seeds and the catalog are down.
+  private static List<Endpoint> groupPeers(Atlas map, String self) {
+    return map.assignmentsOf(self).stream()
+        .flatMap(group -> group.hosts().stream())
+        .distinct()
+        .filter(node -> !node.equals(self))
+        .limit(MAX_GROUP_PEERS_ASKED)
+        .map(node -> map.enrolled(node).member().endpoint())
+        .toList();
+  }
+
+  /// Why [#identify] or [#findMap] has not returned.
   public String waitingFor() {
     return waitingFor;
   }
 
+  /// Returns the identity of this node's cluster, however long that takes. If the disk bears
+  /// another, it is foreign.
+  ///
+  /// @throws IllegalArgumentException if this program does not support that cluster's format level
+  public UUID identify() throws InterruptedException {
+    for (int round = 0; ; round++) {
+      if (worthPolling(round)) {
+        IdentityPoll poll = poll();
+        switch (poll.decide()) {
+          case IdentityPoll.Join(UUID cluster) -> {
+            poll.newestMap(cluster)
+                .ifPresent(map -> self.formatLevels().require(map.formatLevel(), self.id()));
+            return cluster;
+          }
+          case IdentityPoll.DrawIdentity() -> {
+            return IdentityPoll.newIdentity(Instant.now());
+          }
+          case IdentityPoll.Wait(String reason) -> report(reason);
+        }
+      }
+      pause(round);
+    }
+  }
+
   /// Returns once this node has a map, however long that takes.
   ///
+  /// @param cluster what [#identify] returned, now synced to the disk
   /// @throws IllegalArgumentException if this node must not serve in the cluster that it found
-  public void findCluster() throws InterruptedException {
+  public void findMap(
+      UUID cluster,
+      MapCache cache,
+      LocalReplicas replicas,
+      CatalogState catalog,
+      Relocations relocations)
+      throws InterruptedException {
+    own =
+        () ->
+            new Hello(
+                self,
+                charter,
+                Optional.of(cluster),
+                cache.known().map(map -> summary(map, relocations::endpoint)),
+                replicas
+                    .get(Assignment.CATALOG)
+                    .filter(it -> it.status().phase() == Phase.LEADING)
+                    .isPresent(),
+                replicas.declaredLost());
     for (int round = 0; cache.known().isEmpty(); round++) {
-      String reason =
-          isSeed || round % ROUNDS_BETWEEN_ROLL_CALLS == 0 ? askAllSeeds() : askOneSeed();
-      if (cache.known().isEmpty()) {
-        if (!reason.equals(waitingFor)) {
-          log.info("{}", reason);
+      if (worthPolling(round)) {
+        IdentityPoll poll = poll();
+        Optional<Member> source =
+            poll.others().stream()
+                .filter(node -> node.belongsTo(cluster) && node.map().isPresent())
+                .max(Comparator.comparingLong(Hello::epoch))
+                .map(Hello::member);
+        source.ifPresent(node -> cache.exchange(node.endpoint()));
+        String reason =
+            source
+                .map(node -> "fetching the map from " + node.id())
+                .orElseGet(() -> found(cluster, poll, replicas, catalog));
+        if (cache.known().isPresent()) {
+          break;
         }
-        waitingFor = reason;
-        Thread.sleep(isSeed ? 100 : Math.min(100 + 50L * round, 5000));
+        report(reason);
       }
+      pause(round);
     }
+    self.formatLevels().require(cache.map().formatLevel(), self.id());
     Charter actual = cache.map().charter();
     if (charter.filter(given -> !actual.admits(given)).isPresent()) {
       throw new IllegalArgumentException(
           "the cluster has %s, but this node was given %s".formatted(actual, charter.get()));
     }
-    refuseTwin();
+    refuseTwin(cache.map());
   }
 
   /// A node may move to a new address, but two that run under one name would share a vote.
-  private void refuseTwin() {
-    Member self = cache.self();
+  private void refuseTwin(Atlas map) {
     Optional<Member> twin =
-        cache
-            .map()
-            .member(self.id())
-            .flatMap(known -> hello(new Endpoint(Endpoint.ANY_NODE, known.host(), known.port())))
+        map.member(self.id())
+            .flatMap(known -> hello(anyNodeAt(known.endpoint())))
             .map(Hello::member)
             .filter(other -> other.id().equals(self.id()) && !other.equals(self));
     if (twin.isPresent()) {
@@ -113,39 +185,71 @@ public final class Bootstrap {
     }
   }
 
-  /// Thousands of nodes may be waiting, and must leave the seeds time to found the cluster.
-  private String askOneSeed() {
-    cache.exchange(seeds.get(ThreadLocalRandom.current().nextInt(seeds.size())));
-    return waitingFor;
+  /// Thousands of nodes may be waiting, and must leave the seeds time to found the cluster. So
+  /// until there is a map, they mostly ask just one.
+  private boolean worthPolling(int round) {
+    return isSeed
+        || !catalogMembers.isEmpty()
+        || round % ROUNDS_BETWEEN_POLLS == 0
+        || hello(seeds.get(ThreadLocalRandom.current().nextInt(seeds.size())))
+            .flatMap(Hello::map)
+            .isPresent();
   }
 
-  /// Returns what is still lacking.
-  private String askAllSeeds() {
-    List<Optional<Hello>> answers = Fanout.map(seeds, this::hello);
-    List<Hello> hellos = answers.stream().flatMap(Optional::stream).toList();
-    isSeed = hellos.stream().map(Hello::member).anyMatch(cache.self()::equals);
-    Optional<Hello> newest = hellos.stream().max(Comparator.comparingLong(Hello::epoch));
-    if (newest.isPresent() && newest.get().epoch() > 0) {
-      cache.exchange(newest.get().member().endpoint());
-      return "fetching the map from " + newest.get().member().id();
-    }
-    var silent = new ArrayList<String>();
-    for (int i = 0; i < seeds.size(); i++) {
-      if (answers.get(i).isEmpty()) {
-        silent.add(seeds.get(i).host() + ":" + seeds.get(i).port());
-      }
-    }
-    return silent.isEmpty()
-        ? found(hellos)
-        : "waiting for the seeds %s to answer, with the same cluster name, secret and TLS"
-            .formatted(silent);
+  private IdentityPoll poll() {
+    List<Endpoint> asked =
+        Stream.concat(
+                seeds.stream(),
+                Stream.concat(catalogMembers.stream(), groupPeers.stream())
+                    .map(Bootstrap::anyNodeAt))
+            .distinct()
+            .toList();
+    List<Optional<Hello>> answers = Fanout.map(asked, this::hello);
+    var poll =
+        new IdentityPoll(
+            own.get(),
+            answers.stream()
+                .flatMap(Optional::stream)
+                .filter(node -> !node.member().equals(self))
+                .toList(),
+            seeds.stream().flatMap(seed -> answers.get(asked.indexOf(seed)).stream()).toList(),
+            seeds.stream()
+                .filter(seed -> answers.get(asked.indexOf(seed)).isEmpty())
+                .map(Endpoint::address)
+                .toList());
+    isSeed = poll.isSeed();
+    catalogMembers = poll.catalogMembers();
+    return poll;
   }
 
-  private String found(List<Hello> hellos) {
+  private static Endpoint anyNodeAt(Endpoint node) {
+    return new Endpoint(Endpoint.ANY_NODE, node.host(), node.port());
+  }
+
+  private void report(String reason) {
+    if (!reason.equals(waitingFor)) {
+      log.info("{}", reason);
+    }
+    waitingFor = reason;
+  }
+
+  private void pause(int round) throws InterruptedException {
+    long longestMillis = catalogMembers.isEmpty() ? 5000 : 1000;
+    Thread.sleep(isSeed ? 100 : Math.min(100 + 50L * round, longestMillis));
+  }
+
+  /// Takes a step towards founding the catalog, and returns what is still lacking.
+  private String found(
+      UUID cluster, IdentityPoll poll, LocalReplicas replicas, CatalogState catalog) {
+    List<Hello> hellos = poll.seeds();
     List<Member> founders =
         hellos.stream().map(Hello::member).sorted(Comparator.comparing(Member::id)).toList();
-    if (!isSeed) {
-      return "waiting for the seeds to found the cluster";
+    if (!poll.silentSeeds().isEmpty()) {
+      return poll.waitForSeeds().reason();
+    }
+    if (!isSeed || !hellos.stream().allMatch(seed -> seed.belongsTo(cluster))) {
+      return "waiting for all the seeds to take the identity %s and found the cluster"
+          .formatted(cluster);
     }
     if (charter.isEmpty() || !hellos.stream().allMatch(seed -> seed.charter().equals(charter))) {
       return "to found a cluster, every seed needs the same --space, --partitions and --nodes";
@@ -161,15 +265,16 @@ public final class Bootstrap {
           Assignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
     Replica replica = replicas.get(Assignment.CATALOG).orElseThrow();
-    var found = new Change.Found(UUID.randomUUID().toString(), charter.get(), founders);
+    var found = new Change.Found(cluster.toString(), charter.get(), founders);
     // Only the leader's has an effect, and the map that results ends the wait.
-    replica.submit(CatalogState.founding(found), PATIENCE).join();
+    replica.submit(CatalogState.founding(found), TIMEOUT).join();
     return "founding the cluster with the other seeds";
   }
 
   private Optional<Hello> hello(Endpoint node) {
     try {
-      return Optional.of(Codec.decode(wire.call(node, METHOD, new byte[0], PATIENCE), Hello.class));
+      return Optional.of(
+          Codec.decode(wire.call(node, Wire.HELLO, new byte[0], TIMEOUT), Hello.class));
     } catch (WireException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();

@@ -5,6 +5,7 @@ import depot.client.Connection;
 import depot.cluster.catalog.Assignment;
 import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.Enrolment;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.NodeReport.Held;
 import depot.cluster.membership.Tenant.Contents;
@@ -24,9 +25,13 @@ import tools.jackson.databind.json.JsonMapper;
 /// probes. Nothing in it went through a log, so no promise rests on it.
 ///
 /// @param state `forming`, `healthy`, `degraded` or, if any group has no leader, `unavailable`
+/// @param identity drawn at random when the cluster was founded
+/// @param formatLevel the one that nodes write
 /// @param removed the nodes that were removed or declared lost
 public record ClusterStatus(
     String state,
+    String identity,
+    int formatLevel,
     long epoch,
     String space,
     int partitionCount,
@@ -47,6 +52,7 @@ public record ClusterStatus(
       String machine,
       List<String> roles,
       List<Integer> homes,
+      FormatLevels formatLevels,
       String standing,
       String state,
       Optional<String> problem,
@@ -96,6 +102,8 @@ public record ClusterStatus(
             .toList();
     return new ClusterStatus(
         state(map, nodes, groups),
+        map.identity(),
+        map.formatLevel(),
         map.epoch(),
         map.space().toString(),
         map.partitions(),
@@ -137,6 +145,7 @@ public record ClusterStatus(
         member.machine(),
         member.roles().stream().map(ClusterStatus::word).toList(),
         member.homes(),
+        member.formatLevels(),
         record.standing().toString(),
         record.away() ? "away" : state,
         report.flatMap(NodeReport::problem),

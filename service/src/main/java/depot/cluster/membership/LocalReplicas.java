@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /// The replicas that run on this node, by partition, with the catalog's at [Assignment#CATALOG].
 public final class LocalReplicas {
@@ -21,6 +23,7 @@ public final class LocalReplicas {
 
   private final Replication replication;
   private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final Set<String> declaredLost = new ConcurrentSkipListSet<>();
 
   public LocalReplicas(Replication replication) {
     this.replication = replication;
@@ -67,6 +70,12 @@ public final class LocalReplicas {
 
   void stopWaitingFor(String node) {
     replication.declareLost(node);
+    declaredLost.add(node);
+  }
+
+  /// The nodes that an operator has declared lost since this node started.
+  List<String> declaredLost() {
+    return List.copyOf(declaredLost);
   }
 
   static String name(int group) {

@@ -77,6 +77,10 @@ public final class Relocations {
   }
 
   private boolean current(Notice notice) {
-    return cache.map().member(notice.actual().id()).filter(notice.recorded()::equals).isPresent();
+    return cache
+        .known()
+        .flatMap(map -> map.member(notice.actual().id()))
+        .filter(notice.recorded()::equals)
+        .isPresent();
   }
 }

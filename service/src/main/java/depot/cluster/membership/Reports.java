@@ -64,6 +64,10 @@ public final class Reports {
     Atlas map = cache.map();
     String self = cache.self().id();
     Optional<Enrolment> enrolment = map.enrolment(self);
+    Optional<String> unsupported = cache.self().formatLevels().objection(map.formatLevel(), self);
+    if (unsupported.isPresent()) {
+      return unsupported;
+    }
     if (enrolment.isEmpty()) {
       return Optional.of("waiting for the catalog to admit this node");
     }

@@ -5,6 +5,7 @@ import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.Change;
 import depot.cluster.catalog.Change.Aim.Step;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Placement;
 import depot.cluster.replication.ReplicaStatus.Phase;
@@ -14,7 +15,8 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// On the catalog's leader: commits the steps that [Placement] asks for.
+/// On the catalog's leader: commits the steps that [Placement] asks for, and raises the format
+/// level once every member supports a higher one.
 final class Steward {
   private static final Logger log = LoggerFactory.getLogger(Steward.class);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -42,6 +44,12 @@ final class Steward {
             .filter(it -> it.status().phase() == Phase.LEADING)
             .isPresent();
     if (!leading || map.epoch() == settledEpoch) {
+      return;
+    }
+    int level = FormatLevels.newestCommonTo(map.members());
+    if (level > map.formatLevel()) {
+      log.info("every member supports format level {}: raising the cluster to it", level);
+      catalog.change(new Change.RaiseFormatLevel(level), PATIENCE);
       return;
     }
     List<Step> steps = Placement.next(map);

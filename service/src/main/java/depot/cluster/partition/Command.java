@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.store.Digest;
 import depot.store.Part;
 import java.nio.BufferUnderflowException;
@@ -20,6 +21,11 @@ sealed interface Command {
   int partition();
 
   byte[] encode();
+
+  /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
+  default int formatLevel() {
+    return FormatLevels.FIRST;
+  }
 
   /// Changes no drop. Its answer is the version at its place in the log.
   record Pin(int partition) implements Command {

@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Answer.Kind;
@@ -54,6 +55,11 @@ final class Leaders {
   /// [Kind#BUSY] promises that the command had no effect. So it is not passed on once an attempt
   /// has ended in doubt: the command is sent until its fate is known.
   Answer submit(Command command, Deadline deadline) throws InterruptedException {
+    if (aboveFormatLevel(command)) {
+      return Answer.of(
+          Kind.REFUSED,
+          FormatLevels.notReached(command.formatLevel(), topology.map().formatLevel()));
+    }
     byte[] encoded = command.encode();
     String trouble = "it has no leader";
     boolean inDoubt = false;
@@ -113,9 +119,19 @@ final class Leaders {
   private Answer submitHere(byte[] encoded, Duration timeout) throws InterruptedException {
     Command command = Command.decode(encoded);
     Optional<Hosted> here = local.apply(command.partition());
-    return here.isEmpty()
+    return here.isEmpty() || aboveFormatLevel(command)
         ? Answer.of(Kind.ELSEWHERE, "")
         : here.get().submit(command, encoded, timeout);
+  }
+
+  /// Whether some member may be unable to parse it. If only this node's map is behind, the sender
+  /// tries again.
+  private boolean aboveFormatLevel(Command command) {
+    boolean above = command.formatLevel() > topology.map().formatLevel();
+    if (above) {
+      topology.doubt();
+    }
+    return above;
   }
 
   private Optional<String> believedLeader(int partition) {

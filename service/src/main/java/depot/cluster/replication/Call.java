@@ -27,7 +27,7 @@ import org.apache.ratis.thirdparty.io.grpc.protobuf.lite.ProtoLiteUtils;
 /// Ratis's own gRPC services are not used. They can't carry a secret without TLS, and would open
 /// its client and administration protocols to the network.
 record Call<Q, R>(MethodDescriptor<Q, R> method) {
-  static final String SERVICE = "depot.Replication1";
+  static final String SERVICE = "depot.Replication2";
 
   /// A log file, which is one entry over its limit at most, or a large manifest.
   static final int MAX_MESSAGE_BYTES = 8 << 20;
@@ -36,6 +36,7 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
   static final int WINDOW_BYTES = 4 << 20;
 
   static final Metadata.Key<byte[]> CREDENTIAL = key("credential-bin");
+  static final Metadata.Key<byte[]> CLUSTER = key("cluster-bin");
   static final Metadata.Key<byte[]> SENDER = key("sender-bin");
   static final Metadata.Key<byte[]> RECIPIENT = key("recipient-bin");
 

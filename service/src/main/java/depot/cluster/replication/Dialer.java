@@ -29,6 +29,7 @@ final class Dialer implements AutoCloseable {
 
   private final Peer self;
   private final byte[] credential;
+  private final byte[] cluster;
   private final ChannelCredentials encryption;
   private final Network network;
   private final Tempo tempo = new Tempo(System::nanoTime);
@@ -47,6 +48,7 @@ final class Dialer implements AutoCloseable {
     Line(String id, String address) {
       this.address = address;
       headers.put(Call.CREDENTIAL, credential);
+      headers.put(Call.CLUSTER, cluster);
       headers.put(Call.SENDER, Json.encode(self));
       headers.put(Call.RECIPIENT, id.getBytes(UTF_8));
       channel =
@@ -78,6 +80,7 @@ final class Dialer implements AutoCloseable {
   Dialer(Replication.Settings settings, Network network) {
     this.self = settings.self();
     this.credential = Call.credential(settings.secret());
+    this.cluster = settings.cluster().toString().getBytes(UTF_8);
     this.encryption = Encryption.forDialing(settings.tls());
     this.network = network;
   }

@@ -8,9 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftGroupId;
 
 /// Where one replica keeps its files.
@@ -18,23 +23,51 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// ```
 /// GROUP/checkpoint-*/    see Checkpoint; `unfinished/` while one is being made
 /// GROUP/incoming/        files copied from a peer, named by digest
-/// GROUP/UUID/current/    Ratis's log, and its term and vote
+/// GROUP/UUID/current/    Ratis's log, and its term and vote; the UUID is the group's id
 /// GROUP/retired          all that is left of a discarded replica: whom to ask instead
 /// ```
-record Home(String group, Path directory) {
+record Home(UUID cluster, String group, Path directory) {
   private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
+  private static final Pattern GROUP_ID =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final String TRASH = ".discarded";
 
-  static Home of(Path root, String group) {
+  static Home of(Path root, UUID cluster, String group) {
     if (!NAME.matcher(group).matches()) {
       throw new IllegalArgumentException(
           "group '%s' is not named in lower-case letters, digits and hyphens".formatted(group));
     }
-    return new Home(group, root.resolve(group));
+    return new Home(cluster, group, root.resolve(group));
   }
 
   RaftGroupId id() {
-    return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(group.getBytes(UTF_8)));
+    return RaftGroupId.valueOf(mix(cluster, group));
+  }
+
+  /// Turns a cluster's identity into a group's id, and the id back into the identity.
+  private static UUID mix(UUID id, String group) {
+    UUID name = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
+    return new UUID(
+        id.getMostSignificantBits() ^ name.getMostSignificantBits(),
+        id.getLeastSignificantBits() ^ name.getLeastSignificantBits());
+  }
+
+  /// See [Replication#clustersOnDisk].
+  static Map<Path, Set<UUID>> clusters(Path root) throws IOException {
+    var found = new TreeMap<Path, Set<UUID>>();
+    for (Path directory : Disk.list(root)) {
+      String group = Disk.name(directory);
+      if (NAME.matcher(group).matches() && Files.isDirectory(directory)) {
+        found.put(
+            directory,
+            Disk.list(directory).stream()
+                .map(Disk::name)
+                .filter(GROUP_ID.asMatchPredicate())
+                .map(id -> mix(UUID.fromString(id), group))
+                .collect(Collectors.toCollection(TreeSet::new)));
+      }
+    }
+    return found;
   }
 
   Path ratis() {
@@ -58,11 +91,11 @@ record Home(String group, Path directory) {
   }
 
   /// The groups that have a replica under `root`.
-  static List<String> stored(Path root) throws IOException {
+  static List<String> stored(Path root, UUID cluster) throws IOException {
     return Disk.list(root).stream()
         .map(Disk::name)
         .filter(NAME.asMatchPredicate())
-        .filter(group -> of(root, group).holdsReplica())
+        .filter(group -> of(root, cluster, group).holdsReplica())
         .toList();
   }
 

@@ -117,11 +117,13 @@ final class Listener implements AutoCloseable {
   /// Turns a call away on its headers, before its body is read.
   private static final class Doorkeeper implements ServerInterceptor {
     private final byte[] credential;
+    private final String cluster;
     private final String self;
     private final Consumer<Peer> callers;
 
     Doorkeeper(Replication.Settings settings, Consumer<Peer> callers) {
       this.credential = Call.credential(settings.secret());
+      this.cluster = settings.cluster().toString();
       this.self = settings.self().id();
       this.callers = callers;
     }
@@ -140,6 +142,9 @@ final class Listener implements AutoCloseable {
     private Status check(Metadata headers) {
       if (!MessageDigest.isEqual(credential, headers.get(Call.CREDENTIAL))) {
         return Status.UNAUTHENTICATED.withDescription("the cluster secret is missing or wrong");
+      }
+      if (!Arrays.equals(headers.get(Call.CLUSTER), cluster.getBytes(UTF_8))) {
+        return Status.PERMISSION_DENIED.withDescription("this node belongs to cluster " + cluster);
       }
       byte[] sender = headers.get(Call.SENDER);
       if (sender == null || !Arrays.equals(headers.get(Call.RECIPIENT), self.getBytes(UTF_8))) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ final class RatisReplication implements Replication {
   private static final Duration LOAN_PATIENCE = Duration.ofSeconds(5);
 
   private final Path root;
+  private final UUID cluster;
   private final Network network = Network.create();
   private final Engine engine;
   private final Listener listener = new Listener();
@@ -33,6 +35,7 @@ final class RatisReplication implements Replication {
 
   private RatisReplication(Settings settings) throws IOException {
     root = settings.directory();
+    cluster = settings.cluster();
     Disk.createDirectories(root);
     Home.emptyTrash(root);
     engine = new Engine(settings, new Dialer(settings, network), network);
@@ -130,7 +133,7 @@ final class RatisReplication implements Replication {
     var answers = new TreeMap<String, Standing>();
     for (String group : groups.names()) {
       HostedReplica replica = byName.get(group);
-      (replica == null ? Home.of(root, group).retirement() : replica.facade().standing())
+      (replica == null ? Home.of(root, cluster, group).retirement() : replica.facade().standing())
           .ifPresent(standing -> answers.put(group, standing));
     }
     return new Call.Standings(answers);
@@ -138,7 +141,7 @@ final class RatisReplication implements Replication {
 
   @Override
   public Replica host(String group, List<Peer> members, StateMachine machine) {
-    Home home = Home.of(root, group);
+    Home home = Home.of(root, cluster, group);
     var replica = new HostedReplica(engine, home, members, machine);
     if (byName.putIfAbsent(group, replica) != null) {
       throw new IllegalStateException(group + " is already hosted");
@@ -151,12 +154,12 @@ final class RatisReplication implements Replication {
 
   @Override
   public List<String> stored() throws IOException {
-    return Home.stored(root);
+    return Home.stored(root, cluster);
   }
 
   @Override
   public void discard(String group, List<Peer> successors) throws IOException {
-    Home home = Home.of(root, group);
+    Home home = Home.of(root, cluster, group);
     HostedReplica replica = byId.remove(home.id());
     try {
       if (replica != null) {

@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import javax.net.ssl.SSLContext;
 
 /// One node's replicas of any number of Raft groups, behind one port.
 public interface Replication extends AutoCloseable {
+  /// @param cluster its identity. It is part of every group's id, and callers must state it
   /// @param self this node's id and advertised address
   /// @param bind where to listen
   /// @param directory holds every group's log and checkpoints; on the same file system as the files
@@ -16,20 +20,27 @@ public interface Replication extends AutoCloseable {
   /// @param secret if present, callers that don't know it are refused
   /// @param tls if present, both ends of every connection must show a certificate that it trusts
   record Settings(
+      UUID cluster,
       Peer self,
       InetSocketAddress bind,
       Path directory,
       Optional<String> secret,
       Optional<SSLContext> tls) {
-    /// Without TLS.
+    /// For groups that belong to no cluster, without TLS.
     public Settings(Peer self, InetSocketAddress bind, Path directory, Optional<String> secret) {
-      this(self, bind, directory, secret, Optional.empty());
+      this(new UUID(0, 0), self, bind, directory, secret, Optional.empty());
     }
   }
 
   /// Starts listening. No group runs until it is [hosted][#host].
   static Replication start(Settings settings) throws IOException {
     return RatisReplication.start(settings);
+  }
+
+  /// The clusters that each group's directory under `directory` has a log of. It only reads. A
+  /// directory that was renamed from another group's seems to be of some other cluster.
+  static Map<Path, Set<UUID>> clustersOnDisk(Path directory) throws IOException {
+    return Home.clusters(directory);
   }
 
   /// Runs this node's replica of a group, and returns at once. The call is the same for a new

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -32,7 +33,8 @@ import javax.net.ssl.SSLParameters;
 public final class HttpWire implements Wire, AutoCloseable {
   public static final String PATH = "/wire/{node}/{method}";
 
-  /// Names the caller's cluster, so that one cluster never acts on another's calls.
+  /// The caller's cluster as `NAME/IDENTITY`, so that one cluster never acts on another's calls.
+  /// The identity is empty until the caller has one.
   public static final String CLUSTER_HEADER = "Depot-Cluster";
 
   /// The status for a node, cluster or method that is not here.
@@ -62,6 +64,7 @@ public final class HttpWire implements Wire, AutoCloseable {
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpClient client;
+  private volatile String identity = "";
 
   public HttpWire(String cluster, String self, Optional<String> secret, Optional<SSLContext> tls) {
     this.scheme = tls.isPresent() ? "https://" : "http://";
@@ -91,11 +94,43 @@ public final class HttpWire implements Wire, AutoCloseable {
     }
   }
 
-  /// The handler for a call that arrived, unless it was meant for someone else.
-  public Optional<Handler> handler(String node, Optional<String> callersCluster, String method) {
-    boolean foreign = !callersCluster.equals(Optional.of(cluster));
-    boolean mine = node.equals(self) || node.equals(Endpoint.ANY_NODE);
-    return mine && !foreign ? Optional.ofNullable(handlers.get(method)) : Optional.empty();
+  /// From now on every call, in either direction, must bear this identity, except [#HELLO].
+  public void setIdentity(UUID clusterIdentity) {
+    identity = clusterIdentity.toString();
+  }
+
+  /// The handler for a call that arrived.
+  ///
+  /// @throws WireException of kind [Kind#UNREACHABLE] if the call was meant for another node or
+  ///   cluster, and [Kind#FAILED] if the caller runs an incompatible version
+  public Handler handler(String node, Optional<String> callersCluster, String method)
+      throws WireException {
+    String[] caller = callersCluster.orElse("").split("/", 2);
+    if (caller.length < 2) {
+      throw refuse(
+          Kind.FAILED,
+          "the caller states no cluster identity: its version of depot is too old for this cluster");
+    }
+    boolean addressed =
+        caller[0].equals(cluster) && (node.equals(self) || node.equals(Endpoint.ANY_NODE));
+    Handler handler = handlers.get(method);
+    if (!addressed || handler == null) {
+      throw new WireException(
+          Kind.UNREACHABLE,
+          "%s of node %s in the caller's cluster is not served here".formatted(method, node));
+    }
+    if (!method.equals(HELLO) && !caller[1].equals(identity)) {
+      throw refuse(
+          Kind.UNREACHABLE,
+          "%s belongs to cluster %s, and the caller to another of the same name, %.36s"
+              .formatted(self, identity, caller[1]));
+    }
+    return handler;
+  }
+
+  private WireException refuse(Kind kind, String reason) {
+    misfits.note("a caller", reason);
+    return new WireException(kind, reason);
   }
 
   @Override
@@ -122,7 +157,7 @@ public final class HttpWire implements Wire, AutoCloseable {
     URI uri = URI.create("%s/wire/%s/%s".formatted(url(node), node.node(), method));
     var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
     secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
-    request.header(CLUSTER_HEADER, cluster);
+    request.header(CLUSTER_HEADER, cluster + "/" + identity);
     try {
       HttpResponse<byte[]> response =
           client.send(

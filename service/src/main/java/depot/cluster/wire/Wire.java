@@ -8,6 +8,9 @@ public interface Wire {
   /// The most bytes in a request, and in a reply.
   int LARGEST_MESSAGE_BYTES = 64 << 20;
 
+  /// The only method that a node of another cluster identity, or of none yet, may call.
+  String HELLO = "node.hello";
+
   /// Calls a method once, without retrying. A call to this very node uses no socket.
   ///
   /// @throws WireException if no reply came in time; the handler may or may not have run

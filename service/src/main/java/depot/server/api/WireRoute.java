@@ -2,6 +2,7 @@ package depot.server.api;
 
 import depot.cluster.wire.HttpWire;
 import depot.cluster.wire.Wire;
+import depot.cluster.wire.WireException;
 import depot.server.http.Call;
 import depot.server.http.ProblemException;
 import depot.server.http.Reply;
@@ -22,13 +23,13 @@ public final class WireRoute {
   private static Reply answer(HttpWire wire, Call call) {
     String node = call.path("node");
     String method = call.path("method");
-    Wire.Handler handler =
-        wire.handler(node, call.header(HttpWire.CLUSTER_HEADER), method)
-            .orElseThrow(() ->
-                new ProblemException(
-                    HttpWire.MISDIRECTED,
-                    "%s of node %s in the caller's cluster is not served here"
-                        .formatted(method, node)));
+    Wire.Handler handler;
+    try {
+      handler = wire.handler(node, call.header(HttpWire.CLUSTER_HEADER), method);
+    } catch (WireException refused) {
+      int status = refused.kind() == WireException.Kind.UNREACHABLE ? HttpWire.MISDIRECTED : 403;
+      throw new ProblemException(status, String.valueOf(refused.getMessage()));
+    }
     byte[] request = call.body(Wire.LARGEST_MESSAGE_BYTES);
     try {
       return Reply.of(200, "application/octet-stream", handler.answer(request));

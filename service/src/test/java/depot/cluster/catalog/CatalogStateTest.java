@@ -25,7 +25,9 @@ class CatalogStateTest {
     private byte count;
 
     @Override
-    public void validate(byte[] command) {}
+    public int validate(byte[] command) {
+      return command.length == 0 ? FormatLevels.FIRST : command[0];
+    }
 
     @Override
     public byte[] apply(byte[] command) {
@@ -96,10 +98,47 @@ class CatalogStateTest {
             entry("nothing", new byte[0]),
             entry("map", plain("{'change':'of-a-later-version'}")),
             entry("map", plain("{'change':'groups-founded','groups':[],'later':1}")))) {
-      assertThatThrownBy(() -> state.validate(entry)).isInstanceOf(UnknownFormatException.class);
+      assertThatThrownBy(() -> state.validate(entry, 1)).isInstanceOf(UnknownFormatException.class);
       assertThatThrownBy(() -> state.apply(entry)).isInstanceOf(UnknownFormatException.class);
     }
-    state.validate(entry("map", plain("{'change':'groups-founded','groups':[]}")));
+    state.validate(entry("map", plain("{'change':'groups-founded','groups':[]}")), 1);
+  }
+
+  @Test
+  void anEntryAboveTheClustersFormatLevelIsNotAppended() {
+    byte[] ofLevelTwo = entry("counter", new byte[] {2});
+
+    assertThatThrownBy(() -> state.validate(ofLevelTwo, 1)).hasMessageContaining("format level 2");
+    state.validate(ofLevelTwo, 2);
+  }
+
+  @Test
+  void theFormatLevelRisesOnlyWhenEveryMemberSupportsItAndThenKeepsOlderNodesOut() {
+    int level = maps.getLast().formatLevel();
+    var raise = new Change.RaiseFormatLevel(level + 1);
+    change(new Change.Join(upgraded(node(0, 0))));
+    change(new Change.Join(upgraded(node(1, 1))));
+    change(new Change.Away("n2", 1));
+    assertThat(change(raise).refusal().orElseThrow()).contains("n2", "too old");
+
+    change(new Change.Join(upgraded(node(2, 2))));
+    assertThat(change(raise).refusal()).isEmpty();
+    change(new Change.RaiseFormatLevel(level));
+    assertThat(maps.getLast().formatLevel()).isEqualTo(level + 1);
+    assertThat(change(new Change.Join(node(3, 3))).refusal().orElseThrow()).contains("too old");
+  }
+
+  private static Member upgraded(Member old) {
+    int level = old.formatLevels().newest();
+    return new Member(
+        old.id(),
+        old.host(),
+        old.port(),
+        old.replicationPort(),
+        old.machine(),
+        old.roles(),
+        old.homes(),
+        new FormatLevels(level, level + 1));
   }
 
   @Test

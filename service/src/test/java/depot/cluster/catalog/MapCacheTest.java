@@ -96,7 +96,7 @@ class MapCacheTest {
   void anUpdateThatLeavesAGapOrIsForeignIsIgnored() {
     Atlas map = Maps.formed(Maps.nodes(4), 2);
     Atlas later = Maps.away(Maps.away(map, "n0"), "n1");
-    var foreign = new Atlas.Update("other", map.charter(), 0, 99, List.of(), List.of());
+    var foreign = new Atlas.Update("other", map.charter(), 1, 0, 99, List.of(), List.of());
 
     assertThat(map.updatedBy(later.since(map.epoch() + 1))).isSameAs(map);
     assertThat(map.updatedBy(foreign)).isSameAs(map);

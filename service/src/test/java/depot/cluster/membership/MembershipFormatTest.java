@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class MembershipFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
-    FormatSamples.checkCodec("hello", Bootstrap.Hello.class);
+    FormatSamples.checkCodec("hello", Hello.class);
     FormatSamples.checkCodec("node reports", Census.Returns.class);
     FormatSamples.checkCodec("replica report", Reports.OneReplica.class);
     FormatSamples.checkCodec("replica phases", ReplicaStatus.Phase[].class);

@@ -46,7 +46,7 @@ class IntakeTest {
         (id, _, _) -> SELF.id().equals(String.valueOf(id)) && diskMayWrite.join());
     var settings = new Replication.Settings(SELF, new InetSocketAddress(0), root, Optional.empty());
     engine = new Engine(settings, new Dialer(settings, network), network);
-    var stored = new StoredReplica(Home.of(root, Trial.GROUP));
+    var stored = new StoredReplica(Home.of(root, settings.cluster(), Trial.GROUP));
     stored.found(THREE);
     stored.prepareForRatis(1, SELF.id());
     var diary = new Diary(root.resolve("state"));

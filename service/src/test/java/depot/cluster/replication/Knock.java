@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import javax.net.ssl.SSLContext;
 
 /// One harmless call at a replication port, made as a peer makes it.
@@ -12,11 +13,12 @@ public final class Knock {
   private Knock() {}
 
   /// @throws IOException unless it is answered
-  public static void at(Peer node, Optional<String> secret, Optional<SSLContext> tls)
+  public static void at(Peer node, UUID cluster, Optional<String> secret, Optional<SSLContext> tls)
       throws IOException {
     var caller = new Peer("caller", "127.0.0.1:1");
     var settings =
-        new Replication.Settings(caller, new InetSocketAddress(0), Path.of(""), secret, tls);
+        new Replication.Settings(
+            cluster, caller, new InetSocketAddress(0), Path.of(""), secret, tls);
     try (Network network = Network.create();
         var dialer = new Dialer(settings, network)) {
       dialer.locate(node);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,6 +51,7 @@ final class Trial implements AutoCloseable {
     final Path directory;
     final Diary diary;
     List<Peer> hints = List.of();
+    UUID cluster = new UUID(0, 0);
     Optional<String> secret = Optional.of("shared");
     volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     private volatile @Nullable Replication replication;
@@ -67,7 +69,10 @@ final class Trial implements AutoCloseable {
           bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
         }
         try {
-          replication = Replication.start(new Replication.Settings(peer, bind, directory, secret));
+          replication =
+              Replication.start(
+                  new Replication.Settings(
+                      cluster, peer, bind, directory, secret, Optional.empty()));
         } catch (IOException portTaken) {
           assertThat(attempt).as("%s", portTaken).isLessThan(3);
         }
@@ -109,7 +114,7 @@ final class Trial implements AutoCloseable {
     }
 
     Home home() {
-      return Home.of(directory, GROUP);
+      return Home.of(directory, cluster, GROUP);
     }
 
     /// Copies the disk, and returns what puts the copy back.

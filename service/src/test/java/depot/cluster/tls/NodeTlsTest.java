@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.BeforeAll;
@@ -222,7 +223,7 @@ class NodeTlsTest {
       replication =
           Replication.start(
               new Replication.Settings(
-                  peer, bind, directory.resolve("groups"), Optional.empty(), tls));
+                  new UUID(0, 0), peer, bind, directory.resolve("groups"), Optional.empty(), tls));
     }
 
     void admit(SSLContext caller) throws IOException {
@@ -250,7 +251,7 @@ class NodeTlsTest {
     }
 
     private void callReplication(SSLContext tls) throws IOException {
-      Knock.at(peer, Optional.empty(), Optional.of(tls));
+      Knock.at(peer, new UUID(0, 0), Optional.empty(), Optional.of(tls));
     }
 
     @Override

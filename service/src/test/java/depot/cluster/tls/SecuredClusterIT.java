@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
@@ -110,16 +111,20 @@ class SecuredClusterIT {
   @Test
   void theReplicationPortRefusesStrangers() throws IOException, InterruptedException {
     var node = new Peer(NODE, HOST + ":" + cluster.node(NODE).raftPort());
-    var secret = Optional.of(name() + ":" + Files.readString(secrets.resolve("secret")).strip());
+    var secret = Optional.of(Files.readString(secrets.resolve("secret")).strip());
+    var identity = UUID.fromString(cluster.status().identity());
     Optional<SSLContext> member = Optional.of(Identity.read(ours).contextFor(HOST));
-    Knock.at(node, secret, member);
-    assertThatThrownBy(() -> Knock.at(node, secret, Optional.empty()))
+    Knock.at(node, identity, secret, member);
+    assertThatThrownBy(() -> Knock.at(node, UUID.randomUUID(), secret, member))
+        .hasMessageContaining("this node belongs to cluster " + identity);
+    assertThatThrownBy(() -> Knock.at(node, identity, secret, Optional.empty()))
         .hasMessageContaining("UNAVAILABLE");
-    assertThatThrownBy(() -> Knock.at(node, secret, Optional.of(Trust.in(ours.authorities()))))
+    assertThatThrownBy(
+            () -> Knock.at(node, identity, secret, Optional.of(Trust.in(ours.authorities()))))
         .hasMessageContaining("UNAVAILABLE");
-    assertThatThrownBy(() -> Knock.at(node, Optional.empty(), member))
+    assertThatThrownBy(() -> Knock.at(node, identity, Optional.empty(), member))
         .hasMessageContaining("UNAUTHENTICATED");
-    assertThatThrownBy(() -> Knock.at(node, Optional.of("guess"), member))
+    assertThatThrownBy(() -> Knock.at(node, identity, Optional.of("guess"), member))
         .hasMessageContaining("UNAUTHENTICATED");
 
     // Java would withhold a certificate that the server did not ask for; curl shows it regardless.
@@ -255,7 +260,7 @@ class SecuredClusterIT {
     var variables = new HashMap<String, String>();
     variables.put("URL", cluster.node(NODE).url());
     variables.put("SECRETS", secrets.toString());
-    variables.put("CLUSTER", name());
+    variables.put("CLUSTER", name() + "/");
     return new Shell(directory, variables).run(script);
   }
 

@@ -1,6 +1,7 @@
 package depot.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import depot.cluster.wire.Endpoint;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,26 @@ class HttpWireTest {
       assertThat(failure(foreign, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
       assertThat(failure(stranger, endpoint, "echo", PATIENCE)).hasMessageContaining("401");
     }
+  }
+
+  @Test
+  void aCallerOfAnotherIdentityOrOfNoneMayOnlySayHello() throws WireException {
+    callee.handle(Wire.HELLO, request -> request);
+    callee.setIdentity(new UUID(1, 1));
+    assertThat(failure(caller, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+
+    caller.setIdentity(new UUID(2, 2));
+    assertThat(failure(caller, endpoint, "echo", PATIENCE)).hasMessageContaining("same name");
+    assertThat(caller.call(endpoint, Wire.HELLO, new byte[1], PATIENCE)).hasSize(1);
+
+    caller.setIdentity(new UUID(1, 1));
+    assertThat(caller.call(endpoint, "echo", new byte[1], PATIENCE)).hasSize(1);
+  }
+
+  @Test
+  void aCallerFromBeforeIdentitiesIsToldThatItIsTooOld() {
+    assertThatThrownBy(() -> callee.handler("callee", Optional.of("cluster"), "echo"))
+        .hasMessageContaining("too old");
   }
 
   @Test

@@ -1,0 +1,54 @@
+package depot.cluster.catalog;
+
+import java.util.Collection;
+import java.util.Optional;
+
+/// The format levels that a version of depot reads and can write, both ends included.
+///
+/// The catalog holds the cluster's level, and raises it once every member supports the next. Nobody
+/// writes a log entry or a file of a higher level than the cluster's. See docs/formats.md.
+public record FormatLevels(int oldest, int newest) {
+  public static final int FIRST = 1;
+
+  public FormatLevels {
+    if (oldest < FIRST || newest < oldest) {
+      throw new IllegalArgumentException("format levels %s to %s".formatted(oldest, newest));
+    }
+  }
+
+  /// Those of this program. A version that adds a level must still support the one before it.
+  public static FormatLevels supported() {
+    return new FormatLevels(1, 1);
+  }
+
+  /// The highest level that none of these nodes is too old for.
+  public static int newestCommonTo(Collection<Member> nodes) {
+    return nodes.stream().mapToInt(node -> node.formatLevels().newest()).min().orElse(FIRST);
+  }
+
+  /// Why a node with these levels must not serve in a cluster at that level, if it must not.
+  public Optional<String> objection(int clusterLevel, String node) {
+    if (oldest <= clusterLevel && clusterLevel <= newest) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("%s runs a version of depot that is too %s: it supports format levels %s to %s, and the"
+                + " cluster needs level %s. Start it with a version that supports that level")
+            .formatted(node, newest < clusterLevel ? "old" : "new", oldest, newest, clusterLevel));
+  }
+
+  /// @throws IllegalArgumentException with the [#objection], if there is one
+  public void require(int clusterLevel, String node) {
+    Optional<String> objection = objection(clusterLevel, node);
+    if (objection.isPresent()) {
+      throw new IllegalArgumentException(objection.get());
+    }
+  }
+
+  /// Why something that needs a higher level than the cluster's is refused.
+  public static String notReached(int needed, int clusterLevel) {
+    return ("this needs format level %s, and the cluster is at level %s. Upgrade or remove the"
+            + " nodes that 'depot status' shows at a lower level")
+        .formatted(needed, clusterLevel);
+  }
+}

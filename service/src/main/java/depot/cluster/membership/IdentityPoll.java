@@ -1,0 +1,203 @@
+package depot.cluster.membership;
+
+import depot.cluster.wire.Endpoint;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Decides which cluster a starting node belongs to, from one round of [Hello]s.
+///
+/// A cluster *has a quorum* if a majority of its catalog's members hold its identity, and *runs* if
+/// its catalog also has a leader. A restarted replica must hear from all its peers, so a minority
+/// of foreign disks has no quorum, and foreign disks that are a majority do not run.
+///
+/// A cluster *prevails* if it is the only one that runs. If none runs, the one that was founded
+/// last prevails, provided that it has a quorum. Only a prevailing cluster takes a disk from
+/// another. See journal/cluster-identity.md.
+///
+/// @param others the answers of all other nodes
+/// @param seeds the answers of the seeds, this node's included if it is one
+/// @param silentSeeds the addresses of those that did not answer
+record IdentityPoll(Hello own, List<Hello> others, List<Hello> seeds, List<String> silentSeeds) {
+  private static final int TIME_SHIFT = 16;
+  private static final long RANDOM_BITS = 0xFFF;
+  private static final long VERSION_7 = 0x7000;
+
+  sealed interface Decision {}
+
+  /// If this is not the identity on the disk, the disk is foreign.
+  record Join(UUID cluster) implements Decision {}
+
+  /// No seed has an identity, and this one is to draw it.
+  record DrawIdentity() implements Decision {}
+
+  record Wait(String reason) implements Decision {}
+
+  /// A UUID of version 7: the time in milliseconds, then 74 random bits.
+  static UUID newIdentity(Instant now) {
+    UUID random = UUID.randomUUID();
+    return new UUID(
+        now.toEpochMilli() << TIME_SHIFT
+            | VERSION_7
+            | (random.getMostSignificantBits() & RANDOM_BITS),
+        random.getLeastSignificantBits());
+  }
+
+  private static Instant foundedAt(UUID cluster) {
+    return Instant.ofEpochMilli(cluster.getMostSignificantBits() >>> TIME_SHIFT);
+  }
+
+  Decision decide() {
+    return own.cluster().map(this::decideWithDisk).orElseGet(this::decideWhenEmpty);
+  }
+
+  /// To keep its own identity is always safe, since no other cluster accepts it. But a node that
+  /// has started does not look again, and changes its disk; so it first waits to hear from someone.
+  private Decision decideWithDisk(UUID stored) {
+    if (runs(stored)) {
+      return new Join(stored);
+    }
+    Optional<UUID> prevailing = prevailing().filter(cluster -> holders(cluster).size() > 1);
+    if (prevailing.isPresent()) {
+      return new Join(prevailing.get());
+    }
+    if (hasQuorum(stored) && clusters().stream().noneMatch(this::runs)) {
+      return new Join(stored);
+    }
+    if (clusters().size() > 1) {
+      return conflict();
+    }
+    return others.isEmpty() && !silentSeeds.isEmpty() ? waitForSeeds() : new Join(stored);
+  }
+
+  private Decision decideWhenEmpty() {
+    Optional<UUID> prevailing = prevailing();
+    if (prevailing.isPresent()) {
+      return new Join(prevailing.get());
+    }
+    if (clusters().size() > 1) {
+      return conflict();
+    }
+    Optional<UUID> only = clusters().stream().findFirst();
+    if (only.flatMap(this::newestMap).isPresent()) {
+      return joinIfNobodyCanObject(only.get());
+    }
+    if (!silentSeeds.isEmpty()) {
+      return waitForSeeds();
+    }
+    if (isSeed() && only.isPresent()) {
+      return new Join(only.get());
+    }
+    Comparator<Hello> byName = Comparator.comparing(seed -> seed.member().endpoint().toString());
+    return seeds.stream().min(byName).filter(this::isOwn).isPresent()
+        ? new DrawIdentity()
+        : new Wait("waiting for the seeds to found the cluster");
+  }
+
+  /// Most of the catalog's disks are empty or silent, and the rest may be foreign. A silent member
+  /// could hold the true identity.
+  private Decision joinIfNobodyCanObject(UUID cluster) {
+    var silent = new TreeSet<>(catalog(cluster));
+    silent.removeAll(names(_ -> true));
+    everyone().flatMap(node -> node.declaredLost().stream()).forEach(silent::remove);
+    return silent.isEmpty()
+        ? new Join(cluster)
+        : new Wait(
+            ("waiting for %s: this disk is empty, and only %s vouch for cluster %s. Start those"
+                    + " nodes, or declare them lost")
+                .formatted(silent, holders(cluster), cluster));
+  }
+
+  private Optional<UUID> prevailing() {
+    List<UUID> running = clusters().stream().filter(this::runs).toList();
+    return running.isEmpty()
+        ? clusters().stream()
+            .max(Comparator.comparing(IdentityPoll::foundedAt))
+            .filter(this::hasQuorum)
+        : running.stream().findFirst().filter(_ -> running.size() == 1);
+  }
+
+  private boolean runs(UUID cluster) {
+    return hasQuorum(cluster)
+        && everyone().anyMatch(node -> node.belongsTo(cluster) && node.leadsCatalog());
+  }
+
+  private boolean hasQuorum(UUID cluster) {
+    List<String> catalog = catalog(cluster);
+    return 2 * catalog.stream().filter(holders(cluster)::contains).count() > catalog.size();
+  }
+
+  private List<String> catalog(UUID cluster) {
+    return newestMap(cluster).stream()
+        .flatMap(map -> map.catalog().stream())
+        .map(Endpoint::node)
+        .toList();
+  }
+
+  Optional<Hello.MapSummary> newestMap(UUID cluster) {
+    return everyone()
+        .filter(node -> node.belongsTo(cluster))
+        .max(Comparator.comparingLong(Hello::epoch))
+        .flatMap(Hello::map);
+  }
+
+  /// The catalogs' members of all the clusters that were named: whom to ask next.
+  List<Endpoint> catalogMembers() {
+    return clusters().stream()
+        .flatMap(cluster -> newestMap(cluster).stream())
+        .flatMap(map -> map.catalog().stream())
+        .toList();
+  }
+
+  boolean isSeed() {
+    return seeds.stream().anyMatch(this::isOwn);
+  }
+
+  private boolean isOwn(Hello hello) {
+    return hello.member().equals(own.member());
+  }
+
+  private List<UUID> clusters() {
+    return everyone().flatMap(node -> node.cluster().stream()).distinct().sorted().toList();
+  }
+
+  private Set<String> holders(UUID cluster) {
+    return names(node -> node.belongsTo(cluster));
+  }
+
+  private Set<String> names(Predicate<Hello> wanted) {
+    return everyone()
+        .filter(wanted)
+        .map(node -> node.member().id())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Stream<Hello> everyone() {
+    return Stream.concat(Stream.of(own), others.stream());
+  }
+
+  Wait waitForSeeds() {
+    return new Wait(
+        "waiting for the seeds %s to answer, with the same cluster name, secret and TLS, and a compatible version"
+            .formatted(silentSeeds));
+  }
+
+  private Wait conflict() {
+    String disks =
+        clusters().stream()
+            .map(it -> "%s of cluster %s, founded %s".formatted(holders(it), it, foundedAt(it)))
+            .collect(Collectors.joining("; "));
+    return new Wait(
+        ("waiting, since it is unclear which disks are foreign: %s. Start any nodes that are down."
+                + " If that does not settle it, stop those with the wrong disks, move their"
+                + " directories away and start them again")
+            .formatted(disks));
+  }
+}

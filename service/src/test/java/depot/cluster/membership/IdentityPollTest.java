@@ -1,0 +1,138 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.wire.Endpoint;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Each letter is one seed, which is also a member of the catalog; the first is the node that
+/// decides. `x` holds an earlier cluster and `y` a later one; a capital leads that catalog; `-` is
+/// empty, `?` is silent and `!` is silent and declared lost.
+class IdentityPollTest {
+  private static final Map<Character, UUID> CLUSTERS =
+      Map.of(
+          'x', IdentityPoll.newIdentity(Instant.parse("2026-01-01T00:00:00Z")),
+          'y', IdentityPoll.newIdentity(Instant.parse("2026-01-01T00:00:01Z")));
+
+  @ParameterizedTest
+  @CsvSource({
+    // Founding, and ordinary starts.
+    "---, draw",
+    "--?, wait",
+    "y, y",
+    "yy?, y",
+    "y-?, y",
+    "yy???, y",
+    "y??, wait",
+    // One foreign disk, with the cluster running or not.
+    "xYy, y",
+    "yXx, x",
+    "xyy, y",
+    "yyx, y",
+    "xxy, x",
+    "xYyy?, y",
+    // The word of a single peer moves no disk.
+    "yx?, wait",
+    "xy?, wait",
+    "xY?, wait",
+    "yx-, wait",
+    "xy-, wait",
+    // Two foreign disks displace nothing.
+    "yxx, wait",
+    "yxxyy, y",
+    "yxxy?, wait",
+    "xxYyy, y",
+    // An empty disk takes no identity that a silent node could contradict.
+    "-yy, y",
+    "-Yyyx, y",
+    "-x?, wait",
+    "-xy, wait",
+    "-xx, x",
+    "-xxy?, wait",
+    "-xx??, wait",
+    // A last surviving disk is followed once nobody is left to object.
+    "--y, y",
+    "-y!, y",
+    "-yx!!, wait"
+  })
+  void decides(String disks, String expected) {
+    assertThat(decide(disks)).isEqualTo(expected);
+  }
+
+  @Test
+  void whoeverIsSilentOrEmptyAMinorityOfForeignDisksIsNeverFollowed() {
+    for (int size : List.of(3, 5)) {
+      for (String disks : words("xy-?", size)) {
+        boolean minority = 2 * count(disks, 'x') < size;
+        boolean survives = count(disks, 'y') + count(disks, '?') > 0;
+        if (minority && survives && "y-".contains(disks.substring(0, 1))) {
+          assertThat(decide(disks)).as(disks).isIn("y", "wait");
+          String later = disks.replace('x', 'z').replace('y', 'x').replace('z', 'y');
+          assertThat(decide(later)).as(later).isIn("x", "wait");
+        }
+      }
+    }
+  }
+
+  private static long count(String disks, char kind) {
+    return disks.chars().filter(disk -> disk == kind).count();
+  }
+
+  private static List<String> words(String letters, int length) {
+    return length == 0
+        ? List.of("")
+        : words(letters, length - 1).stream()
+            .flatMap(word -> letters.chars().mapToObj(letter -> word + (char) letter))
+            .toList();
+  }
+
+  private static String decide(String disks) {
+    List<Member> nodes =
+        IntStream.range(0, disks.length())
+            .mapToObj(
+                i -> new Member("n" + i, "h", 1 + i, 9, "m" + i, List.of(Role.DATA), List.of()))
+            .toList();
+    List<Endpoint> catalog = nodes.stream().map(Member::endpoint).toList();
+    List<String> lost =
+        IntStream.range(0, disks.length())
+            .filter(i -> disks.charAt(i) == '!')
+            .mapToObj(i -> "n" + i)
+            .toList();
+    var answers = new ArrayList<Hello>();
+    var silent = new ArrayList<String>();
+    for (int i = 0; i < disks.length(); i++) {
+      char disk = disks.charAt(i);
+      Optional<UUID> cluster = Optional.ofNullable(CLUSTERS.get(Character.toLowerCase(disk)));
+      if (disk == '?' || disk == '!') {
+        silent.add(catalog.get(i).address());
+      } else {
+        answers.add(
+            new Hello(
+                nodes.get(i),
+                Optional.empty(),
+                cluster,
+                cluster.map(_ -> new Hello.MapSummary(1, 1, catalog)),
+                Character.isUpperCase(disk),
+                cluster.isPresent() ? lost : List.of()));
+      }
+    }
+    var poll =
+        new IdentityPoll(answers.getFirst(), answers.subList(1, answers.size()), answers, silent);
+    return switch (poll.decide()) {
+      case IdentityPoll.Join(UUID cluster) -> cluster.equals(CLUSTERS.get('x')) ? "x" : "y";
+      case IdentityPoll.DrawIdentity() -> "draw";
+      case IdentityPoll.Wait _ -> "wait";
+    };
+  }
+}

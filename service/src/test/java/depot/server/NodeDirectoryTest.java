@@ -1,0 +1,87 @@
+package depot.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.cluster.FormatSamples;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeDirectoryTest {
+  private static final UUID CLUSTER = UUID.fromString("01900000-0000-7000-8000-000000000001");
+
+  /// The ids of two of that cluster's groups. They are part of the format.
+  private static final String CATALOG = "groups/catalog/47622f2a-56dd-4091-34b2-b2c35c5ca988";
+
+  private static final String PARTITION = "groups/partition-0/3eb8164e-7492-4d58-2951-fb27bb41bd18";
+
+  @TempDir Path root;
+
+  private NodeDirectory open() throws IOException {
+    return new NodeDirectory(root, "depot", "n0");
+  }
+
+  @Test
+  void theRecordKeepsItsFormat() throws IOException {
+    FormatSamples.checkCodec("identity file", NodeDirectory.Owner.class);
+  }
+
+  @Test
+  void aDamagedOrForeignRecordIsOutvotedByTheReplicasAndWrittenAgain() throws IOException {
+    try (var directory = open()) {
+      directory.claim(UUID.randomUUID());
+    }
+    Files.createDirectories(root.resolve(CATALOG));
+    Files.createDirectories(root.resolve(PARTITION));
+    assertIsOfTheClusterAndClaim();
+    byte[] record = Files.readAllBytes(root.resolve("identity"));
+
+    Files.write(root.resolve("identity"), new byte[] {2, 7});
+    assertIsOfTheClusterAndClaim();
+    Files.delete(root.resolve("identity"));
+    assertIsOfTheClusterAndClaim();
+
+    assertThat(root.resolve("identity")).hasBinaryContent(record);
+    assertThat(root.resolve(PARTITION)).exists();
+  }
+
+  @Test
+  void aReplicaUnderAnotherGroupsNameIsSetAside() throws IOException {
+    String misplaced = PARTITION.replace("partition-0", "partition-1");
+    Files.createDirectories(root.resolve(CATALOG));
+    Files.createDirectories(root.resolve(PARTITION));
+    Files.createDirectories(root.resolve(misplaced));
+
+    assertIsOfTheClusterAndClaim();
+
+    assertThat(root.resolve("groups/partition-1")).doesNotExist();
+    assertThat(root.resolve("foreign/1").resolve(misplaced)).exists();
+  }
+
+  @Test
+  void aDiskFromBeforeFormatLevelsIsRefusedUntouched() throws IOException {
+    Files.write(root.resolve("owner"), new byte[1]);
+
+    assertThatThrownBy(this::open).hasMessageContaining("before format level 1");
+    assertThat(root.toFile().list()).containsExactly("owner");
+  }
+
+  @Test
+  void anotherNodesDiskIsRefused() throws IOException {
+    try (var directory = new NodeDirectory(root, "depot", "n1")) {
+      directory.claim(CLUSTER);
+    }
+    assertThatThrownBy(this::open).hasMessageContaining("belongs to node n1");
+  }
+
+  private void assertIsOfTheClusterAndClaim() throws IOException {
+    try (var directory = open()) {
+      assertThat(directory.storedCluster()).contains(CLUSTER);
+      directory.claim(CLUSTER);
+    }
+  }
+}
