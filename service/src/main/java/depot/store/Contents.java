@@ -40,7 +40,7 @@ final class Contents {
     this.digest = manifest.digest();
     try {
       adoptAll(manifest, checkpoint);
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       files().forEach(Run::release);
       throw failure;
     }

@@ -33,6 +33,8 @@ public final class Disk {
   /// Leaves either the old content or the new. The caller syncs the directory.
   public static void replace(Path file, byte[] content) throws IOException {
     Path draft = file.resolveSibling(".depot-draft");
+    // One whose sync failed, or that has a bad sector, is not reused.
+    Files.deleteIfExists(draft);
     Files.write(draft, content);
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -15,6 +15,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -58,7 +59,7 @@ public final class PartitionStore implements AutoCloseable {
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
       this.contents = new Contents(space, directory, tuning, manifest, checkpoint);
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       Disk.deleteTree(directory);
       throw failure;
     }
@@ -184,10 +185,29 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
+  /// Checks one file of a checkpoint against the checksum that it was written with.
+  public static void verify(Path file) throws IOException {
+    if (Disk.name(file).equals(Manifest.FILE_NAME)) {
+      var _ = Manifest.decode(Files.readAllBytes(file));
+      return;
+    }
+    Run run = Run.open(file);
+    try {
+      run.check(_ -> {});
+    } finally {
+      run.release();
+    }
+  }
+
   /// Reads every file against its checksum, telling `pace` the size of each piece.
   public void scrub(IntConsumer pace) {
+    scrub(Set.of(), pace);
+  }
+
+  /// @param skipped the names of the files whose content is checked elsewhere
+  public void scrub(Set<String> skipped, IntConsumer pace) {
     for (Run run : files()) {
-      if (run.hold()) {
+      if (!skipped.contains(run.fileName()) && run.hold()) {
         try {
           run.check(pace);
         } finally {
@@ -258,7 +278,9 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   private synchronized List<Run> files() {
-    return contents.files();
+    List<Run> files = closed ? List.of() : contents.files();
+    files.forEach(Run::requireFile);
+    return files;
   }
 
   private void requireOpen() throws IOException {

@@ -43,7 +43,7 @@ final class Run {
     Arena arena = Arena.ofShared();
     try (var file = FileChannel.open(path)) {
       return new Run(path, arena, file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena));
-    } catch (IOException | RuntimeException failure) {
+    } catch (IOException | RuntimeException | InternalError failure) {
       arena.close();
       throw failure;
     }
@@ -108,6 +108,13 @@ final class Run {
     }
     if ((int) checksum.getValue() != RunFooter.read(bytes).bodyChecksum()) {
       throw new DamagedSegmentException(path + " fails its checksum");
+    }
+  }
+
+  /// A deleted file stays readable while it is mapped, but no checkpoint could link it.
+  void requireFile() {
+    if (!Files.exists(path)) {
+      throw new DamagedSegmentException(path + " is missing");
     }
   }
 

@@ -35,6 +35,8 @@ class DamageTest {
                   offset,
                   file)
               .isInstanceOf(DamagedSegmentException.class);
+          assertThatThrownBy(() -> PartitionStore.verify(file), "byte %s of %s", offset, file)
+              .isInstanceOf(DamagedSegmentException.class);
           flip(file, offset);
         }
       }

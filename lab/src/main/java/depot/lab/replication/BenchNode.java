@@ -41,6 +41,9 @@ public final class BenchNode {
 
     @Override
     public void checkpoint(Path directory) {}
+
+    @Override
+    public void verify(Path file) {}
   }
 
   private BenchNode(Path directory, int groups, int self, List<Peer> peers) throws IOException {

@@ -1,15 +1,18 @@
 package depot.cluster.catalog;
 
 import depot.cluster.replication.StateMachine;
+import depot.store.Digest;
 import depot.store.Disk;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,10 @@ public final class CatalogState implements StateMachine {
   private final Map<String, Supplier<Ledger>> emptyLedgers;
   private final Consumer<Atlas> onChange;
   private final Map<String, Ledger> ledgers = new TreeMap<>();
+
+  /// By file name: the digests of what the last checkpoint wrote.
+  private final Map<String, byte[]> written = new ConcurrentHashMap<>();
+
   private @Nullable Atlas map;
 
   /// @param onChange hears of each map once it is committed, though perhaps more than once
@@ -115,9 +122,22 @@ public final class CatalogState implements StateMachine {
     if (map == null) {
       return;
     }
-    Files.write(directory.resolve(MAP), Codec.encodeChecked(map.since(0)));
+    write(directory.resolve(MAP), Codec.encodeChecked(map.since(0)));
     for (var ledger : ledgers.entrySet()) {
-      Files.write(directory.resolve(ledger.getKey()), ledger.getValue().save());
+      write(directory.resolve(ledger.getKey()), ledger.getValue().save());
+    }
+  }
+
+  private void write(Path file, byte[] content) throws IOException {
+    written.put(Disk.name(file), Digest.sha256().digest(content));
+    Files.write(file, content);
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    byte[] found = Digest.sha256().digest(Files.readAllBytes(file));
+    if (!Arrays.equals(found, written.get(Disk.name(file)))) {
+      throw new IOException(file + " is not what was written");
     }
   }
 

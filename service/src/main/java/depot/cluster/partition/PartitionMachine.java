@@ -7,6 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.plan.Coverage;
+import depot.store.Disk;
 import depot.store.Part;
 import depot.store.PartitionStore;
 import depot.store.Saving;
@@ -17,7 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// A partition's replicated state: its log, applied to a [PartitionStore].
@@ -34,6 +38,9 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   private final InstantSource clock;
   private final Consumer<String> onDamage;
   private volatile @Nullable PartitionStore store;
+
+  /// The names of the files in the latest checkpoint, which replication scrubs.
+  private volatile Set<String> checkpointed = Set.of();
 
   /// Has no state until it is restored.
   ///
@@ -57,6 +64,7 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   public void restore(Path checkpoint) throws IOException {
     close();
     try {
+      checkpointed = names(checkpoint);
       store = new PartitionStore(partition, space, checkpoint, scratch, tuning, clock);
     } catch (UnknownFormatException unknown) {
       throw unknown;
@@ -88,6 +96,29 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   @Override
   public void checkpoint(Path directory) throws IOException {
     store().orElseThrow(this::unusable).checkpoint(directory);
+    checkpointed = names(directory);
+  }
+
+  private static Set<String> names(Path directory) throws IOException {
+    return Disk.list(directory).stream().map(Disk::name).collect(Collectors.toSet());
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    try {
+      PartitionStore.verify(file);
+    } catch (DamagedSegmentException | InternalError damage) {
+      throw new IOException("%s is damaged: %s".formatted(file, damage.getMessage()), damage);
+    }
+  }
+
+  @Override
+  public void scrub(IntConsumer pace) throws IOException {
+    var _ =
+        use(current -> {
+          current.scrub(checkpointed, pace);
+          return Optional.empty();
+        });
   }
 
   /// Empty if there is no store just now, if it proves damaged, or if the thread is interrupted.

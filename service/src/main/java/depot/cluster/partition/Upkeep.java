@@ -7,13 +7,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The background work on a node's replicas: compaction and the scrub.
+/// The background work on a node's replicas: compaction.
 final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
 
@@ -21,10 +19,6 @@ final class Upkeep implements AutoCloseable {
   private static final int MERGE_THREADS = 2;
 
   private static final Duration MERGE_REST = Duration.ofSeconds(1);
-  private static final Duration SCRUB_REST = Duration.ofSeconds(20);
-
-  /// A terabyte in a day and a half.
-  private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
 
   private final Collection<Hosted> replicas;
   private final List<Thread> threads = new ArrayList<>();
@@ -34,9 +28,8 @@ final class Upkeep implements AutoCloseable {
   Upkeep(Collection<Hosted> replicas, RightOfWay plans) {
     this.replicas = replicas;
     for (int i = 0; i < MERGE_THREADS; i++) {
-      start("merge-" + i, MERGE_REST, hosted -> store -> compact(hosted, store, plans));
+      threads.add(Thread.ofPlatform().name("merge-" + i).daemon().start(() -> merge(plans)));
     }
-    start("scrub", SCRUB_REST, _ -> this::scrub);
   }
 
   @Override
@@ -45,31 +38,26 @@ final class Upkeep implements AutoCloseable {
     threads.forEach(LockSupport::unpark);
   }
 
-  /// A chore says whether it found work. The thread rests after a round in which none did.
-  private void start(
-      String name, Duration rest, Function<Hosted, PartitionMachine.Use<Boolean>> chore) {
-    Runnable rounds =
-        () -> {
-          while (!closed) {
-            boolean worked = false;
-            for (Hosted hosted : replicas) {
-              worked |= attempt(name, hosted, chore.apply(hosted));
-            }
-            if (!worked) {
-              LockSupport.parkNanos(rest.toNanos());
-            }
-          }
-        };
-    threads.add(Thread.ofPlatform().name(name).daemon().start(rounds));
+  /// Rests after a round in which no replica had a merge due.
+  private void merge(RightOfWay plans) {
+    while (!closed) {
+      boolean worked = false;
+      for (Hosted hosted : replicas) {
+        worked |= attempt(hosted, plans);
+      }
+      if (!worked) {
+        LockSupport.parkNanos(MERGE_REST.toNanos());
+      }
+    }
   }
 
-  private boolean attempt(String name, Hosted hosted, PartitionMachine.Use<Boolean> chore) {
+  private boolean attempt(Hosted hosted, RightOfWay plans) {
     try {
       return hosted.replica().status().phase().running()
-          && hosted.machine().use(chore).orElse(false);
+          && hosted.machine().use(store -> compact(hosted, store, plans)).orElse(false);
     } catch (IOException | RuntimeException failure) {
       if (!closed) {
-        LOG.warn("{} failed, and will be tried again", name, failure);
+        LOG.warn("a merge failed, and will be tried again", failure);
       }
       return false;
     }
@@ -82,15 +70,5 @@ final class Upkeep implements AutoCloseable {
       hosted.replica().requestCheckpoint();
     }
     return Optional.of(merged);
-  }
-
-  private Optional<Boolean> scrub(PartitionStore store) {
-    store.scrub(bytes -> {
-      if (closed) {
-        throw new CancellationException("the node is stopping");
-      }
-      LockSupport.parkNanos(bytes * 1_000_000_000L / SCRUB_BYTES_PER_SECOND);
-    });
-    return Optional.of(false);
   }
 }

@@ -62,7 +62,7 @@ final class Applier extends BaseStateMachine {
   private volatile boolean stopped;
   private volatile @Nullable UnknownFormatException unknownEntry;
   private volatile RaftServer.@Nullable Division division;
-  private Membership members;
+  private volatile Membership members;
 
   /// @param wake is run when the replica's own thread has something to do
   Applier(Home home, StateMachine machine, Checkpoint checkpoint, Runnable wake)
@@ -82,6 +82,15 @@ final class Applier extends BaseStateMachine {
 
   Checkpoint checkpoint() {
     return checkpoint;
+  }
+
+  StateMachine machine() {
+    return machine;
+  }
+
+  /// The latest that has been applied, and so is committed.
+  Membership members() {
+    return members;
   }
 
   /// By follower id, while this replica leads.
@@ -147,7 +156,8 @@ final class Applier extends BaseStateMachine {
       machineLock.unlock();
     }
     var manifest =
-        new Manifest(Manifest.FORMAT, position, membersThen, checkpoint.describeSuccessor(files));
+        new Manifest(
+            Manifest.FORMAT, position, membersThen, checkpoint.describeSuccessor(files, machine));
     checkpoint = Checkpoint.finish(home.directory(), manifest);
   }
 
@@ -195,7 +205,7 @@ final class Applier extends BaseStateMachine {
   private Message apply(long index) throws IOException {
     LogEntryProto entry = requireNonNull(division).getRaftLog().get(index);
     byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    byte[] reply = machine.apply(command);
+    byte[] reply = command.length == 0 ? command : machine.apply(command);
     if (uncheckpointedBytes.addAndGet(command.length + ENTRY_OVERHEAD_BYTES)
         >= Trimmer.BUSY_BYTES) {
       wake.run();

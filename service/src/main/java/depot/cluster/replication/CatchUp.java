@@ -1,19 +1,19 @@
 package depot.cluster.replication;
 
+import depot.store.Disk;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
@@ -21,16 +21,27 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 /// and they are few, else its checkpoint first. The peer needn't lead, or even run.
 ///
 /// This is safe without a leader because a log that is ahead in Raft's order holds every committed
-/// entry of one that is behind. No step removes a committed entry from a sound disk, so a crash in
-/// the middle loses nothing.
+/// entry of one that is behind. No step removes a committed entry, so a crash in the middle loses
+/// nothing.
 final class CatchUp {
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /// A leader reports entries that reach its files only with the next sync.
   private static final Duration FLUSH_WAIT = Duration.ofMillis(20);
 
   private static final int MAX_FLUSH_WAITS = 50;
   private static final int MAX_CHECKPOINTS = 3;
+
+  /// The peer can't supply what is needed. Any other failure is this replica's own.
+  static final class DonorException extends IOException {
+    DonorException(String message) {
+      super(message);
+    }
+
+    DonorException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
 
   private final Dialer dialer;
   private final Semaphore transfers;
@@ -54,52 +65,62 @@ final class CatchUp {
     // The first attempt fails if this log's tail was never committed; the second if the donor's
     // log is trimmed beyond this checkpoint.
     for (int copied = 0;
-        !copyEntries(stored.log().last(), target)
-            && !copyEntries(stored.checkpointPosition(), target);
+        !copyEntries(stored.log(), stored.log().last(), target)
+            && !copyEntries(stored.log(), stored.checkpointPosition(), target);
         copied++) {
       if (copied == MAX_CHECKPOINTS) {
-        throw new IOException(donor + " trims its log faster than it can be copied");
+        throw new DonorException(donor + " trims its log faster than it can be copied");
       }
       copyCheckpoint();
     }
   }
 
   /// A long log may not fit on the disk, and would have to be replayed as well.
-  private boolean checkpointIsCheaper() throws IOException {
-    var gap = new Call.EntriesAfter(group, stored.log().last());
-    long backlog = dialer.call(donor, Call.BACKLOG, gap, PATIENCE);
-    if (backlog < Trimmer.BUSY_BYTES) {
+  private boolean checkpointIsCheaper() {
+    try {
+      long backlog = ask(Call.BACKLOG, new Call.EntriesAfter(group, stored.log().last()));
+      if (backlog < Trimmer.BUSY_BYTES) {
+        return false;
+      }
+      Set<String> held =
+          stored.items().stream().map(Manifest.Item::digest).collect(Collectors.toSet());
+      return backlog
+          > ask(Call.MANIFEST, group).items().stream()
+              .filter(item -> !held.contains(item.digest()))
+              .mapToLong(Manifest.Item::bytes)
+              .sum();
+    } catch (DonorException noCheckpointToLend) {
       return false;
     }
-    Set<String> held =
-        stored.items().stream().map(Manifest.Item::digest).collect(Collectors.toSet());
-    return backlog
-        > dialer.call(donor, Call.MANIFEST, group, PATIENCE).items().stream()
-            .filter(item -> !held.contains(item.digest()))
-            .mapToLong(Manifest.Item::bytes)
-            .sum();
   }
 
   /// @return false if the donor's log doesn't continue from `start`
-  private boolean copyEntries(Position start, Position target)
+  private boolean copyEntries(StoredLog log, Position start, Position target)
       throws IOException, InterruptedException {
     int waits = 0;
-    for (Position at = start; stored.log().last().precedes(target); ) {
+    for (Position at = start; log.last().precedes(target); ) {
       transfers.acquire();
       try {
-        List<LogEntryProto> entries = fetchEntries(at);
-        stored.log().merge(entries);
-        if (!entries.isEmpty()) {
-          at = Position.of(entries.getLast());
+        AppendEntriesRequestProto reply = ask(Call.ENTRIES, new Call.EntriesAfter(group, at));
+        Position donorLast = Position.of(TermIndex.valueOf(reply.getPreviousLog()));
+        if (!log.last().precedes(donorLast)) {
+          throw new DonorException("%s has fallen back to %s".formatted(donor, donorLast));
+        }
+        if (reply.getEntriesCount() > 0) {
+          log.merge(reply.getEntriesList());
+          at = Position.of(reply.getEntriesList().getLast());
           continue;
         }
-      } catch (Refusal e) {
-        return false;
+      } catch (DonorException e) {
+        if (e.getCause() instanceof Refusal) {
+          return false;
+        }
+        throw e;
       } finally {
         transfers.release();
       }
       if (++waits > MAX_FLUSH_WAITS) {
-        throw new IOException(
+        throw new DonorException(
             "%s has no entry after %s, yet named %s".formatted(donor, at, target));
       }
       Thread.sleep(FLUSH_WAIT);
@@ -107,64 +128,88 @@ final class CatchUp {
     return true;
   }
 
-  private List<LogEntryProto> fetchEntries(Position after) throws IOException {
-    AppendEntriesRequestProto reply =
-        dialer.call(donor, Call.ENTRIES, new Call.EntriesAfter(group, after), PATIENCE);
-    Position donorLast = Position.of(TermIndex.valueOf(reply.getPreviousLog()));
-    if (!stored.log().last().precedes(donorLast)) {
-      throw new IOException("%s has fallen back to %s".formatted(donor, donorLast));
-    }
-    return reply.getEntriesList();
-  }
-
   private void copyCheckpoint() throws IOException, InterruptedException {
-    Manifest manifest = dialer.call(donor, Call.MANIFEST, group, PATIENCE);
+    Manifest manifest = ask(Call.MANIFEST, group);
     if (stored.whole() && !stored.checkpointPosition().precedes(manifest.position())) {
-      throw new IOException(donor + " has neither the entries nor a newer checkpoint");
+      throw new DonorException(donor + " has neither the entries nor a newer checkpoint");
     }
-    Path incoming = Files.createDirectories(stored.home().incoming());
+    Files.createDirectories(stored.home().incoming());
+    if (manifest.position().index() + 1 < stored.log().firstIndex()) {
+      extendLogBackTo(manifest.position());
+    }
     var local = new HashMap<String, Path>();
     stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
     Path files = Checkpoint.begin(stored.home().directory());
     for (Manifest.Item item : manifest.items()) {
       Path source = local.get(item.digest());
-      if (source == null || !item.describes(source)) {
-        source = incoming.resolve(item.digest());
-        download(item, source);
-      }
-      Files.createLink(files.resolve(item.name()), source);
+      Files.createLink(
+          files.resolve(item.name()),
+          source != null && item.describes(source) ? source : download(item));
     }
     stored.install(manifest);
   }
 
-  /// What an interrupted attempt left in `file` is kept.
-  private void download(Manifest.Item item, Path file) throws IOException, InterruptedException {
-    if (Files.exists(file) && Files.size(file) >= item.bytes() && !item.describes(file)) {
-      Files.delete(file);
+  /// Lets an older checkpoint replace a damaged one with the log kept: copies the entries between
+  /// the two. They join the log only once they have led to the damaged checkpoint's own entry,
+  /// which proves that they are committed.
+  private void extendLogBackTo(Position start) throws IOException, InterruptedException {
+    Path staging = stored.home().incoming().resolve("log");
+    Disk.deleteTree(staging);
+    var copied = new StoredLog(Files.createDirectories(staging), start);
+    Position own = stored.checkpointPosition();
+    if (!copyEntries(copied, start, own) || !copied.contains(own)) {
+      throw new DonorException("the log of %s does not reach entry %s".formatted(donor, own));
     }
-    try (var out = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+    copied.truncateFrom(stored.log().firstIndex());
+    for (LogFile file : LogFile.all(staging).reversed()) {
+      Path name = stored.home().log().resolve(Disk.name(file.path()));
+      Files.move(file.path(), name, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Disk.sync(stored.home().log());
+  }
+
+  /// The file is `DIGEST.partial` while it grows, and an interrupted attempt is resumed. It is
+  /// `DIGEST.syncing` during its one sync, and never taken up again from there, since a second sync
+  /// would hide a failure of the first. Only a synced and verified file is named `DIGEST`.
+  private Path download(Manifest.Item item) throws IOException, InterruptedException {
+    Path file = stored.home().incoming().resolve(item.digest());
+    if (item.describes(file)) {
+      return file;
+    }
+    Path partial = file.resolveSibling(item.digest() + ".partial");
+    Path syncing = file.resolveSibling(item.digest() + ".syncing");
+    Files.deleteIfExists(syncing);
+    try (var out =
+        FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (out.size() < item.bytes()) {
         appendPiece(new Call.FileRange(group, item.digest(), out.size()), out);
       }
+      Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);
     }
-    if (!item.describes(file)) {
-      Files.delete(file);
-      throw new IOException("%s from %s fails its checksum".formatted(item.name(), donor));
-    }
+    item.verify(syncing, _ -> {});
+    return Files.move(syncing, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private void appendPiece(Call.FileRange range, FileChannel out)
       throws IOException, InterruptedException {
     transfers.acquire();
     try {
-      ByteString piece = dialer.call(donor, Call.FILE, range, PATIENCE).getValue();
+      ByteString piece = ask(Call.FILE, range).getValue();
       if (piece.isEmpty()) {
-        throw new IOException("%s has nothing at %s".formatted(donor, range));
+        throw new DonorException("%s has nothing at %s".formatted(donor, range));
       }
       piece.newInput().transferTo(Channels.newOutputStream(out));
     } finally {
       transfers.release();
+    }
+  }
+
+  private <Q, R> R ask(Call<Q, R> call, Q request) throws DonorException {
+    try {
+      return dialer.call(donor, call, request, CALL_TIMEOUT);
+    } catch (IOException e) {
+      throw new DonorException(e);
     }
   }
 }

@@ -64,14 +64,19 @@ record Checkpoint(Path directory, long serial, Position position) {
   }
 
   /// Describes and syncs the files of the next checkpoint, but for those linked from this one.
-  List<Manifest.Item> describeSuccessor(Path successorFiles) throws IOException {
+  ///
+  /// Recovery rule 2: a file's own checksum is verified *after* its digest is taken. So a digest
+  /// always names the bytes that the state machine wrote, and any file that matches it is good.
+  List<Manifest.Item> describeSuccessor(Path successorFiles, StateMachine machine)
+      throws IOException {
     var known = new HashMap<String, Manifest.Item>();
     manifest().items().forEach(item -> known.put(item.name(), item));
     var items = new ArrayList<Manifest.Item>();
     for (Path file : Disk.list(successorFiles)) {
       Manifest.Item item = known.get(Disk.name(file));
       if (item == null || !Files.isSameFile(file, file(item))) {
-        item = Manifest.Item.describe(file);
+        item = Manifest.Item.describe(file, _ -> {});
+        machine.verify(file);
         Disk.sync(file);
       }
       items.add(item);
@@ -97,24 +102,34 @@ record Checkpoint(Path directory, long serial, Position position) {
 
   /// Checks that every file is there, and the content of the small ones, or of all.
   void verify(boolean largeFilesToo) throws IOException {
-    List<Manifest.Item> items = manifest().items();
+    var _ = verify(largeFilesToo ? Long.MAX_VALUE : ALWAYS_VERIFIED_BYTES);
+  }
+
+  /// Checks that every file is there, and the content of those up to a size.
+  Manifest verify(long maxFileBytes) throws IOException {
+    Manifest manifest = manifest();
+    List<Manifest.Item> items = manifest.items();
     for (Manifest.Item item : items) {
-      boolean read = largeFilesToo || item.bytes() <= ALWAYS_VERIFIED_BYTES;
-      if (!(read ? item.describes(file(item)) : item.sizedLike(file(item)))) {
-        throw new IOException(file(item) + " is missing or fails its checksum");
+      if (item.bytes() <= maxFileBytes) {
+        item.verify(file(item), _ -> {});
+      } else {
+        item.verifySize(file(item));
       }
     }
     if (!Files.isDirectory(files()) || Disk.list(files()).size() != items.size()) {
       throw new IOException("%s should hold %d files".formatted(files(), items.size()));
     }
+    return manifest;
   }
 
-  /// Deletes the checkpoints that were made before this one.
+  /// The checkpoints that were made before this one.
+  List<Checkpoint> predecessors(Path home) throws IOException {
+    return all(home).stream().filter(other -> other.serial < serial).toList();
+  }
+
   void deletePredecessors(Path home) throws IOException {
-    for (Checkpoint other : all(home)) {
-      if (other.serial < serial) {
-        Disk.deleteTree(other.directory);
-      }
+    for (Checkpoint other : predecessors(home)) {
+      Disk.deleteTree(other.directory);
     }
   }
 }

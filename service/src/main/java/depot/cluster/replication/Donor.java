@@ -1,13 +1,19 @@
 package depot.cluster.replication;
 
+import depot.store.Digest;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -15,18 +21,28 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /// Serves a replica's log and checkpoints to a peer that is [catching up][CatchUp]. It reads the
 /// files, so it works alike whether or not Ratis is running them; a read that loses a race with a
 /// rename fails, and is asked for again.
+///
+/// Recovery rule 2: whatever is lent is checked as it is read, and a failure is reported as damage.
 final class Donor {
   private static final int PIECE_BYTES = 1 << 20;
   private static final long LOAN_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private record Offer(Manifest.Item item, Path file) {}
+
   private final Home home;
+  private final Consumer<String> onDamage;
   private volatile long lentAtNanos = System.nanoTime() - LOAN_NANOS;
 
   /// By digest: the files of the manifests that have been lent lately.
-  private final Map<String, Path> offered = new ConcurrentHashMap<>();
+  private final Map<String, Offer> offered = new ConcurrentHashMap<>();
 
-  Donor(Home home) {
+  /// The hash of what has been lent of a file, by the piece that comes next. A copy that is resumed
+  /// after a pause has none, and is checked by the borrower alone.
+  private final Map<Call.FileRange, MessageDigest> hashedUpTo = new ConcurrentHashMap<>();
+
+  Donor(Home home, Consumer<String> onDamage) {
     this.home = home;
+    this.onDamage = onDamage;
   }
 
   /// Whether a copy is under way, for which old checkpoints and entries should be kept.
@@ -37,25 +53,53 @@ final class Donor {
   Manifest manifest() throws IOException {
     if (!lending()) {
       offered.clear();
+      hashedUpTo.clear();
     }
     lentAtNanos = System.nanoTime();
     Checkpoint checkpoint =
         Checkpoint.latest(home.directory()).orElseThrow(() -> new IOException("no checkpoint"));
-    Manifest manifest = checkpoint.manifest();
-    manifest.items().forEach(item -> offered.put(item.digest(), checkpoint.file(item)));
-    return manifest;
+    try {
+      Manifest manifest = checkpoint.manifest();
+      manifest.items().forEach(it -> offered.put(it.digest(), new Offer(it, checkpoint.file(it))));
+      return manifest;
+    } catch (IOException e) {
+      throw reported(e);
+    }
   }
 
-  ByteString piece(String digest, long offset) throws IOException {
+  /// The last piece of a file that fails its checksum is withheld.
+  ByteString piece(Call.FileRange range) throws IOException {
     lentAtNanos = System.nanoTime();
-    Path file = offered.get(digest);
-    if (file == null) {
-      throw new IOException("no file with digest " + digest);
+    Offer offer = offered.get(range.digest());
+    if (offer == null || range.offset() < 0 || range.offset() >= offer.item.bytes()) {
+      throw new IOException("nothing is offered at " + range);
     }
-    try (InputStream in = Files.newInputStream(file)) {
-      in.skipNBytes(offset);
-      return UnsafeByteOperations.unsafeWrap(in.readNBytes(PIECE_BYTES));
+    var piece = new byte[(int) Math.min(PIECE_BYTES, offer.item.bytes() - range.offset())];
+    try (var in = new RandomAccessFile(offer.file.toFile(), "r")) {
+      in.seek(range.offset());
+      in.readFully(piece);
+    } catch (IOException e) {
+      throw Files.exists(offer.file) ? reported(new IOException(offer.file + ": " + e, e)) : e;
     }
+    MessageDigest hash = range.offset() == 0 ? Digest.sha256() : hashedUpTo.remove(range);
+    if (hash != null) {
+      hash.update(piece);
+      long end = range.offset() + piece.length;
+      if (end < offer.item.bytes()) {
+        hashedUpTo.put(new Call.FileRange(range.group(), range.digest(), end), hash);
+      } else if (!HexFormat.of().formatHex(hash.digest()).equals(range.digest())) {
+        throw reported(new IOException(offer.file + " fails its checksum"));
+      }
+    }
+    return UnsafeByteOperations.unsafeWrap(piece);
+  }
+
+  /// A file that is gone may only have been trimmed.
+  private IOException reported(IOException failure) {
+    if (!(failure instanceof NoSuchFileException)) {
+      onDamage.accept(failure.getMessage());
+    }
+    return failure;
   }
 
   /// About how many bytes of log the latest checkpoint would spare a replica at `position`.
@@ -69,32 +113,37 @@ final class Donor {
 
   /// The entries that follow `position` in one file.
   ///
+  /// @param inLog whether the replica's log holds an entry now. The files may also hold entries
+  ///   that a leader has replaced, until a slow disk has truncated them
   /// @throws Refusal if this log doesn't hold `position`
-  List<LogEntryProto> entriesAfter(Position position) throws IOException {
+  List<LogEntryProto> entriesAfter(Position position, Predicate<Position> inLog)
+      throws IOException {
     lentAtNanos = System.nanoTime();
     List<LogFile> files = LogFile.all(home.log());
-    List<LogEntryProto> entries = entriesOfFileWith(position.index() + 1, files);
-    // The predecessor is read last, so that a truncation in between can't go unnoticed.
-    if (!holds(position, entries)
-        && !isCheckpoint(position, files)
-        && !holds(position, entriesOfFileWith(position.index(), files))) {
-      throw new Refusal("no entry at " + position);
-    }
-    return entries.stream().filter(entry -> entry.getIndex() > position.index()).toList();
-  }
-
-  private static List<LogEntryProto> entriesOfFileWith(long index, List<LogFile> files)
-      throws IOException {
-    for (LogFile file : files.reversed()) {
-      if (file.first() <= index) {
-        return file.read().entries();
+    requireHeld(position, inLog, files);
+    long next = position.index() + 1;
+    for (LogFile file : files) {
+      if (file.first() <= next && next <= file.last()) {
+        List<LogEntryProto> entries =
+            file.read().entries().stream()
+                .skip(next - file.first())
+                .takeWhile(entry -> inLog.test(Position.of(entry)))
+                .toList();
+        if (!entries.isEmpty()) {
+          // Asked again, so that a truncation meanwhile can't join two different logs.
+          requireHeld(position, inLog, files);
+          return entries;
+        }
       }
     }
     return List.of();
   }
 
-  private static boolean holds(Position position, List<LogEntryProto> entries) {
-    return entries.stream().map(Position::of).anyMatch(position::equals);
+  private void requireHeld(Position position, Predicate<Position> inLog, List<LogFile> files)
+      throws IOException {
+    if (!inLog.test(position) && !isCheckpoint(position, files)) {
+      throw new Refusal("no entry at " + position);
+    }
   }
 
   /// Whether the log goes on from a checkpoint at `position`.

@@ -4,36 +4,52 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /// What other threads, and through them peers and operators, see of a replica in each phase.
-final class Facade implements Recovery.Window {
+///
+/// From a report of damage until the disk has been read again, the replica shows as not running,
+/// and lends nothing.
+final class Facade {
   private static final Logger LOG = LoggerFactory.getLogger(Facade.class);
 
+  /// What a replica that is not running holds.
+  ///
+  /// @param inLog whether its log holds an entry
+  private record Stopped(Standing standing, Predicate<Position> inLog, boolean lendsCheckpoint) {}
+
   private final Home home;
+  private final String self;
+  private final List<Peer> hints;
   private final Donor donor;
+  private final AtomicReference<@Nullable String> damage = new AtomicReference<>();
+  private final AtomicInteger failuresInARow = new AtomicInteger();
   private volatile @Nullable RunningReplica running;
 
   /// Absent while the replica runs, and while nobody knows what is on its disk.
-  private volatile @Nullable Standing stored;
+  private volatile @Nullable Stopped stopped;
 
-  private volatile boolean lendsCheckpoint;
   private volatile List<Peer> members;
-  private final AtomicInteger failuresInARow = new AtomicInteger();
   private volatile Recovery.Held held = new Recovery.Held(ReplicaStatus.Phase.WAITING, "starting");
 
-  Facade(Home home, List<Peer> hints) {
+  /// @param onDamage hears of damage that is found while lending
+  Facade(Home home, String self, List<Peer> hints, Consumer<String> onDamage) {
     this.home = home;
-    this.donor = new Donor(home);
-    this.members = List.copyOf(hints);
+    this.self = self;
+    this.hints = List.copyOf(hints);
+    this.donor = new Donor(home, onDamage);
+    this.members = this.hints;
   }
 
   void open(RunningReplica replica) {
-    lendsCheckpoint = true;
     running = replica;
     failuresInARow.set(0);
     held = new Recovery.Held(ReplicaStatus.Phase.WAITING, "starting again");
@@ -42,20 +58,42 @@ final class Facade implements Recovery.Window {
 
   /// Stops answering, since the disk is about to change or has not been read.
   void conceal() {
-    stored = null;
+    stopped = null;
     running = null;
-    lendsCheckpoint = false;
   }
 
-  @Override
-  public void show(Standing standing, boolean lendsCheckpoint) {
-    this.lendsCheckpoint = lendsCheckpoint;
-    this.members = standing.members().everyone();
-    this.stored = standing;
+  /// Tells peers what is on the disk.
+  Standing publish(StoredReplica stored) {
+    Standing own = stored.standing();
+    if (stored.blank()) {
+      boolean member = Membership.of(hints).includes(self);
+      own = Standing.withNothing(member ? Standing.Kind.BLANK : Standing.Kind.ELSEWHERE, hints);
+    }
+    members = own.members().everyone();
+    stopped = new Stopped(own, stored.log()::contains, stored.whole());
+    return own;
   }
 
-  @Override
-  public void show(Recovery.Held now) {
+  /// Tells peers not to wait for this disk.
+  void publishUnreadable() {
+    stopped = new Stopped(Standing.UNREADABLE, _ -> false, false);
+  }
+
+  /// @return false if earlier damage has yet to be examined
+  boolean reportDamage(String reason) {
+    return damage.compareAndSet(null, reason);
+  }
+
+  Optional<String> reportedDamage() {
+    return Optional.ofNullable(damage.get());
+  }
+
+  /// The disk has been read since the report, and [published][#publish].
+  void damageExamined() {
+    damage.set(null);
+  }
+
+  void show(Recovery.Held now) {
     if (!now.equals(held)) {
       LOG.atLevel(now.phase() == ReplicaStatus.Phase.FAILED ? Level.WARN : Level.INFO)
           .log("{}: {}", home.group(), now.detail());
@@ -63,22 +101,22 @@ final class Facade implements Recovery.Window {
     held = now;
   }
 
-  void fail(Exception cause) {
+  void fail(Throwable cause) {
     failuresInARow.incrementAndGet();
     show(new Recovery.Held(ReplicaStatus.Phase.FAILED, cause.toString()));
   }
 
   Optional<RunningReplica> running() {
-    return Optional.ofNullable(running);
+    return Optional.ofNullable(damage.get() == null ? running : null);
   }
 
   /// @throws Refusal if the replica is on its way, so that its leader doesn't give it up
   RunningReplica serving() throws IOException {
-    RunningReplica replica = running;
-    if (replica != null) {
-      return replica;
+    Optional<RunningReplica> replica = running();
+    if (replica.isPresent()) {
+      return replica.get();
     }
-    Recovery.Held now = held;
+    Recovery.Held now = held();
     boolean onItsWay =
         now.phase() == ReplicaStatus.Phase.WAITING || now.phase() == ReplicaStatus.Phase.COPYING;
     throw onItsWay && failuresInARow.get() < 2
@@ -88,7 +126,9 @@ final class Facade implements Recovery.Window {
 
   Optional<Standing> standing() {
     try {
-      return running().map(RunningReplica::standing).or(() -> Optional.ofNullable(stored));
+      return running()
+          .map(RunningReplica::standing)
+          .or(() -> Optional.ofNullable(stopped).map(Stopped::standing));
     } catch (IllegalStateException logClosed) {
       return Optional.empty();
     }
@@ -99,31 +139,56 @@ final class Facade implements Recovery.Window {
   }
 
   Manifest manifest() throws IOException {
-    if (!lendsCheckpoint) {
-      throw new IOException("no sound checkpoint of " + home.group());
-    }
+    requireGoodCheckpoint();
     return donor.manifest();
+  }
+
+  ByteString piece(Call.FileRange range) throws IOException {
+    requireGoodCheckpoint();
+    return donor.piece(range);
+  }
+
+  private void requireGoodCheckpoint() throws IOException {
+    Stopped now = stopped;
+    if (damage.get() != null || (running == null && (now == null || !now.lendsCheckpoint))) {
+      throw new IOException("no good checkpoint of " + home.group());
+    }
   }
 
   AppendEntriesRequestProto entriesAfter(Position position) throws IOException {
     Standing now = standing().orElseThrow(() -> new IOException(home.group() + " is stopping"));
     return AppendEntriesRequestProto.newBuilder()
         .setPreviousLog(now.last().toRatis().toProto())
-        .addAllEntries(donor.entriesAfter(position))
+        .addAllEntries(donor.entriesAfter(position, inLog()))
         .build();
   }
 
+  private Predicate<Position> inLog() throws IOException {
+    return running()
+        .<Predicate<Position>>map(replica -> entry -> replica.log().contains(entry.toRatis()))
+        .or(() -> Optional.ofNullable(stopped).map(Stopped::inLog))
+        .orElseThrow(() -> new IOException(home.group() + " is stopping"));
+  }
+
   Reply unavailable() {
-    return new Reply.Unavailable(home.group() + ": " + held.detail());
+    return new Reply.Unavailable(home.group() + ": " + held().detail());
+  }
+
+  private Recovery.Held held() {
+    Recovery.Held now = held;
+    return reportedDamage()
+        .filter(_ -> now.phase() != ReplicaStatus.Phase.FAILED)
+        .map(it -> new Recovery.Held(ReplicaStatus.Phase.WAITING, "checking its files: " + it))
+        .orElse(now);
   }
 
   ReplicaStatus status() {
-    RunningReplica replica = running;
-    if (replica != null) {
-      return replica.status();
+    Optional<RunningReplica> replica = running();
+    if (replica.isPresent()) {
+      return replica.get().status();
     }
-    Recovery.Held now = held;
-    long term = Optional.ofNullable(stored).map(Standing::term).orElse(0L);
+    Recovery.Held now = held();
+    long term = Optional.ofNullable(stopped).map(it -> it.standing.term()).orElse(0L);
     return new ReplicaStatus(
         now.phase(), now.detail(), Optional.empty(), members, term, 0, List.of());
   }

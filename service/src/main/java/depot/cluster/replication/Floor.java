@@ -6,6 +6,6 @@ package depot.cluster.replication;
 /// @param entry it may have acknowledged any entry up to this
 record Floor(long term, Position entry) {
   Floor max(Floor other) {
-    return new Floor(Math.max(term, other.term), entry.precedes(other.entry) ? other.entry : entry);
+    return new Floor(Math.max(term, other.term), entry.max(other.entry));
   }
 }

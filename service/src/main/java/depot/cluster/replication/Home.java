@@ -24,6 +24,8 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/checkpoint-*/    see Checkpoint; `unfinished/` while one is being made
 /// GROUP/incoming/        files copied from a peer, named by digest
 /// GROUP/UUID/current/    Ratis's log, and its term and vote; the UUID is the group's id
+/// GROUP/replaced-*       see SetAside; there may be more beside the log
+/// GROUP/damaged          see RepairMarkers, also for `must-reach-*`
 /// GROUP/retired          all that is left of a discarded replica: whom to ask instead
 /// ```
 record Home(UUID cluster, String group, Path directory) {
@@ -76,6 +78,16 @@ record Home(UUID cluster, String group, Path directory) {
 
   Path log() {
     return ratis().resolve("current");
+  }
+
+  /// Ratis's term and vote.
+  Path termFile() {
+    return log().resolve("raft-meta");
+  }
+
+  /// Ratis's latest applied list of members.
+  Path membersFile() {
+    return log().resolve("raft-meta.conf");
   }
 
   Path incoming() {

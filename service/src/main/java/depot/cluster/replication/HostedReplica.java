@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +24,11 @@ final class HostedReplica implements Replica {
   private static final Duration FIRST_RETRY = Duration.ofMillis(100);
   private static final Duration LAST_RETRY = Duration.ofSeconds(1);
   private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+
+  /// A replica that waits reads its disk again this often: a read error may have passed, or a file
+  /// may have been damaged or restored meanwhile.
+  private static final long REREAD_NANOS = Duration.ofSeconds(20).toNanos();
+
   private static final long INVITATION_NANOS = Duration.ofSeconds(15).toNanos();
 
   private record Invitation(String leader, long atNanos) {}
@@ -37,7 +41,6 @@ final class HostedReplica implements Replica {
   private final Thread thread;
   private final Semaphore news = new Semaphore(0);
   private final AtomicBoolean checkpointRequested = new AtomicBoolean();
-  private final AtomicReference<@Nullable String> damage = new AtomicReference<>();
   private volatile @Nullable Invitation invitation;
   private volatile boolean overtaken;
   private volatile boolean closed;
@@ -51,7 +54,7 @@ final class HostedReplica implements Replica {
     this.home = home;
     this.hints = List.copyOf(hints);
     this.machine = machine;
-    this.facade = new Facade(home, hints);
+    this.facade = new Facade(home, engine.self.id(), hints, this::reportDamage);
     this.thread = Thread.ofVirtual().name("replica-" + home.group()).unstarted(this::live);
   }
 
@@ -73,7 +76,8 @@ final class HostedReplica implements Replica {
       } catch (UnknownFormatException e) {
         halt(e);
         return;
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | InternalError e) {
+        // The error is how the JVM reports a mapped file that is cut short or can't be read.
         LOG.debug("{}: failed", home.group(), e);
         if (!closed) {
           facade.fail(e);
@@ -89,7 +93,7 @@ final class HostedReplica implements Replica {
   /// starting can still learn what this replica holds, and copy it.
   private void halt(UnknownFormatException cause) {
     try {
-      inspect(Duration.ZERO);
+      var _ = inspect(Duration.ZERO);
     } catch (IOException | RuntimeException e) {
       LOG.warn("{}: cannot tell its peers what it holds", home.group(), e);
     } catch (InterruptedException e) {
@@ -103,31 +107,60 @@ final class HostedReplica implements Replica {
   }
 
   /// Rests only after reading the disk: peers that are starting need its standing, full or not.
-  private Recovery inspect(Duration rest) throws IOException, InterruptedException {
-    facade.conceal();
+  private StoredReplica inspect(Duration rest) throws IOException, InterruptedException {
     try {
-      var stored = new StoredReplica(home);
-      Optional.ofNullable(damage.get()).ifPresent(stored::markDamaged);
-      ending.ifPresent(ended -> remembered = ended.floorIfKept(stored.log().last()));
-      ending = Optional.empty();
-      return new Recovery(engine, stored, hints, remembered, facade);
+      boolean damageReported = facade.reportedDamage().isPresent();
+      StoredReplica stored = readDisk();
+      facade.publish(stored);
+      try {
+        stored.verifyIfSuspect(damageReported);
+      } finally {
+        facade.publish(stored);
+      }
+      if (remembered.isPresent() && stored.lostEntries()) {
+        new RepairMarkers(home).setMustReach(remembered.get().entry());
+      }
+      if (damageReported) {
+        facade.damageExamined();
+      }
+      return stored;
     } finally {
       Thread.sleep(rest);
     }
   }
 
+  private StoredReplica readDisk() throws IOException {
+    try {
+      var stored = new StoredReplica(home);
+      ending.ifPresent(ended -> remembered = Optional.of(ended.floor(stored.log().last())));
+      ending = Optional.empty();
+      remembered.map(Floor::entry).ifPresent(stored::recall);
+      return stored;
+    } catch (IOException e) {
+      facade.publishUnreadable();
+      throw e;
+    }
+  }
+
   private Applier recover(Duration rest) throws IOException, InterruptedException {
-    Recovery recovery = inspect(rest);
+    StoredReplica stored = inspect(rest);
+    long readAtNanos = System.nanoTime();
     Duration retry = FIRST_RETRY;
     while (true) {
-      switch (recovery.attempt(inviter())) {
+      switch (new Recovery(engine, stored, hints, remembered, facade).attempt(inviter())) {
         case Recovery.Ready(Floor floor) -> {
-          return restore(recovery.stored(), floor.term());
+          if (facade.reportedDamage().isEmpty()) {
+            return restore(stored, floor.term());
+          }
         }
         case Recovery.Held held -> facade.show(held);
       }
       awaitNews(retry);
       retry = Collections.min(List.of(retry.plus(FIRST_RETRY), LAST_RETRY));
+      if (facade.reportedDamage().isPresent() || System.nanoTime() - readAtNanos > REREAD_NANOS) {
+        stored = inspect(Duration.ZERO);
+        readAtNanos = System.nanoTime();
+      }
     }
   }
 
@@ -135,17 +168,17 @@ final class HostedReplica implements Replica {
     stored.prepareForRatis(floorTerm, engine.self.id());
     remembered = Optional.of(new Floor(floorTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
-    damage.set(null);
     try {
       machine.restore(checkpoint.files());
     } catch (UnknownFormatException e) {
       // Damage to a large file can look like another format. The checksums tell which it is.
-      damage.set(e.toString());
-      checkpoint.verify(true);
-      damage.set(null);
+      stored.verifyIfSuspect(true);
+      if (!stored.whole()) {
+        throw new IOException(stored.damage().orElseThrow(), e);
+      }
       throw new UnknownFormatException(checkpoint.directory().toString(), e);
-    } catch (IOException | RuntimeException e) {
-      damage.set(e.toString());
+    } catch (IOException | RuntimeException | InternalError e) {
+      reportDamage(e.toString());
       throw e;
     }
     return new Applier(home, machine, checkpoint, news::release);
@@ -160,8 +193,10 @@ final class HostedReplica implements Replica {
       facade.open(running);
       Watchdog watchdog = running.newWatchdog();
       var trimmer = new Trimmer(applier, running.log(), facade.donor());
+      var peerCheck = new PeerCheck(engine, running, this::overtake);
       while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
         watchdog.tend();
+        peerCheck.tend();
         trimmer.tend(checkpointRequested.getAndSet(false));
         // All the replicas of a node wake together, which costs little more than one.
         awaitNews(TICK.minusNanos(Math.floorMod(System.nanoTime(), TICK.toNanos())));
@@ -180,7 +215,7 @@ final class HostedReplica implements Replica {
 
   private boolean mustStartOver(RunningReplica running) {
     boolean outside = !running.members().includes(engine.self.id()) && inviter().isEmpty();
-    return overtaken || outside || damage.get() != null;
+    return overtaken || outside || facade.reportedDamage().isPresent();
   }
 
   private void awaitNews(Duration patience) throws InterruptedException {
@@ -279,7 +314,7 @@ final class HostedReplica implements Replica {
 
   @Override
   public void reportDamage(String reason) {
-    if (damage.compareAndSet(null, reason)) {
+    if (facade.reportDamage(reason)) {
       LOG.error("{}: damaged: {}", home.group(), reason);
       news.release();
     }

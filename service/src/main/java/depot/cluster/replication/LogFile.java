@@ -17,6 +17,8 @@ import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// One file of Ratis's log: `log_FIRST-LAST`, or `log_inprogress_FIRST` while it grows. Ratis
 /// starts a new file for each term. We read and write the format ourselves because a replica's log
@@ -28,6 +30,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 ///
 /// @param last the last index that its name allows
 record LogFile(Path path, long first, long last) {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final long GROWING = Long.MAX_VALUE;
   private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
   private static final int SECTOR_BYTES = 512;
@@ -83,14 +86,18 @@ record LogFile(Path path, long first, long last) {
   }
 
   /// The name has the last word. When a leader replaces a tail, Ratis truncates the file and
-  /// renames it but never syncs it again, so after a power loss the replaced entries may be back.
-  Content read() throws IOException {
+  /// renames it but never syncs it again, so after a power loss the replaced entries may be back. A
+  /// closed file with fewer entries than its name says is corrupt, as is one that can't be read.
+  Content read() {
     // A channel would leave a native buffer of the file's size with every thread that reads one.
     try (var in = new FileInputStream(path.toFile())) {
       Content all = parse(in.readAllBytes(), first);
       return all.entries().size() <= last - first
-          ? all
+          ? new Content(all.entries(), all.corrupt() || !open())
           : new Content(all.entries().subList(0, (int) Math.max(0, last - first + 1)), false);
+    } catch (IOException unreadable) {
+      LOG.debug("{} can't be read", path, unreadable);
+      return new Content(List.of(), true);
     }
   }
 

@@ -7,34 +7,42 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/// Syncs the log's directory whenever Ratis has begun a new file, and not for every append.
+/// Runs before each sync of the log. It syncs the directory whenever Ratis has begun a new file,
+/// and fails if the open file has been deleted or cut short: Ratis would go on acknowledging
+/// entries that no restart could read.
 final class LogNames {
+  /// @param identity the name alone won't do: after a truncation, a new file can take it
+  private record OpenFile(Path path, String identity, long bytes) {
+    static Optional<OpenFile> at(Path path) throws IOException {
+      try {
+        var attributes = Files.readAttributes(path, BasicFileAttributes.class);
+        String identity = attributes.fileKey() + " " + attributes.creationTime();
+        return Optional.of(new OpenFile(path, identity, attributes.size()));
+      } catch (NoSuchFileException e) {
+        return Optional.empty();
+      }
+    }
+  }
+
   private final Path directory;
-  private Path openFile;
-  private String identity = "";
+  private @Nullable OpenFile known;
 
   LogNames(Path directory) {
     this.directory = directory;
-    this.openFile = directory;
   }
 
   void sync() throws IOException {
-    if (identity.isEmpty() || !identity.equals(identify(openFile))) {
+    OpenFile before = known;
+    Optional<OpenFile> now = before == null ? Optional.empty() : OpenFile.at(before.path);
+    if (before == null || now.isEmpty() || !now.get().identity.equals(before.identity)) {
       Disk.sync(directory);
       Optional<LogFile> open = LogFile.all(directory).stream().filter(LogFile::open).findAny();
-      openFile = open.map(LogFile::path).orElse(directory);
-      identity = open.isPresent() ? identify(openFile) : "";
+      now = open.isPresent() ? OpenFile.at(open.get().path()) : Optional.empty();
+    } else if (now.get().bytes < before.bytes) {
+      throw new IOException(before.path + " has been cut short");
     }
-  }
-
-  /// The name alone won't do: after a truncation, a new file can take it.
-  private static String identify(Path file) throws IOException {
-    try {
-      var attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      return attributes.fileKey() + " " + attributes.creationTime();
-    } catch (NoSuchFileException e) {
-      return "";
-    }
+    known = now.orElseThrow(() -> new IOException("the open file in " + directory + " is gone"));
   }
 }

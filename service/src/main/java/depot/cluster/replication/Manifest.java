@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /// What a checkpoint consists of. Stored as 64 hexadecimal digits of SHA-256, then the JSON that
 /// they cover.
@@ -32,24 +33,42 @@ record Manifest(int format, Position position, Membership members, List<Item> it
       }
     }
 
-    static Item describe(Path file) throws IOException {
+    /// @param pace is told the size of each read
+    static Item describe(Path file, IntConsumer pace) throws IOException {
       MessageDigest digest = Digest.sha256();
       var buffer = new byte[64 << 10];
       long bytes = 0;
       try (InputStream in = Files.newInputStream(file)) {
         for (int read; (read = in.read(buffer)) >= 0; bytes += read) {
           digest.update(buffer, 0, read);
+          pace.accept(read);
         }
       }
       return new Item(Disk.name(file), bytes, HexFormat.of().formatHex(digest.digest()));
     }
 
-    boolean describes(Path file) throws IOException {
-      return sizedLike(file) && describe(file).digest.equals(digest);
+    /// @throws IOException unless the file can be read, and has exactly this content
+    void verify(Path file, IntConsumer pace) throws IOException {
+      verifySize(file);
+      if (!describe(file, pace).digest.equals(digest)) {
+        throw new IOException(file + " fails its checksum");
+      }
     }
 
-    boolean sizedLike(Path file) throws IOException {
-      return Files.isRegularFile(file) && Files.size(file) == bytes;
+    void verifySize(Path file) throws IOException {
+      long found = Files.size(file);
+      if (found != bytes) {
+        throw new IOException("%s has %d bytes, not %d".formatted(file, found, bytes));
+      }
+    }
+
+    boolean describes(Path file) {
+      try {
+        verify(file, _ -> {});
+        return true;
+      } catch (IOException absentOrDamaged) {
+        return false;
+      }
     }
   }
 

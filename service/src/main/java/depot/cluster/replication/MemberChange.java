@@ -101,12 +101,16 @@ final class MemberChange {
     return replica.requests().setMembers(members, grown).join();
   }
 
-  /// Ratis accepts a change to the same members only once they are committed.
+  /// Ratis accepts a change to the same members only once they are committed. The command that
+  /// follows shows that to starting replicas, which then stop waiting for those who left.
   private Reply confirm(Membership now) {
     if (now.everyone().size() != target.current().size()) {
       return new Reply.Unavailable("the members are still " + now.everyone());
     }
     Reply reply = replica.requests().setMembers(now.current(), now.current()).join();
+    if (reply instanceof Reply.Done) {
+      reply = replica.requests().submitNoOp().join();
+    }
     if (reply instanceof Reply.Done) {
       outcome.complete(reply);
     }

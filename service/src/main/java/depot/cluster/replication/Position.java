@@ -8,6 +8,9 @@ record Position(long term, long index) implements Comparable<Position> {
   /// Before everything: where a replica stands that holds nothing.
   static final Position NOWHERE = new Position(0, -1);
 
+  /// After everything: the bound on a log whose end can't be read.
+  static final Position UNKNOWN = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
+
   /// Every group begins with an empty checkpoint here, so every entry has a predecessor to check.
   static final Position GENESIS = new Position(1, 0);
 
@@ -25,6 +28,10 @@ record Position(long term, long index) implements Comparable<Position> {
 
   boolean precedes(Position other) {
     return compareTo(other) < 0;
+  }
+
+  Position max(Position other) {
+    return precedes(other) ? other : this;
   }
 
   @Override

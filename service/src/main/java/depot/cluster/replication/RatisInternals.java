@@ -12,7 +12,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
-import org.apache.ratis.util.TimeDuration;
 
 /// The private parts of Ratis that we touch. None has a say in what is committed.
 final class RatisInternals {
@@ -58,18 +57,16 @@ final class RatisInternals {
     }
   }
 
-  /// It makes every leader here resign after a stall of two seconds. One that was replaced
-  /// meanwhile hears so from its first beat, and the others should stay.
+  /// It makes every leader here resign after a stall as long as the step-down wait, and closes the
+  /// server after a minute's. No setting turns it off. A leader that was replaced meanwhile hears
+  /// so from its first beat, and the others should stay.
   static void stopPauseMonitor(RaftServer server) {
     ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
   }
 
   /// The lower bound stays, since Ratis reads the two one after the other.
   static void setMaxElectionTimeout(RaftServer.Division division, Duration timeout) {
-    write(
-        division.properties(),
-        "rpcTimeoutMax",
-        TimeDuration.valueOf(timeout.toMillis(), TimeUnit.MILLISECONDS));
+    write(division.properties(), "rpcTimeoutMax", RatisSettings.toRatis(timeout));
   }
 
   /// Ratis's applying thread misses a commit that comes just before it waits, and makes up for that

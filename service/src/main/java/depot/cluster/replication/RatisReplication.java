@@ -33,12 +33,15 @@ final class RatisReplication implements Replication {
   private final Map<String, HostedReplica> byName = new ConcurrentHashMap<>();
   private final Map<RaftGroupId, HostedReplica> byId = new ConcurrentHashMap<>();
 
+  private final Scrubber scrubber;
+
   private RatisReplication(Settings settings) throws IOException {
     root = settings.directory();
     cluster = settings.cluster();
     Disk.createDirectories(root);
     Home.emptyTrash(root);
     engine = new Engine(settings, new Dialer(settings, network), network);
+    scrubber = new Scrubber(byName.values());
   }
 
   static Replication start(Settings settings) throws IOException {
@@ -71,11 +74,7 @@ final class RatisReplication implements Replication {
     listener.on(
         Call.BACKLOG, call -> hosted(call.group()).facade().donor().backlogAfter(call.position()));
     lend(Call.ENTRIES, call -> hosted(call.group()).facade().entriesAfter(call.position()));
-    lend(
-        Call.FILE,
-        call ->
-            BytesValue.of(
-                hosted(call.group()).facade().donor().piece(call.digest(), call.offset())));
+    lend(Call.FILE, call -> BytesValue.of(hosted(call.group()).facade().piece(call)));
   }
 
   /// One bit for each beat: whether the replica here follows that leader, and lacks nothing.
@@ -185,6 +184,7 @@ final class RatisReplication implements Replication {
 
   @Override
   public void close() {
+    scrubber.close();
     listener.close();
     byName.values().forEach(HostedReplica::close);
     byName.values().forEach(HostedReplica::awaitClosed);

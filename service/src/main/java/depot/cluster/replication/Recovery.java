@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /// Takes a stopped replica from whatever is on its disk to the point where Ratis may run it. Each
 /// [attempt][#attempt] asks the peers anew, so a floor that falls is followed down.
+///
+/// Recovery rule 5: an attempt ends either [Ready], with every doubt settled, or [Held], with the
+/// reason that the status shows. Neither the log nor the checkpoint changes while there is a doubt.
 final class Recovery {
   /// How an attempt ended.
   sealed interface Progress {}
@@ -17,59 +20,34 @@ final class Recovery {
 
   record Held(ReplicaStatus.Phase phase, String detail) implements Progress {}
 
-  /// What the replica shows to peers and operators meanwhile.
-  interface Window {
-    void show(Standing standing, boolean lendsCheckpoint);
-
-    void show(Held held);
-  }
-
   private final Engine engine;
   private final StoredReplica stored;
   private final List<Peer> hints;
-  private final Window window;
+  private final Optional<Floor> remembered;
+  private final Facade facade;
   private final String self;
 
-  private final Optional<Floor> remembered;
-
-  /// @param remembered what this process knows that the replica held when it last stopped. Nothing
-  ///   was forgotten then, so this stands in for the peers that don't answer
+  /// @param remembered the most that this process knows the replica to have promised when it last
+  ///   stopped. Once that is held again, it stands in for the peers that don't answer
   Recovery(
       Engine engine,
       StoredReplica stored,
       List<Peer> hints,
       Optional<Floor> remembered,
-      Window window)
-      throws IOException {
+      Facade facade) {
     this.engine = engine;
     this.stored = stored;
     this.hints = hints;
     this.remembered = remembered;
-    this.window = window;
+    this.facade = facade;
     this.self = engine.self.id();
-    refuseToLoseTheOnlyCopy();
-    stored.tidy();
-    publish();
-  }
-
-  private void refuseToLoseTheOnlyCopy() throws IOException {
-    if (stored.log().corrupt()
-        && stored.standing().members().consistsOf(self)
-        && !engine.rollCall.lost(self)) {
-      throw new IOException(
-          "the only copy of the log is corrupt after entry %d; declaring %s lost gives up the rest"
-              .formatted(stored.log().last().index(), self));
-    }
-  }
-
-  StoredReplica stored() {
-    return stored;
   }
 
   /// @param inviter the leader that is waiting to add this replica, if any
+  /// @throws IOException if this replica's own disk fails
   Progress attempt(Optional<String> inviter) throws IOException, InterruptedException {
-    Standing own = publish();
-    List<Peer> known = Stream.concat(hints.stream(), own.members().everyone().stream()).toList();
+    Standing own = facade.publish(stored);
+    List<Peer> known = Stream.concat(hints.stream(), own.referrals().stream()).toList();
     Map<String, Standing> answers = engine.rollCall.ask(stored.home().group(), known);
     var gate = new RestartGate(self, hints, own, answers, engine.rollCall::lost);
     if (gate.unfounded()) {
@@ -77,69 +55,80 @@ final class Recovery {
       return new Ready(new Floor(Position.GENESIS.term(), Position.GENESIS));
     }
     if (gate.members().current().isEmpty()) {
-      return waiting(
-          "%s to found the group, or one that holds it", hints.stream().map(Peer::id).toList());
+      List<String> ids = hints.stream().map(Peer::id).toList();
+      if (stored.blank()) {
+        return waiting(ids + " to found the group, or one that holds it");
+      }
+      return ids.equals(List.of(self)) ? noOtherCopy("") : waiting("a copy from one of " + ids);
     }
-    if (remembered.isEmpty() && !gate.awaited().isEmpty()) {
-      return waiting("%s, since this disk may have gone back", gate.awaited());
+    Position floor = gate.floor().entry();
+    boolean forgotNothing = remembered.filter(it -> !floor.precedes(it.entry())).isPresent();
+    if (!forgotNothing && !gate.awaited().isEmpty()) {
+      return waiting(gate.awaited() + ", since this disk may have gone back");
     }
     if (!gate.members().includes(self) && inviter.filter(answers::containsKey).isEmpty()) {
       return new Held(
           ReplicaStatus.Phase.OUTSIDE,
           "the members are " + gate.members().everyone().stream().map(Peer::id).toList());
     }
-    Floor floor =
-        gate.awaited().isEmpty() ? gate.floor() : gate.floor().max(remembered.orElseThrow());
-    catchUp(gate, floor.entry());
-    return new Ready(floor);
-  }
-
-  private static Held waiting(String forWhat, List<?> peers) {
-    return new Held(ReplicaStatus.Phase.WAITING, "waiting for " + forWhat.formatted(peers));
-  }
-
-  private Standing publish() {
-    Standing own = stored.standing();
-    if (stored.blank()) {
-      boolean member = Membership.of(hints).includes(self);
-      own = Standing.withNothing(member ? Standing.Kind.BLANK : Standing.Kind.ELSEWHERE, hints);
+    if (!gate.damagedMajority().isEmpty()) {
+      return waitingForOperator(gate.damagedMajority());
     }
-    window.show(own, stored.whole());
-    return own;
+    stored.beginRepair(floor);
+    long term = Math.max(gate.floor().term(), remembered.map(Floor::term).orElse(0L));
+    return catchUp(gate, new Floor(term, floor));
   }
 
-  private void catchUp(RestartGate gate, Position floor) throws IOException, InterruptedException {
-    var failures = new ArrayList<String>();
+  /// Tries the peers in turn, the most advanced first.
+  private Progress catchUp(RestartGate gate, Floor floor) throws IOException, InterruptedException {
+    var refusals = new ArrayList<String>();
+    Optional<IOException> ownFailure = Optional.empty();
     for (Map.Entry<String, Standing> holder : gate.holders()) {
       Position theirs = holder.getValue().last();
-      // A repair must not trade this checkpoint for a log that ends before it.
-      boolean helps =
-          stored.whole()
-              ? stored.log().last().precedes(theirs)
-              : !theirs.precedes(stored.checkpointPosition());
-      if (helps) {
-        copy(holder.getKey(), theirs).ifPresent(failures::add);
+      if (!stored.whole() || stored.log().last().precedes(theirs)) {
+        facade.show(held(ReplicaStatus.Phase.COPYING, "copying from " + holder.getKey()));
+        try {
+          new CatchUp(engine.dialer, engine.transfers, stored, holder.getKey()).reach(theirs);
+        } catch (CatchUp.DonorException e) {
+          refusals.add(e.getMessage());
+        } catch (IOException e) {
+          ownFailure = Optional.of(e);
+        } finally {
+          facade.publish(stored);
+        }
       }
     }
-    if (!stored.whole() && gate.members().everyone().size() - 1 <= gate.holders().size()) {
-      stored.reexamine();
+    if (stored.whole() && !stored.log().last().precedes(floor.entry())) {
+      return new Ready(floor);
     }
-    if (!stored.whole() || stored.log().last().precedes(floor)) {
-      throw new IOException(
-          "no peer could supply the group up to %s %s".formatted(floor, failures));
+    if (ownFailure.isPresent()) {
+      throw ownFailure.get();
     }
+    if (gate.members().consistsOf(self)) {
+      return noOtherCopy("");
+    }
+    return waiting("a peer with a good copy up to entry " + floor.entry().index() + " " + refusals);
   }
 
-  private Optional<String> copy(String donor, Position target) throws InterruptedException {
-    String why = stored.damage().map(damage -> ", to repair: " + damage).orElse("");
-    window.show(new Held(ReplicaStatus.Phase.COPYING, "copying from " + donor + why));
-    try {
-      new CatchUp(engine.dialer, engine.transfers, stored, donor).reach(target);
-      return Optional.empty();
-    } catch (IOException e) {
-      return Optional.of(e.toString());
-    } finally {
-      publish();
-    }
+  private Held waitingForOperator(List<String> damaged) {
+    return damaged.size() == 1
+        ? noOtherCopy(", or declare %s lost to give up the rest".formatted(self))
+        : waiting(
+            ("an operator: %s have all lost entries that no other member may hold. Restore one of"
+                    + " those disks, or stop one of those nodes and declare it lost")
+                .formatted(damaged));
+  }
+
+  private Held noOtherCopy(String alternative) {
+    return held(
+        ReplicaStatus.Phase.FAILED, "there is no other copy: restore this disk" + alternative);
+  }
+
+  private Held waiting(String forWhat) {
+    return held(ReplicaStatus.Phase.WAITING, "waiting for " + forWhat);
+  }
+
+  private Held held(ReplicaStatus.Phase phase, String detail) {
+    return new Held(phase, detail + stored.damage().map(it -> "; to repair: " + it).orElse(""));
   }
 }

@@ -13,7 +13,8 @@ public interface Replica {
   /// Commits a command and applies it. The caller must not change the array afterwards.
   ///
   /// This is also the only way to read the current state: submit a command that changes nothing. A
-  /// deposed leader can't commit it, whereas its local state would look as good as ever.
+  /// deposed leader can't commit it, whereas its local state would look as good as ever. The empty
+  /// command is committed like any other, but reaches no state machine.
   ///
   /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
   CompletableFuture<Reply> submit(byte[] command, Duration timeout);
@@ -39,7 +40,7 @@ public interface Replica {
   /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
   void requestCheckpoint();
 
-  /// Reports that the state on this disk is bad. The replica stops, copies a peer's, and is
-  /// restored from that. Returns at once.
+  /// Reports that a file of this replica is bad. From then on it neither answers nor counts as a
+  /// copy, until it has checked all its files and replaced the damaged ones. Returns at once.
   void reportDamage(String reason);
 }

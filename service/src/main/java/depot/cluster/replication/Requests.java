@@ -70,6 +70,10 @@ final class Requests {
         .copy();
   }
 
+  CompletableFuture<Reply> submitNoOp() {
+    return submit(new byte[0]);
+  }
+
   /// Writes are refused until the transfer ends, so it is given up early.
   CompletableFuture<Reply> transferLeadership(String peerId) {
     var request =

@@ -3,6 +3,7 @@ package depot.cluster.replication;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /// the log up to the floor and takes the floor's term before Ratis runs it, and so before any vote.
 ///
 /// It needs every other member, not a majority: the one that is silent may be a leader or a
-/// candidate that is still counting on the forgotten reply. And it takes the members from the most
-/// advanced log, since its own may list former ones.
+/// candidate that is still counting on the forgotten reply. And it takes the
+/// [voters][Standing#holding] from the most advanced log, since its own may list former ones.
 ///
 /// @param hints the members that the node was told of
 /// @param answers one round of answers, by peer id
@@ -43,26 +44,51 @@ record RestartGate(
   }
 
   Membership members() {
+    return mostAdvanced().map(Standing::members).orElse(Membership.UNKNOWN);
+  }
+
+  /// Of two equal logs, the one that names fewer voters knows more to be committed.
+  private Optional<Standing> mostAdvanced() {
     return everyStanding()
         .filter(standing -> standing.kind() == Standing.Kind.HOLDING)
         .filter(standing -> !standing.members().current().isEmpty())
-        .max(Comparator.comparing(Standing::last))
-        .map(Standing::members)
-        .orElse(Membership.UNKNOWN);
+        .max(Comparator.comparing(Standing::last).thenComparingInt(it -> -it.voters().size()));
   }
 
   /// The peers whose answers are still needed.
   List<String> awaited() {
-    Membership members = members();
-    if (members.consistsOf(self)) {
+    List<Peer> voters = mostAdvanced().map(Standing::voters).orElse(List.of());
+    if (ids(voters).equals(Set.of(self))) {
       // The disk may date from before the group grew, when only the hints can tell.
       return others(hints).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
     }
     // An outsider has promised nothing, unless a change that a majority has seen let it in.
-    if (!members.includes(self) && members.majority(peer -> heard(peer.id()))) {
+    if (!ids(voters).contains(self) && members().majority(peer -> heard(peer.id()))) {
       return List.of();
     }
-    return others(members.everyone()).filter(id -> !heard(id)).toList();
+    return others(voters).filter(id -> !heard(id)).toList();
+  }
+
+  /// The members that have lost entries beyond the floor, if this is one of them and they are a
+  /// majority. A committed entry may then be gone from every log, so only an operator may go on.
+  List<String> damagedMajority() {
+    Membership members = members();
+    Predicate<Peer> damaged = peer -> lostEntries(peer.id());
+    boolean majority =
+        Membership.of(members.current()).majority(damaged)
+            || Membership.of(members.previous()).majority(damaged);
+    return majority && members.includes(self) && lostEntries(self)
+        ? members.everyone().stream().filter(damaged).map(Peer::id).toList()
+        : List.of();
+  }
+
+  /// An emptied peer is not counted here. It is awaited, unless the group is just being founded.
+  private boolean lostEntries(String id) {
+    Standing standing = id.equals(self) ? own : answers.get(id);
+    return standing != null
+        && !lost.test(id)
+        && (floor().entry().precedes(standing.reached())
+            || (id.equals(self) && own.kind() != Standing.Kind.HOLDING));
   }
 
   private boolean heard(String id) {

@@ -56,7 +56,7 @@ final class RollCall {
         Standing answer = batch.join().get(group);
         if (answer != null) {
           answers.put(id, answer);
-          named.addAll(answer.members().everyone());
+          named.addAll(answer.referrals());
         }
       });
       next = named;

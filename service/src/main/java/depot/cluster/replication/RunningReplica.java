@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -13,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 
@@ -24,9 +27,10 @@ final class RunningReplica {
 
   /// @param syncedIndex the last entry that this run may have acknowledged
   record Ending(long term, long syncedIndex) {
-    /// Empty if the log, read again, ends too early: then only the peers know what was lost.
-    Optional<Floor> floorIfKept(Position last) {
-      return last.index() >= syncedIndex ? Optional.of(new Floor(term, last)) : Optional.empty();
+    /// The most that was promised. If the log, read again, ends too early, the term of its last
+    /// synced entry is not known, but is at most the replica's own.
+    Floor floor(Position last) {
+      return new Floor(term, last.index() >= syncedIndex ? last : new Position(term, syncedIndex));
     }
   }
 
@@ -83,12 +87,49 @@ final class RunningReplica {
     return division.getRaftServer().startLeaderElection(request);
   }
 
+  DiskCheck diskCheck() {
+    return new DiskCheck(applier, log());
+  }
+
   /// The entry is read first, so that the term and the members are at least as new.
+  ///
+  /// @throws IllegalStateException if the log has closed or can't be read
   Standing standing() {
     TermIndex entry = log().getLastEntryTermIndex();
     Position last = entry == null ? applier.checkpoint().position() : Position.of(entry);
-    return new Standing(
-        Standing.Kind.HOLDING, division.getInfo().getCurrentTerm(), last, members());
+    long applied = applier.getLastAppliedTermIndex().getIndex();
+    Membership committed = applier.members();
+    Membership latest = members();
+    var changes = new ArrayList<Membership>();
+    long lastCommand = -1;
+    if (latest.index() > committed.index()) {
+      for (LogEntryHeader header : headersFrom(applied + 1)) {
+        if (header.getLogEntryBodyCase() == LogEntryBodyCase.STATEMACHINELOGENTRY) {
+          lastCommand = header.getIndex();
+        } else if (header.getIndex() > committed.index() && header.getIndex() < latest.index()) {
+          membersAt(header.getIndex()).ifPresent(changes::add);
+        }
+      }
+      changes.add(latest);
+    }
+    long term = division.getInfo().getCurrentTerm();
+    return Standing.holding(term, last, last, committed, changes, lastCommand, true);
+  }
+
+  private LogEntryHeader[] headersFrom(long first) {
+    LogEntryHeader[] headers = log().getEntries(first, Long.MAX_VALUE);
+    return headers == null ? new LogEntryHeader[0] : headers;
+  }
+
+  private Optional<Membership> membersAt(long index) {
+    try {
+      return Optional.ofNullable(log().get(index))
+          .filter(LogEntryProto::hasConfigurationEntry)
+          .map(entry -> Membership.of(index, entry.getConfigurationEntry()));
+    } catch (IOException e) {
+      applier.fail("the log can't be read at " + index, e);
+      throw new IllegalStateException(e);
+    }
   }
 
   Optional<Peer> leader() {
@@ -121,7 +162,7 @@ final class RunningReplica {
   }
 
   Watchdog newWatchdog() {
-    return new Watchdog(division, applier, intake, engine.dialer.tempo());
+    return new Watchdog(division, applier, intake, requests, engine.dialer.tempo());
   }
 
   Ending stop() {

@@ -1,12 +1,29 @@
 package depot.cluster.replication;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// What a node holds of one group: its answer to a peer that is starting.
 ///
-/// @param members from the log if it holds one; otherwise whom it was told to ask
-record Standing(Kind kind, long term, Position last, Membership members) {
+/// @param reached beyond `last` if the replica knows that it has lost entries: an upper bound on
+///   what it may have acknowledged
+/// @param members the latest in the log if it holds one; otherwise whom it was told to ask
+/// @param voters everyone who may still vote or lead, whether or not `members` is committed
+/// @param running whether it takes part in Raft
+record Standing(
+    Kind kind,
+    long term,
+    Position last,
+    Position reached,
+    Membership members,
+    List<Peer> voters,
+    boolean running) {
+  /// Of a replica whose directory can't be read at all.
+  static final Standing UNREADABLE =
+      holding(0, Position.NOWHERE, Position.UNKNOWN, Membership.UNKNOWN, List.of(), -1, false);
+
   enum Kind {
     /// It has a log up to `last`, or the remains of one.
     @JsonProperty("holding")
@@ -20,6 +37,44 @@ record Standing(Kind kind, long term, Position last, Membership members) {
   }
 
   static Standing withNothing(Kind kind, List<Peer> referrals) {
-    return new Standing(kind, 0, Position.NOWHERE, Membership.of(referrals));
+    Membership members = Membership.of(referrals);
+    return new Standing(kind, 0, Position.NOWHERE, Position.NOWHERE, members, List.of(), false);
+  }
+
+  /// Recovery rule 3. A newly elected leader appends a list of members that may never be committed,
+  /// and an earlier list can then return. It takes no command until its own first entry is
+  /// committed. So the voters are all who are listed at the last command, or later.
+  ///
+  /// @param committed a list of members that is known to be committed
+  /// @param changes those after it in the log, in order
+  /// @param lastCommand the index of the log's last command
+  static Standing holding(
+      long term,
+      Position last,
+      Position reached,
+      Membership committed,
+      List<Membership> changes,
+      long lastCommand,
+      boolean running) {
+    var voters = new ArrayList<>(committed.everyone());
+    for (Membership change : changes) {
+      if (change.index() < lastCommand) {
+        voters.clear();
+      }
+      voters.addAll(change.everyone());
+    }
+    return new Standing(
+        Kind.HOLDING,
+        term,
+        last,
+        reached.max(last),
+        changes.isEmpty() ? committed : changes.getLast(),
+        Membership.of(voters).everyone(),
+        running);
+  }
+
+  /// Whom a starting replica must ask in turn.
+  List<Peer> referrals() {
+    return Stream.concat(members.everyone().stream(), voters.stream()).distinct().toList();
   }
 }

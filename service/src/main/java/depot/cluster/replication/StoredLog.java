@@ -2,32 +2,41 @@ package depot.cluster.replication;
 
 import depot.store.Disk;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /// A replica's log while Ratis is not running it: the entries that continue its checkpoint without
 /// a gap. Whatever else is in the directory is left over from a crash or from damage.
+///
+/// No file is changed in place. One thread changes the log, and any may call [#contains].
 final class StoredLog {
   /// The good entries of one file.
   ///
+  /// @param intact whether the file is closed and holds exactly these entries
   /// @param changes the memberships among them
-  private record Run(LogFile file, Position last, long bytes, List<Membership> changes) {
-    static Run of(LogFile file, List<LogEntryProto> entries) {
-      List<Membership> changes =
+  /// @param lastCommand the index of the last command among them, or -1
+  private record Stretch(
+      LogFile file, Position last, boolean intact, List<Membership> changes, long lastCommand) {
+    static Stretch of(LogFile file, List<LogEntryProto> entries) {
+      Position last = Position.of(entries.getLast());
+      return new Stretch(
+          file,
+          last,
+          file.last() == last.index() && file.path().toFile().length() == LogFile.bytesFor(entries),
           entries.stream()
               .filter(LogEntryProto::hasConfigurationEntry)
               .map(entry -> Membership.of(entry.getIndex(), entry.getConfigurationEntry()))
-              .toList();
-      return new Run(file, Position.of(entries.getLast()), LogFile.bytesFor(entries), changes);
+              .toList(),
+          entries.stream()
+              .filter(LogEntryProto::hasStateMachineLogEntry)
+              .mapToLong(LogEntryProto::getIndex)
+              .max()
+              .orElse(-1));
     }
 
     boolean contains(Position position) {
@@ -39,128 +48,165 @@ final class StoredLog {
 
   private final Path directory;
   private final Position checkpoint;
-  private final List<Run> runs = new ArrayList<>();
-  private boolean corrupt;
+  private final List<Stretch> stretches = new CopyOnWriteArrayList<>();
+  private final Position written;
 
-  /// Reads every file and changes none.
+  /// Reads every file and changes none. A file that can't be read counts as corrupt.
   StoredLog(Path directory, Position checkpoint) throws IOException {
     this.directory = directory;
     this.checkpoint = checkpoint;
+    Position known = Position.NOWHERE;
+    long unreadableUpTo = -1;
     for (LogFile file : LogFile.all(directory)) {
-      if (file.first() <= checkpoint.index() + 1 && !follows(file)) {
-        dropRunsBefore(file);
+      LogFile.Content content = file.read();
+      List<LogEntryProto> entries = content.entries();
+      long end = content.corrupt() ? file.last() : file.first() + entries.size() - 1;
+      if (entries.isEmpty()) {
+        unreadableUpTo = Math.max(unreadableUpTo, end);
+        continue;
       }
-      if (runs.isEmpty() ? file.first() <= checkpoint.index() + 1 : follows(file)) {
-        admit(file);
-      } else {
-        corrupt |= file.first() > last().index() + 1;
+      // Terms never fall, so this file's also bounds those of the unreadable files before it.
+      unreadableUpTo = unreadableUpTo <= end ? -1 : unreadableUpTo;
+      if (end > checkpoint.index()) {
+        known = known.max(new Position(entries.getFirst().getTerm(), end));
       }
+      admit(Stretch.of(file, entries));
     }
-    boolean continues =
-        !runs.isEmpty()
-            && (runs.getFirst().file.first() == checkpoint.index() + 1
-                || runs.stream().anyMatch(run -> run.contains(checkpoint)));
-    if (!continues) {
-      runs.clear();
+    if (firstIndex() != checkpoint.index() + 1 && !contains(checkpoint)) {
+      stretches.clear();
     }
+    boolean termUnknown = unreadableUpTo > last().index();
+    written = termUnknown ? new Position(Position.UNKNOWN.term(), unreadableUpTo) : known;
   }
 
-  private boolean follows(LogFile file) {
-    return !runs.isEmpty() && file.first() == runs.getLast().last.index() + 1;
-  }
-
-  /// A gap that the checkpoint covers is harmless: trimming the log can leave one.
-  private void dropRunsBefore(LogFile file) {
-    if (!runs.isEmpty() && runs.getLast().last.index() < file.first()) {
-      runs.clear();
-      corrupt = false;
+  private void admit(Stretch next) {
+    long first = next.file.first();
+    boolean covered = first <= checkpoint.index() + 1;
+    // A gap that the checkpoint covers is harmless: trimming the log can leave one.
+    if (covered && !stretches.isEmpty() && last().index() + 1 < first) {
+      stretches.clear();
     }
-  }
-
-  private void admit(LogFile file) throws IOException {
-    LogFile.Content content = file.read();
-    corrupt |= content.corrupt();
-    if (!content.entries().isEmpty() && !outdated(Position.of(content.entries().getFirst()))) {
-      runs.add(Run.of(file, content.entries()));
+    // A file where the term falls was deleted, and a power loss brought it back.
+    boolean outdated =
+        (!stretches.isEmpty() && next.last.term() < last().term())
+            || (first > checkpoint.index() && next.last.term() < checkpoint.term());
+    if (!outdated && (stretches.isEmpty() ? covered : first == last().index() + 1)) {
+      stretches.add(next);
     }
   }
 
-  /// Terms never fall along a log. A file where they do was deleted, and a power loss brought it
-  /// back.
-  private boolean outdated(Position first) {
-    return (!runs.isEmpty() && first.term() < runs.getLast().last.term())
-        || (first.index() > checkpoint.index() && first.term() < checkpoint.term());
+  /// An upper bound on where the log ended before any damage, judging by the files as they were
+  /// first read. The term or the index may be that of [Position#UNKNOWN].
+  Position written() {
+    return written.max(last());
   }
 
   /// Whether entries were lost that had been written in full.
   boolean corrupt() {
-    return corrupt;
+    return last().precedes(written);
+  }
+
+  long firstIndex() {
+    return stretches.isEmpty() ? checkpoint.index() + 1 : stretches.getFirst().file.first();
   }
 
   Position last() {
-    return runs.isEmpty() ? checkpoint : runs.getLast().last;
+    return stretches.isEmpty() ? checkpoint : stretches.getLast().last;
   }
 
-  Optional<Membership> members() {
-    return runs.stream().flatMap(run -> run.changes.stream()).reduce((_, later) -> later);
+  boolean contains(Position position) {
+    return stretches.stream().anyMatch(stretch -> stretch.contains(position));
+  }
+
+  /// The changes of members after the checkpoint, in order.
+  List<Membership> members() {
+    return stretches.stream()
+        .flatMap(stretch -> stretch.changes.stream())
+        .filter(change -> change.index() > checkpoint.index())
+        .toList();
+  }
+
+  /// The index of the last command, or -1.
+  long lastCommand() {
+    return stretches.stream().mapToLong(Stretch::lastCommand).max().orElse(-1);
   }
 
   /// Makes leftovers of the files that the checkpoint covers.
   void forgetBeforeCheckpoint() {
-    runs.removeIf(run -> run.last.index() < checkpoint.index());
+    stretches.removeIf(stretch -> stretch.last.index() < checkpoint.index());
   }
 
-  /// Removes the leftovers, and syncs what a killed process wrote but may not have synced. It needs
-  /// no room on the disk.
-  void tidy() throws IOException {
-    Set<LogFile> kept = runs.stream().map(Run::file).collect(Collectors.toSet());
+  /// Needs no room on the disk.
+  void setLeftoversAside() throws IOException {
+    Set<LogFile> kept = stretches.stream().map(Stretch::file).collect(Collectors.toSet());
     for (LogFile file : LogFile.all(directory).reversed()) {
       if (!kept.contains(file)) {
-        Files.delete(file.path());
+        SetAside.move(file.path());
       }
-    }
-    for (int i = 0; i < runs.size(); i++) {
-      runs.set(i, close(runs.get(i)));
     }
     Disk.sync(directory);
   }
 
-  private Run close(Run run) throws IOException {
-    LogFile closed = LogFile.closed(directory, run.file.first(), run.last.index());
-    if (!closed.equals(run.file) || Files.size(closed.path()) != run.bytes) {
-      try (var channel = FileChannel.open(run.file.path(), StandardOpenOption.WRITE)) {
-        channel.truncate(run.bytes).force(true);
+  /// Leaves only closed, synced files that hold exactly this log.
+  void tidy() throws IOException {
+    setLeftoversAside();
+    for (int i = 0; i < stretches.size(); i++) {
+      Stretch stretch = stretches.get(i);
+      if (!stretch.intact) {
+        stretches.set(i, rewrite(stretch, stretch.last.index()));
       }
-      Files.move(run.file.path(), closed.path(), StandardCopyOption.ATOMIC_MOVE);
     }
-    return new Run(closed, run.last, run.bytes, run.changes);
+  }
+
+  /// Writes the entries into a new file. To sync the old one would not do: after a failed sync,
+  /// Linux serves the lost pages from its cache and reports the next sync as a success.
+  private Stretch rewrite(Stretch stretch, long lastIndex) throws IOException {
+    LogFile old = stretch.file;
+    LogFile.Content content = old.read();
+    int count = (int) (lastIndex - old.first() + 1);
+    if (content.entries().size() < count) {
+      throw new IOException("%s no longer holds entry %d".formatted(old.path(), lastIndex));
+    }
+    List<LogEntryProto> kept = content.entries().subList(0, count);
+    LogFile fresh = LogFile.write(directory, kept);
+    Disk.sync(directory);
+    if (content.corrupt() || content.entries().size() > count) {
+      SetAside.move(old.path());
+    } else if (!fresh.equals(old)) {
+      Files.delete(old.path());
+    }
+    Disk.sync(directory);
+    return Stretch.of(fresh, kept);
   }
 
   /// Does what a Raft follower does with entries whose predecessor it holds: skips those that it
   /// has, and lets the others replace whatever follows.
   void merge(List<LogEntryProto> entries) throws IOException {
     List<LogEntryProto> fresh = entries.stream().dropWhile(e -> contains(Position.of(e))).toList();
-    if (!fresh.isEmpty()) {
-      truncateFrom(fresh.getFirst().getIndex());
-      runs.add(Run.of(LogFile.write(directory, fresh), fresh));
-      Disk.sync(directory);
+    if (fresh.isEmpty()) {
+      return;
     }
+    long first = fresh.getFirst().getIndex();
+    if (first <= checkpoint.index() || first > last().index() + 1) {
+      throw new IOException(
+          "entry %d does not fit a log from %s to %s".formatted(first, checkpoint, last()));
+    }
+    truncateFrom(first);
+    LogFile file = LogFile.write(directory, fresh);
+    Disk.sync(directory);
+    stretches.add(Stretch.of(file, fresh));
   }
 
-  private boolean contains(Position position) {
-    return runs.stream().anyMatch(run -> run.contains(position));
-  }
-
-  private void truncateFrom(long index) throws IOException {
-    while (!runs.isEmpty() && runs.getLast().last.index() >= index) {
-      LogFile file = runs.removeLast().file;
-      if (file.first() >= index) {
-        Files.delete(file.path());
+  void truncateFrom(long index) throws IOException {
+    while (!stretches.isEmpty() && last().index() >= index) {
+      Stretch stretch = stretches.getLast();
+      if (stretch.file.first() >= index) {
+        SetAside.move(stretch.file.path());
+        stretches.removeLast();
+        Disk.sync(directory);
       } else {
-        List<LogEntryProto> kept = file.read().entries().subList(0, (int) (index - file.first()));
-        runs.add(close(Run.of(file, kept)));
+        stretches.set(stretches.size() - 1, rewrite(stretch, index - 1));
       }
-      Disk.sync(directory);
     }
   }
 }

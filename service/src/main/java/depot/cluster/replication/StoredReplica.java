@@ -5,59 +5,88 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /// What a replica has on its disk, while Ratis is not running it.
 final class StoredReplica {
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
 
   /// With less, a replica would start only to fail at its next large entry.
-  private static final long LEAST_ROOM_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
+  private static final long MIN_ROOM_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
 
   private final Home home;
-  private final long term;
+  private final RepairMarkers markers;
+  private final OptionalLong term;
+  private final boolean wasBlank;
   private Optional<Checkpoint> checkpoint;
   private Optional<Manifest> manifest = Optional.empty();
-  private Optional<String> damage = Optional.empty();
-  private StoredLog log;
+  private Optional<String> checkpointDamage = Optional.empty();
+  private volatile StoredLog log;
 
-  /// Reads and checks the disk. Damage is noted, not thrown.
+  /// No entry after this can have been acknowledged.
+  private Position reached;
+
+  /// Reads and checks the disk, and changes nothing. Damage is noted, not thrown, and a file that
+  /// can't be read is damaged.
   StoredReplica(Home home) throws IOException {
     this.home = home;
-    home.reopen();
+    this.markers = new RepairMarkers(home);
     term = readTerm();
     checkpoint = Checkpoint.latest(home.directory());
     log = new StoredLog(home.log(), checkpointPosition());
-    if (checkpoint.isPresent()) {
-      try {
-        manifest = Optional.of(checkpoint.get().manifest());
-        checkpoint.get().verify(false);
-      } catch (IOException e) {
-        damage = Optional.of(e.toString());
-      }
-    } else if (Files.exists(termFile())) {
-      damage = Optional.of("no checkpoint in " + home.directory());
+    Position written = log.written();
+    if (written.term() == Position.UNKNOWN.term()) {
+      written = new Position(term.orElse(written.term()), written.index());
     }
+    reached = written.max(markers.mustReach());
+    if (checkpoint.isPresent()) {
+      verifyCheckpoint(false);
+    } else if (Files.exists(home.termFile()) || lostEntries()) {
+      checkpointDamage = Optional.of("there is no checkpoint in " + home.directory());
+      if (log.written().equals(Position.NOWHERE) && markers.mustReach().equals(Position.NOWHERE)) {
+        reached = Position.UNKNOWN;
+      }
+    }
+    wasBlank = checkpoint.isEmpty() && checkpointDamage.isEmpty();
   }
 
   /// Ratis keeps no checksum here. A term that is too low is raised by the gate, and one that is
   /// too high costs an election.
-  private long readTerm() throws IOException {
-    if (!Files.exists(termFile())) {
-      return 0;
+  private OptionalLong readTerm() {
+    try {
+      Matcher line = TERM.matcher(new String(Files.readAllBytes(home.termFile()), UTF_8));
+      return line.find() ? OptionalLong.of(Long.parseLong(line.group(1))) : OptionalLong.empty();
+    } catch (IOException absentOrUnreadable) {
+      return OptionalLong.empty();
     }
-    Matcher line = TERM.matcher(new String(Files.readAllBytes(termFile()), UTF_8));
-    return line.find() ? Long.parseLong(line.group(1)) : 0;
   }
 
-  private Path termFile() {
-    return home.log().resolve("raft-meta");
+  private void verifyCheckpoint(boolean largeFilesToo) {
+    try {
+      manifest = Optional.of(checkpoint.orElseThrow().manifest());
+      checkpoint.orElseThrow().verify(largeFilesToo);
+    } catch (IOException e) {
+      checkpointDamage = Optional.of(e.toString());
+    }
+  }
+
+  /// Reads the checkpoint's large files too, if damage has been reported since the last repair.
+  void verifyIfSuspect(boolean damageReported) throws IOException {
+    if (whole() && (damageReported || markers.damaged())) {
+      verifyCheckpoint(true);
+      if (!whole()) {
+        markers.markDamaged();
+      }
+    }
+  }
+
+  /// Takes this process's word for how far the log went. It is exact, whereas the files only hint.
+  void recall(Position acknowledged) {
+    reached = acknowledged;
   }
 
   Home home() {
@@ -81,61 +110,89 @@ final class StoredReplica {
     return manifest.map(Manifest::items).orElse(List.of());
   }
 
+  /// Whether the log lacks entries that it may have acknowledged.
+  boolean lostEntries() {
+    return log.last().precedes(reached);
+  }
+
+  /// What is wrong with this disk, for an operator.
   Optional<String> damage() {
-    return damage;
+    String lost = "the log is corrupt or missing after entry " + log.last().index();
+    return checkpointDamage.or(() -> Optional.of(lost).filter(_ -> !wasBlank && lostEntries()));
   }
 
   boolean blank() {
-    return checkpoint.isEmpty() && damage.isEmpty();
+    return wasBlank && checkpoint.isEmpty() && !lostEntries();
   }
 
+  /// Whether it has a checkpoint that passed its checks.
   boolean whole() {
-    return checkpoint.isPresent() && damage.isEmpty();
+    return checkpoint.isPresent() && checkpointDamage.isEmpty();
   }
 
+  /// Without a manifest it names no members, since it can't tell which list is committed.
   Standing standing() {
-    Membership members =
-        Stream.concat(manifest.map(Manifest::members).stream(), log.members().stream())
-            .max(Comparator.comparingLong(Membership::index))
-            .orElse(Membership.UNKNOWN);
     Position last = log.last();
-    return new Standing(Standing.Kind.HOLDING, Math.max(term, last.term()), last, members);
+    return Standing.holding(
+        Math.max(term.orElse(0), last.term()),
+        last,
+        reached,
+        manifest.map(Manifest::members).orElse(Membership.UNKNOWN),
+        manifest.isPresent() ? log.members() : List.of(),
+        log.lastCommand(),
+        false);
   }
 
-  /// Removes leftovers. On a disk that is nearly full it also gives up what only peers could want:
-  /// a replica that can't start would never trim that.
+  /// The first change to the disk, once the peers have shown that `floor` holds every committed
+  /// entry. A replica that lost entries goes on saying so until it has reached the floor, however
+  /// often it restarts.
+  void beginRepair(Position floor) throws IOException {
+    if (lostEntries() || blank()) {
+      markers.setMustReach(floor);
+      reached = floor;
+    }
+    tidy();
+  }
+
+  /// On a disk that is nearly full this also gives up what only peers could want, and what was set
+  /// aside if nothing is missing: a replica that can't start would never trim that.
   void tidy() throws IOException {
-    if (whole() && home.roomBytes() < Trimmer.BUSY_BYTES) {
+    home.reopen();
+    if (whole() && !lostEntries() && home.roomBytes() < Trimmer.BUSY_BYTES) {
       log.forgetBeforeCheckpoint();
+      log.setLeftoversAside();
       checkpoint.orElseThrow().deletePredecessors(home.directory());
+      SetAside.delete(SetAside.list(home));
     }
     log.tidy();
   }
 
-  void markDamaged(String reason) {
-    damage = damage.or(() -> Optional.of(reason));
-  }
-
-  /// With no peer to copy from: accepts the checkpoint again if every byte is as it was written.
-  void reexamine() throws IOException {
-    checkpoint.orElseThrow(() -> new IOException("there is no checkpoint")).verify(true);
-    damage = Optional.empty();
-  }
-
   void found(List<Peer> members) throws IOException {
+    tidy();
     Checkpoint.begin(home.directory());
     install(new Manifest(Manifest.FORMAT, Position.GENESIS, Membership.of(members), List.of()));
   }
 
-  /// Finishes a checkpoint that has been begun, and keeps the log only if it continues it.
+  /// Recovery rule 1: makes the verified files in [Checkpoint#begin]'s directory the checkpoint,
+  /// unless that would give up anything that may be committed. A later checkpoint holds all that is
+  /// committed before it. An earlier one must be continued by the whole of this log.
   void install(Manifest installed) throws IOException {
+    var continuation = new StoredLog(home.log(), installed.position());
+    if (installed.position().index() <= checkpointPosition().index()
+        && continuation.last().precedes(log.last())) {
+      throw new IOException(
+          "a checkpoint at %s would give up the log from %s to %s"
+              .formatted(installed.position(), continuation.last(), log.last()));
+    }
     Checkpoint finished = Checkpoint.finish(home.directory(), installed);
     checkpoint = Optional.of(finished);
     manifest = Optional.of(installed);
-    damage = Optional.empty();
-    log = new StoredLog(home.log(), finished.position());
+    checkpointDamage = Optional.empty();
+    log = continuation;
+    for (Checkpoint replaced : finished.predecessors(home.directory())) {
+      SetAside.move(replaced.directory());
+    }
     log.tidy();
-    finished.deletePredecessors(home.directory());
   }
 
   /// Writes Ratis's two unchecksummed files afresh. The vote in `floorTerm` counts as spent, since
@@ -143,15 +200,21 @@ final class StoredReplica {
   void prepareForRatis(long floorTerm, String self) throws IOException {
     Disk.deleteTree(home.incoming());
     long room = home.roomBytes();
-    if (room < LEAST_ROOM_BYTES) {
+    if (room < MIN_ROOM_BYTES) {
       throw new IOException("the disk is full: %d bytes are free".formatted(room));
     }
+    // The files may have been read long ago, and what was copied has not been read back.
+    Position onDisk = new StoredLog(home.log(), checkpointPosition()).last();
+    if (!onDisk.equals(log.last())) {
+      throw new IOException("the log now ends at %s, not at %s".formatted(onDisk, log.last()));
+    }
+    checkpoint.orElseThrow().verify(false);
     // A start that failed half way may still hold the lock on the old file.
     Files.deleteIfExists(home.ratis().resolve("in_use.lock"));
     String vote = "term=" + Math.max(floorTerm, standing().term()) + "\nvotedFor=" + self + "\n";
-    Disk.replace(termFile(), vote.getBytes(UTF_8));
-    byte[] members = manifest.orElseThrow().members().toEntry().toByteArray();
-    Disk.replace(home.log().resolve("raft-meta.conf"), members);
+    Disk.replace(home.termFile(), vote.getBytes(UTF_8));
+    Disk.replace(home.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
     Disk.sync(home.log());
+    markers.clear();
   }
 }

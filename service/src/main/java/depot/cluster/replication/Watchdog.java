@@ -19,15 +19,22 @@ final class Watchdog {
   private final RaftServer.Division division;
   private final Applier applier;
   private final Intake intake;
+  private final Requests requests;
   private final Tempo tempo;
   private long progress;
   private long progressAtNanos = System.nanoTime();
   private int looksWithoutProgress;
 
-  Watchdog(RaftServer.Division division, Applier applier, Intake intake, Tempo tempo) {
+  Watchdog(
+      RaftServer.Division division,
+      Applier applier,
+      Intake intake,
+      Requests requests,
+      Tempo tempo) {
     this.division = division;
     this.applier = applier;
     this.intake = intake;
+    this.requests = requests;
     this.tempo = tempo;
   }
 
@@ -38,6 +45,13 @@ final class Watchdog {
     if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
         && members.includes(division.getId().toString())) {
       intake.awaken();
+    }
+    // A starting peer waits for former members until a command follows their removal.
+    if (requests.leading()
+        && members.previous().isEmpty()
+        && members.index() <= division.getRaftLog().getLastCommittedIndex()
+        && members.index() == division.getRaftLog().getNextIndex() - 1) {
+      var _ = requests.submitNoOp();
     }
     boolean leader = division.getInfo().isLeader();
     if (leader && !members.majority(this::present)) {

@@ -7,28 +7,25 @@ import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Trial.Node;
 import depot.store.Disk;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DamageTest {
   @TempDir Path root;
-
-  private static void flip(Path file, long at) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[(int) at] ^= 4;
-    Files.write(file, bytes);
-  }
 
   private static Checkpoint checkpoint(Node node) throws IOException {
     Trial.eventually(() -> {
@@ -56,7 +53,7 @@ class DamageTest {
             .forEach(p -> newest.put(Disk.name(p), p));
         assertThat(newest).isNotEmpty();
         for (Path file : newest.values()) {
-          flip(file, Files.size(file) / 2);
+          Trial.flipBit(file, Files.size(file) / 2);
         }
       }
       victim.start();
@@ -72,10 +69,150 @@ class DamageTest {
       Checkpoint damaged = checkpoint(victim);
       trial.assertNothingLost();
       trial.node("c").stop();
-      flip(damaged.files().resolve("000000000"), 2);
+      Trial.flipBit(damaged.files().resolve("000000000"), 2);
       victim.replica().reportDamage("a scrub found it");
       Trial.eventually(() -> !Files.exists(damaged.directory()));
       trial.assertNothingLost(trial.nodes().subList(0, 2));
+    }
+  }
+
+  @Test
+  void aBitThatFlipsBeforeTheFirstCheckpointIsNeitherKeptNorCopied() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      trial.write(5);
+      trial.assertNothingLost();
+      Node victim = trial.node("a");
+      victim.diary.flipNextFile = true;
+      checkpoint(victim);
+      Node borrower = trial.node("b");
+      borrower.stop();
+      borrower.wipe();
+      borrower.start();
+      trial.assertNothingLost();
+    }
+  }
+
+  enum Target {
+    OPEN_LOG_FILE,
+    TERM_FILE,
+    MANIFEST,
+    CHECKPOINT_FILE,
+    WHOLE_DIRECTORY
+  }
+
+  /// Nothing is restarted or written, so only the scrub can notice.
+  @ParameterizedTest
+  @CsvSource({
+    "OPEN_LOG_FILE, false",
+    "CHECKPOINT_FILE, false",
+    "MANIFEST, false",
+    "OPEN_LOG_FILE, true",
+    "TERM_FILE, true",
+    "WHOLE_DIRECTORY, true"
+  })
+  void aRunningReplicaRepairsItsFiles(Target target, boolean deleted) throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      trial.write(5);
+      Node victim = trial.node("a");
+      Checkpoint checkpoint = checkpoint(victim);
+      trial.assertNothingLost();
+      Home home = victim.home();
+      Position held = new StoredLog(home.log(), checkpoint.position()).last();
+      Path file =
+          switch (target) {
+            case OPEN_LOG_FILE -> LogFile.all(home.log()).getLast().path();
+            case TERM_FILE -> home.log().resolve("raft-meta");
+            case MANIFEST ->
+                Checkpoint.latest(home.directory()).orElseThrow().directory().resolve("manifest");
+            case CHECKPOINT_FILE -> checkpoint.files().resolve("000000000");
+            case WHOLE_DIRECTORY -> home.directory();
+          };
+      if (deleted) {
+        Disk.deleteTree(file);
+      } else {
+        Trial.flipBit(file, target == Target.OPEN_LOG_FILE ? 20 : 2);
+      }
+      Trial.eventually(() -> isGoodCopy(home, held));
+      trial.assertNothingLost();
+    }
+  }
+
+  private static boolean isGoodCopy(Home home, Position held) {
+    try {
+      Optional<Checkpoint> checkpoint = Checkpoint.latest(home.directory());
+      if (checkpoint.isEmpty()) {
+        return false;
+      }
+      checkpoint.get().verify(true);
+      return Files.exists(home.log().resolve("raft-meta"))
+          && !new StoredLog(home.log(), checkpoint.get().position()).last().precedes(held);
+    } catch (IOException damaged) {
+      return false;
+    }
+  }
+
+  @Test
+  void entriesAreNotAcknowledgedIntoADeletedFile() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      trial.assertNothingLost();
+      Node leader = trial.leader();
+      Node victim = trial.followers().getFirst();
+      trial.isolate(trial.followers().getLast(), true);
+      Files.delete(LogFile.all(victim.home().log()).getLast().path());
+      trial.write(1);
+      trial.stopAll();
+      leader.wipe();
+      for (Node node : trial.nodes()) {
+        trial.isolate(node, false);
+        node.start();
+      }
+      trial.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aLogFileThatCannotBeReadIsReplaced() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      trial.write(5);
+      Node victim = trial.node("b");
+      trial.assertNothingLost();
+      victim.stop();
+      // Reading a directory fails, as reading a bad sector does.
+      Path file = LogFile.all(victim.home().log()).getLast().path();
+      Files.delete(file);
+      Files.createDirectories(file.resolve("unreadable"));
+      victim.start();
+      trial.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aFaultInAMappedFileDoesNotEndTheReplica() throws Exception {
+    try (var trial = new Trial(root, 1, 1)) {
+      Node only = trial.node("a");
+      trial.write(2);
+      only.stop();
+      only.diary.faultInNextRestore = true;
+      only.start();
+      trial.assertNothingLost();
+    }
+  }
+
+  @Test
+  void theOnlyCopyDoesNotGoOnPastAClosedFileThatIsCutShort() throws Exception {
+    try (var trial = new Trial(root, 1, 1)) {
+      Node only = trial.node("a");
+      trial.write(5, 1000);
+      only.stop();
+      new StoredReplica(only.home()).log().tidy();
+      try (var file =
+          new RandomAccessFile(LogFile.all(only.home().log()).getLast().path().toFile(), "rw")) {
+        file.setLength(file.length() / 2);
+      }
+      only.start();
+      Trial.eventually(() -> only.phase() != Phase.WAITING);
+      assertThat(only.phase()).isEqualTo(Phase.FAILED);
+      assertThat(only.replica().status().detail()).contains("corrupt");
     }
   }
 
@@ -132,7 +269,7 @@ class DamageTest {
       trial.write(5, 1000);
       only.stop();
       Path last = LogFile.all(only.home().log()).getLast().path();
-      flip(last, Files.size(last) / 2);
+      Trial.flipBit(last, Files.size(last) / 2);
       only.start();
       Trial.eventually(() -> only.phase() == Phase.FAILED);
       assertThat(only.replica().status().detail()).contains("corrupt");

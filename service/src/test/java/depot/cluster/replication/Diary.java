@@ -18,6 +18,12 @@ final class Diary implements StateMachine {
   private int filed;
   volatile boolean failing;
 
+  /// Whether the disk flips a bit in the next file that is written.
+  volatile boolean flipNextFile;
+
+  /// Whether the next restore fails as one from a mapped file with a bad sector does.
+  volatile boolean faultInNextRestore;
+
   /// Whether it can parse no command, like an older version of the program.
   volatile boolean outdated;
 
@@ -31,6 +37,10 @@ final class Diary implements StateMachine {
 
   @Override
   public synchronized void restore(Path checkpoint) throws IOException {
+    if (faultInNextRestore) {
+      faultInNextRestore = false;
+      throw new InternalError("a fault occurred in an unsafe memory access operation");
+    }
     Disk.deleteTree(directory);
     Files.createDirectories(directory);
     lines.clear();
@@ -56,9 +66,23 @@ final class Diary implements StateMachine {
   }
 
   @Override
+  public synchronized void verify(Path file) throws IOException {
+    List<String> found = Files.readAllLines(file);
+    int first = Integer.parseInt(Disk.name(file));
+    if (!found.equals(lines.subList(first, Math.min(lines.size(), first + found.size())))) {
+      throw new IOException(file + " is not what was written");
+    }
+  }
+
+  @Override
   public synchronized void checkpoint(Path into) throws IOException {
     if (filed < lines.size()) {
-      Files.write(directory.resolve("%09d".formatted(filed)), lines.subList(filed, lines.size()));
+      Path file = directory.resolve("%09d".formatted(filed));
+      Files.write(file, lines.subList(filed, lines.size()));
+      if (flipNextFile) {
+        Trial.flipBit(file, 2);
+        flipNextFile = false;
+      }
       filed = lines.size();
     }
     for (Path file : Disk.list(directory)) {

@@ -122,6 +122,67 @@ class MemberChangeTest {
     }
   }
 
+  /// A was re-elected during the removal of C, and alone holds the list without C. That list may
+  /// never be committed, so C can still be elected, with a vote that B has forgotten.
+  @Test
+  void aStartDoesNotTrustAnUncommittedListOfMembers() throws Exception {
+    try (var trial = new Trial(root, 4, 4)) {
+      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c"), d = trial.node("d");
+      trial.assertNothingLost();
+      trial.stopAll();
+      StoredLog log = new StoredReplica(a.home()).log();
+      log.tidy();
+      Position last = log.last();
+      List<Peer> staying = Trial.peers(List.of(a, b, d));
+      var joint = new Membership(last.index() + 1, staying, a.hints);
+      var reduced = new Membership(last.index() + 2, staying, List.of());
+      log.merge(List.of(joint.toEntry().toBuilder().setTerm(last.term()).build()));
+      log.merge(List.of(reduced.toEntry().toBuilder().setTerm(last.term() + 1).build()));
+      for (Node node : List.of(a, b, d)) {
+        node.start();
+      }
+      Trial.forAWhile(() -> b.phase() == Phase.WAITING);
+      Trial.eventually(() -> b.replica().status().detail().contains("[c]"));
+      c.start();
+      trial.assertNothingLost(List.of(a, b, d));
+    }
+  }
+
+  @Test
+  void aStartDoesNotWaitForAMemberWhoseRemovalIsDone() throws Exception {
+    try (var trial = new Trial(root, 4, 4)) {
+      List<Node> staying = trial.nodes().subList(0, 3);
+      trial.node("d").stop();
+      trial.changeMembers(staying.toArray(Node[]::new));
+      trial.stopAll();
+      for (Node node : staying) {
+        node.start();
+      }
+      trial.assertNothingLost(staying);
+    }
+  }
+
+  @Test
+  void threeOfFourElectALeaderThoughOnlyTheLeaverHasItsRemoval() throws Exception {
+    try (var trial = new Trial(root, 4, 4)) {
+      trial.assertNothingLost();
+      Node leader = trial.leader();
+      List<Node> followers = trial.followers();
+      List<Node> staying = followers.subList(1, 3);
+      RunningReplica running = ((HostedReplica) leader.replica()).facade().running().orElseThrow();
+      Facade leaver = ((HostedReplica) followers.getFirst().replica()).facade();
+      staying.forEach(node -> trial.link(leader, node).cut(true));
+      var _ =
+          running
+              .requests()
+              .setMembers(
+                  leader.hints, Trial.peers(List.of(leader, staying.get(0), staying.get(1))));
+      Trial.eventually(() -> !leaver.standing().orElseThrow().members().previous().isEmpty());
+      leader.stop();
+      trial.assertNothingLost(staying);
+    }
+  }
+
   @Test
   void aLeaderThatIsLeftOutHandsOver() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {

@@ -37,6 +37,21 @@ class StoredLogTest {
     return log;
   }
 
+  private List<String> names() throws IOException {
+    return LogFile.all(directory).stream().map(file -> Disk.name(file.path())).toList();
+  }
+
+  /// The old file's pages may be in the cache only, if its last sync failed.
+  @Test
+  void theOpenFileIsWrittenAnewAndNotJustSyncedAgain() throws IOException {
+    Path open = directory.resolve("log_inprogress_1");
+    Files.move(LogFile.write(directory, entries(2, 1, 4)).path(), open);
+    Path old = Files.createLink(directory.resolve("old"), open);
+    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(2, 4));
+    assertThat(names()).containsExactly("log_1-4");
+    assertThat(Files.isSameFile(old, directory.resolve("log_1-4"))).isFalse();
+  }
+
   @Test
   void noFlippedBitAndNoCutYieldsAWrongEntry() throws IOException {
     List<LogEntryProto> written = entries(2, 1, 4);
@@ -66,14 +81,14 @@ class StoredLogTest {
     StoredLog log = open(new Position(2, 8));
     assertThat(log.last()).isEqualTo(new Position(3, 11));
     assertThat(log.corrupt()).isTrue();
-    assertThat(Disk.list(directory)).map(Disk::name).containsExactly("log_10-11", "log_7-9");
+    assertThat(names()).containsExactly("log_7-9", "log_10-11");
   }
 
   @Test
   void aLogThatContradictsTheCheckpointIsDropped() throws IOException {
     LogFile.write(directory, entries(2, 1, 9));
     assertThat(open(new Position(3, 5)).last()).isEqualTo(new Position(3, 5));
-    assertThat(Disk.list(directory)).isEmpty();
+    assertThat(names()).isEmpty();
   }
 
   @Test
@@ -82,9 +97,7 @@ class StoredLogTest {
     LogFile.write(directory, entries(3, 4, 6));
     LogFile.write(directory, entries(4, 7, 8));
     assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(4, 8));
-    assertThat(Disk.list(directory))
-        .map(Disk::name)
-        .containsExactly("log_1-3", "log_4-6", "log_7-8");
+    assertThat(names()).containsExactly("log_1-3", "log_4-6", "log_7-8");
     assertThat(LogFile.parse(Files.readAllBytes(directory.resolve("log_1-3")), 1).entries())
         .isEqualTo(entries(2, 1, 3));
   }
@@ -105,6 +118,6 @@ class StoredLogTest {
     assertThat(log.last()).isEqualTo(new Position(3, 8));
     log.merge(entries(4, 5, 5));
     assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(4, 5));
-    assertThat(Disk.list(directory)).map(Disk::name).containsExactly("log_1-4", "log_5-5");
+    assertThat(names()).containsExactly("log_1-4", "log_5-5");
   }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.store.Disk;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -169,6 +170,15 @@ final class Trial implements AutoCloseable {
     }
   }
 
+  static void flipBit(Path path, long offset) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      int old = file.read();
+      file.seek(offset);
+      file.write(old ^ 4);
+    }
+  }
+
   static List<Peer> peers(List<Node> nodes) {
     return nodes.stream().map(node -> node.peer).toList();
   }
@@ -205,6 +215,13 @@ final class Trial implements AutoCloseable {
 
   Node leader() {
     return request(replica -> replica.submit(new byte[0], Duration.ofSeconds(2)));
+  }
+
+  void makeLeader(Node node) {
+    eventually(() -> {
+      leader().replica().transferLeadership(node.id(), Duration.ofSeconds(2)).join();
+      return leader().equals(node);
+    });
   }
 
   List<Node> followers() {
