@@ -5,15 +5,33 @@ import static depot.client.format.BadInputException.quote;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// A JSON value that knows its path, so that every complaint can name it. Nothing is coerced.
-record Fields(String path, JsonNode node) {
+///
+/// The path is spelt out only for a complaint: a long array deep in a document would otherwise take
+/// the product of the two in memory.
+///
+/// @param name in its parent, if that is an object
+/// @param index in its parent, if that is an array
+record Fields(@Nullable Fields parent, @Nullable String name, int index, JsonNode node) {
+  /// Several times what a plan with a collection of polygons needs.
+  private static final int MAX_DEPTH = 64;
+
   static final JsonMapper JSON =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                  .build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   static Fields parse(byte[] json) {
     try {
@@ -21,10 +39,18 @@ record Fields(String path, JsonNode node) {
       if (root == null || !root.isObject()) {
         throw new IllegalArgumentException("expected a JSON object");
       }
-      return new Fields("", root);
+      return new Fields(null, null, 0, root);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("not JSON: " + quote(e.getOriginalMessage()), e);
     }
+  }
+
+  String path() {
+    if (parent == null) {
+      return "";
+    }
+    String above = parent.path();
+    return name == null ? above + "[" + index + "]" : above.isEmpty() ? name : above + "." + name;
   }
 
   boolean has(String name) {
@@ -32,7 +58,7 @@ record Fields(String path, JsonNode node) {
   }
 
   Fields get(String name) {
-    return new Fields(path.isEmpty() ? name : path + "." + name, node.path(name));
+    return new Fields(this, name, 0, node.path(name));
   }
 
   double number() {
@@ -58,17 +84,17 @@ record Fields(String path, JsonNode node) {
 
   List<Fields> list() {
     return IntStream.range(0, require(JsonNode::isArray, "an array").size())
-        .mapToObj(i -> new Fields(path + "[" + i + "]", node.path(i)))
+        .mapToObj(i -> new Fields(this, null, i, node.path(i)))
         .toList();
   }
 
   JsonNode require(Predicate<JsonNode> rule, String expected) {
     if (node.isMissingNode()) {
-      throw new IllegalArgumentException(path + " is missing");
+      throw new IllegalArgumentException(path() + " is missing");
     }
     if (!rule.test(node)) {
       throw new IllegalArgumentException(
-          "%s must be %s, not %s".formatted(path, expected, quote(node.toString())));
+          "%s must be %s, not %s".formatted(path(), expected, quote(node.toString())));
     }
     return node;
   }

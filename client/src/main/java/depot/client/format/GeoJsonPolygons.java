@@ -7,36 +7,29 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.IntStream;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.GeometryFactory;
-import org.locationtech.jts.geom.LinearRing;
-import org.locationtech.jts.operation.valid.IsValidOp;
-import org.locationtech.jts.operation.valid.TopologyValidationError;
+import java.util.function.Consumer;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The polygons of a GeoJSON document (RFC 7946): a Polygon, a MultiPolygon, or any features and
 /// collections of them. Each must be valid by itself, but they may overlap, and wind either way.
 public final class GeoJsonPolygons {
-  private static final GeometryFactory FACTORY = new GeometryFactory();
-
   private GeoJsonPolygons() {}
 
   /// @param source what to call the document in an error
   /// @throws BadInputException naming the place in the document
   public static List<Polygon> read(String source, byte[] json) {
     try {
-      return read(Fields.parse(json));
+      return read(Fields.parse(json), new PolygonValidator()::requireValid);
     } catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }
   }
 
-  static List<Polygon> read(Fields json) {
+  /// @param check throws [IllegalArgumentException] for a polygon that it refuses
+  static List<Polygon> read(Fields json, Consumer<Polygon> check) {
     var polygons = new ArrayList<Polygon>();
-    collect(json, polygons);
+    collect(json, check, polygons);
     if (polygons.isEmpty()) {
       throw new IllegalArgumentException((json.path() + " holds no polygon").strip());
     }
@@ -53,17 +46,17 @@ public final class GeoJsonPolygons {
     return tree;
   }
 
-  private static void collect(Fields json, List<Polygon> polygons) {
+  private static void collect(Fields json, Consumer<Polygon> check, List<Polygon> polygons) {
     Fields type = json.get("type");
     switch (type.text()) {
-      case "Polygon" -> polygons.add(polygon(json.get("coordinates")));
+      case "Polygon" -> polygons.add(polygon(json.get("coordinates"), check));
       case "MultiPolygon" ->
-          json.get("coordinates").list().forEach(one -> polygons.add(polygon(one)));
-      case "Feature" -> collect(json.get("geometry"), polygons);
+          json.get("coordinates").list().forEach(one -> polygons.add(polygon(one, check)));
+      case "Feature" -> collect(json.get("geometry"), check, polygons);
       case "FeatureCollection" ->
-          json.get("features").list().forEach(one -> collect(one, polygons));
+          json.get("features").list().forEach(one -> collect(one, check, polygons));
       case "GeometryCollection" ->
-          json.get("geometries").list().forEach(one -> collect(one, polygons));
+          json.get("geometries").list().forEach(one -> collect(one, check, polygons));
       default ->
           throw new IllegalArgumentException(
               "%s must be Polygon or MultiPolygon, or a feature or collection of them, not %s"
@@ -71,11 +64,11 @@ public final class GeoJsonPolygons {
     }
   }
 
-  private static Polygon polygon(Fields coordinates) {
+  private static Polygon polygon(Fields coordinates, Consumer<Polygon> check) {
     List<Points> rings = coordinates.list().stream().map(GeoJsonPolygons::ring).toList();
     try {
       var polygon = new Polygon(rings);
-      requireValid(polygon);
+      check.accept(polygon);
       return polygon;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(coordinates.path() + ": " + e.getMessage(), e);
@@ -90,31 +83,8 @@ public final class GeoJsonPolygons {
           node -> node.isArray() && node.size() >= 2, "a position such as [-74.0, 40.7]");
       List<Fields> numbers = position.list();
       double[] point = {numbers.get(0).number(), numbers.get(1).number()};
-      ring.add(PointJson.allowed(Space.EUCLIDEAN_2, point, position.path()), 0);
+      ring.add(PointJson.allowed(Space.EUCLIDEAN_2, point, position::path), 0);
     }
     return ring.build();
-  }
-
-  private static void requireValid(Polygon polygon) {
-    List<LinearRing> rings = polygon.rings().stream().map(GeoJsonPolygons::linearRing).toList();
-    LinearRing[] holes = rings.stream().skip(1).toArray(LinearRing[]::new);
-    TopologyValidationError error =
-        new IsValidOp(FACTORY.createPolygon(rings.getFirst(), holes)).getValidationError();
-    if (error != null) {
-      throw new IllegalArgumentException(
-          "the polygon is not valid: %s at [%s, %s]"
-              .formatted(
-                  error.getMessage().toLowerCase(Locale.ROOT),
-                  error.getCoordinate().x,
-                  error.getCoordinate().y));
-    }
-  }
-
-  private static LinearRing linearRing(Points ring) {
-    return FACTORY.createLinearRing(
-        IntStream.range(0, ring.size())
-            .mapToObj(
-                vertex -> new Coordinate(ring.coordinate(vertex, 0), ring.coordinate(vertex, 1)))
-            .toArray(Coordinate[]::new));
   }
 }

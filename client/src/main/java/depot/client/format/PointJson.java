@@ -3,6 +3,7 @@ package depot.client.format;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import tools.jackson.databind.node.ArrayNode;
 
 /// Points as arrays of coordinates, in the order of their space's axes.
@@ -26,15 +27,15 @@ final class PointJson {
   static double[] read(Space space, Fields at) {
     double[] point = at.list().stream().mapToDouble(Fields::number).toArray();
     at.require(_ -> point.length == space.axes(), "a point of " + space);
-    return allowed(space, point, at.path());
+    return allowed(space, point, at::path);
   }
 
   /// The coordinates of any number of points, once each is known to be allowed.
-  static double[] allowed(Space space, double[] coordinates, String path) {
+  static double[] allowed(Space space, double[] coordinates, Supplier<String> path) {
     for (int i = 0; i < coordinates.length; i++) {
       if (!space.allows(i % space.axes(), coordinates[i])) {
         throw new IllegalArgumentException(
-            path + ": " + space.objection(i % space.axes(), coordinates[i]).orElseThrow());
+            path.get() + ": " + space.objection(i % space.axes(), coordinates[i]).orElseThrow());
       }
     }
     return coordinates;

@@ -68,7 +68,7 @@ final class QuestionBody {
           "sites have %s coordinates each, but a point of %s has %s"
               .formatted(axes, space, space.axes()));
     }
-    return new Points(space, PointJson.allowed(space, coordinates, "sites"));
+    return new Points(space, PointJson.allowed(space, coordinates, () -> "sites"));
   }
 
   private void takeCandidates(JsonParser parser) {

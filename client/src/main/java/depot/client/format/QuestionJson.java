@@ -9,6 +9,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.search.Siting;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,7 +50,8 @@ public final class QuestionJson {
   }
 
   /// Reads a question that names its `space` if it has points, as those from [#write] do. An
-  /// unknown field is refused, since to ignore one would answer another question.
+  /// unknown field is refused, since to ignore one would answer another question. Its polygons are
+  /// not validated again: that was done where the question was first taken.
   ///
   /// @throws IllegalArgumentException naming the field and its value
   public static Question read(byte[] json) {
@@ -58,7 +60,7 @@ public final class QuestionJson {
     return read(rest, () -> Space.named(rest.get("space").text()), body::candidates);
   }
 
-  /// Reads a question about drops of a known space.
+  /// Reads a user's question about drops of a known space, and validates its polygons.
   public static Question read(byte[] json, Space space) {
     var body = new QuestionBody(json);
     Fields rest = body.rest();
@@ -67,7 +69,7 @@ public final class QuestionJson {
           "the question's points are of space %s, but the drops are of space %s"
               .formatted(rest.get("space").text(), space));
     }
-    return read(rest, () -> space, body::candidates);
+    return read(rest, () -> space, body::candidates, new PolygonValidator()::requireValid);
   }
 
   /// Without the candidate sites themselves.
@@ -98,6 +100,14 @@ public final class QuestionJson {
   }
 
   static Question read(Fields json, Supplier<Space> space, Function<Space, Points> candidates) {
+    return read(json, space, candidates, _ -> {});
+  }
+
+  private static Question read(
+      Fields json,
+      Supplier<Space> space,
+      Function<Space, Points> candidates,
+      Consumer<Polygon> check) {
     for (String name : json.node().propertyNames()) {
       if (!FIELDS.contains(name)) {
         throw new IllegalArgumentException(
@@ -120,7 +130,7 @@ public final class QuestionJson {
         json.has("name") ? json.get("name").text() : null,
         fixed(json, space),
         json.has("radius") ? radius(json.get("radius"), space) : 0,
-        new Scope(only(json), polygons(json, "within"), polygons(json, "exclude")));
+        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)));
   }
 
   private static String word(Siting siting) {
@@ -199,7 +209,7 @@ public final class QuestionJson {
     return only.list().stream().map(Fields::integer).toList();
   }
 
-  private static List<Polygon> polygons(Fields json, String name) {
-    return json.has(name) ? GeoJsonPolygons.read(json.get(name)) : List.of();
+  private static List<Polygon> polygons(Fields json, String name, Consumer<Polygon> check) {
+    return json.has(name) ? GeoJsonPolygons.read(json.get(name), check) : List.of();
   }
 }
