@@ -19,14 +19,16 @@ final class Clipping {
 
   private final MemorySegment bytes;
   private final Area area;
+  private final Runnable yieldPoint;
   private final IdentityHashMap<Node, Fork> forks = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Remnant> remnants = new IdentityHashMap<>();
   private final Optional<Node> root;
 
-  Clipping(MemorySegment bytes, Area area) {
+  Clipping(MemorySegment bytes, Area area, Runnable yieldPoint) {
     this.bytes = bytes;
     this.area = area;
-    var reader = new SegmentReader(bytes, area.space());
+    this.yieldPoint = yieldPoint;
+    var reader = new SegmentReader(bytes, area.space(), yieldPoint);
     this.root = reader.root().flatMap(node -> clip(reader, node));
   }
 
@@ -59,6 +61,8 @@ final class Clipping {
     var kept = new BitSet();
     long drops = 0;
     for (int place = 0; place < leaf.size(); place++) {
+      // One place may have to be held against every edge.
+      yieldPoint.run();
       if (area.contains(places, place * axes)) {
         kept.set(place);
         drops += leaf.count(place);
@@ -81,7 +85,7 @@ final class Clipping {
 
   private final class Reader extends SegmentReader {
     Reader() {
-      super(bytes, area.space());
+      super(bytes, area.space(), yieldPoint);
     }
 
     @Override
@@ -103,6 +107,7 @@ final class Clipping {
 
     @Override
     Leaf unpack(Node node, int places) {
+      yieldPoint.run();
       Remnant remnant = remnants.get(node);
       if (remnant == null) {
         return super.unpack(node, places);

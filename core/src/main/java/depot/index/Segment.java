@@ -27,17 +27,19 @@ public final class Segment {
   private final Space space;
   private final long drops;
   private final @Nullable Clipping clipping;
+  private final Runnable yieldPoint;
 
-  private Segment(MemorySegment bytes, @Nullable Clipping clipping) {
+  private Segment(MemorySegment bytes, @Nullable Clipping clipping, Runnable yieldPoint) {
     this.bytes = bytes;
     this.clipping = clipping;
+    this.yieldPoint = yieldPoint;
     this.space = Format.readTrailer(bytes);
     this.drops = reader().root().map(Node::drops).orElse(0L);
   }
 
   /// Reads only the end of the bytes; [#check] reads all of them.
   public static Segment open(MemorySegment bytes) {
-    return new Segment(bytes, null);
+    return new Segment(bytes, null, () -> {});
   }
 
   /// A segment on the heap.
@@ -118,12 +120,21 @@ public final class Segment {
 
   /// A way into the tree, for one thread.
   public SegmentReader reader() {
-    return clipping == null ? new SegmentReader(bytes, space) : clipping.reader();
+    return clipping == null ? new SegmentReader(bytes, space, yieldPoint) : clipping.reader();
   }
 
   /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
   public Segment clippedTo(Area area) {
-    return new Segment(bytes, new Clipping(bytes, area));
+    return new Segment(bytes, new Clipping(bytes, area, yieldPoint), yieldPoint);
+  }
+
+  /// A view whose readers call `yieldPoint` before each small piece of work. It may block to pause
+  /// the reading, or throw to end it. Views that are clipped from this one do the same.
+  public Segment withYieldPoint(Runnable yieldPoint) {
+    if (clipping != null) {
+      throw new IllegalStateException("a segment takes its yield point before it is clipped");
+    }
+    return new Segment(bytes, null, yieldPoint);
   }
 
   /// Every place, in Z-order.

@@ -15,12 +15,14 @@ import java.util.Optional;
 public class SegmentReader {
   private final MemorySegment bytes;
   private final Space space;
+  private final Runnable yieldPoint;
   private final byte[] record;
   private final Leaf leaf;
 
-  SegmentReader(MemorySegment bytes, Space space) {
+  SegmentReader(MemorySegment bytes, Space space, Runnable yieldPoint) {
     this.bytes = bytes;
     this.space = space;
+    this.yieldPoint = yieldPoint;
     this.record = new byte[Format.recordBytes(space.axes())];
     this.leaf = new Leaf(space.axes());
   }
@@ -79,6 +81,7 @@ public class SegmentReader {
   }
 
   private Node read(long start, long end, int parentLevel) {
+    yieldPoint.run();
     Node node = Format.readRecord(bytes, start, end, record);
     require(
         node.splitLevel() > parentLevel && node.splitLevel() <= Grid.NEVER,

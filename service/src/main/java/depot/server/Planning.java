@@ -27,9 +27,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,13 +36,11 @@ import org.slf4j.LoggerFactory;
 /// Assembles a node's part in plans: the tree, the archive, the planner if it is one, and the API.
 final class Planning implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Planning.class);
-  private static final int MOST_QUEUED_SURVEYS = 1_024;
   private static final long TENDING_GAP_SECONDS = 5;
 
   /// Well inside the time for which the wire keeps an idle connection.
   private static final long WAKING_GAP_SECONDS = 10;
 
-  private final ThreadPoolExecutor surveyors;
   private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
   private final ScheduledExecutorService nights =
@@ -65,8 +61,18 @@ final class Planning implements AutoCloseable {
       throws IOException {
     Runtime runtime = Runtime.getRuntime();
     var suspects = new Suspects(topology, wire, System::nanoTime);
-    surveyors = surveyors(runtime.availableProcessors());
-    tree = new Tree(topology, wire, suspects, partitions, surveyors, Tree.FAN_IN, System::nanoTime);
+    var surveyThreads =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("survey-", 0).factory());
+    tree =
+        new Tree(
+            topology,
+            wire,
+            suspects,
+            partitions,
+            surveyThreads,
+            runtime.availableProcessors(),
+            Tree.FAN_IN,
+            System::nanoTime);
     archive = new Archive(topology, wire, catalog, suspects, directory, archiveLimitBytes);
     clerk = new Clerk(tree, archive, InstantSource.system());
     requests =
@@ -142,7 +148,6 @@ final class Planning implements AutoCloseable {
     }
     nights.shutdownNow();
     tending.shutdown();
-    surveyors.shutdown();
   }
 
   private void wakeTree(Topology topology) {
@@ -157,19 +162,5 @@ final class Planning implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       log.warn("The archive is left untended for now: {}", e.toString());
     }
-  }
-
-  /// Idle threads end, since most nodes are idle most of the day.
-  private static ThreadPoolExecutor surveyors(int cores) {
-    var pool =
-        new ThreadPoolExecutor(
-            cores,
-            cores,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MOST_QUEUED_SURVEYS),
-            Thread.ofPlatform().daemon().name("survey-", 0).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 }

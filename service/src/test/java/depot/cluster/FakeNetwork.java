@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -89,7 +90,8 @@ public final class FakeNetwork implements ClusterMap {
       throw new WireException(WireException.Kind.UNREACHABLE, node + " is dead");
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
-    var reply = new FutureTask<>(() -> run(handler, request));
+    var abandoned = new AtomicBoolean();
+    var reply = new FutureTask<>(() -> run(handler, request, abandoned));
     try {
       while (paused.contains(node) && System.nanoTime() < endNanos) {
         Thread.sleep(10);
@@ -101,14 +103,16 @@ public final class FakeNetwork implements ClusterMap {
     } catch (ExecutionException e) {
       throw new WireException(WireException.Kind.FAILED, e.toString());
     } catch (InterruptedException | TimeoutException e) {
+      abandoned.set(true);
       throw new WireException(WireException.Kind.NO_REPLY, e.toString());
     }
   }
 
-  private byte[] run(Wire.Handler handler, byte[] request) throws Exception {
+  private byte[] run(Wire.Handler handler, byte[] request, AtomicBoolean abandoned)
+      throws Exception {
     underWay.incrementAndGet();
     try {
-      return handler.answer(request);
+      return handler.answer(request, abandoned::get);
     } finally {
       underWay.decrementAndGet();
     }

@@ -2,18 +2,12 @@ package depot.plan.survey;
 
 import depot.geometry.Area;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /// Puts another survey to the drops of an area alone.
 public record AreaSurvey<R>(Area area, Survey<R> survey) implements Survey<R> {
   @Override
   public R answer(Holding holding) {
-    List<Holding.Layer> clipped =
-        holding.layers().stream()
-            .map(layer -> new Holding.Layer(layer.segment().clippedTo(area), layer.version()))
-            .toList();
-    return survey.answer(
-        new Holding(holding.partition(), holding.version(), clipped, holding.digests()));
+    return survey.answer(holding.mapSegments(segment -> segment.clippedTo(area)));
   }
 
   @Override

@@ -33,7 +33,8 @@ public interface Drops {
   }
 
   /// Puts a survey to each partition of a cut, once, at exactly the cut's version. Patience is for
-  /// reaching a partition: one that is known to be at work may be given longer.
+  /// reaching a partition: one that is known to be at work may be given longer. On a cluster,
+  /// cancelling the deadline or interrupting the thread stops the survey on every node.
   <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience);
 
   /// The bytes that have crossed the network on behalf of this object, in the whole tree.

@@ -4,6 +4,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /// All the drops of one partition at one version.
 ///
@@ -29,6 +30,15 @@ public record Holding(int partition, long version, List<Layer> layers, LongUnary
 
   public List<Segment> segments() {
     return layers.stream().map(Layer::segment).toList();
+  }
+
+  /// The same holding, seen through a view of each segment.
+  public Holding mapSegments(UnaryOperator<Segment> view) {
+    List<Layer> views =
+        layers.stream()
+            .map(layer -> new Layer(view.apply(layer.segment()), layer.version()))
+            .toList();
+    return new Holding(partition, version, views, digests);
   }
 
   /// The count comes from the segments themselves, so a lost or doubled one shows in it.

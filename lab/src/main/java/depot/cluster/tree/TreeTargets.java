@@ -51,7 +51,8 @@ public final class TreeTargets {
             new Task(new Coverage.Entry(4, 0, 0), List.of("n0")));
     var orders = new ArrayList<byte[]>();
     for (Errand<?> errand : ERRANDS) {
-      orders.add(new Order<>(errand, tasks, 1, 2.5).encode());
+      orders.add(
+          new Order<>(errand, new SurveyOwner(7, Tree.Priority.SCHEDULED), tasks, 1, 2.5).encode());
     }
     return orders;
   }

@@ -54,7 +54,8 @@ final class ModelCluster implements ClusterMap, Partitions {
           var seat = new Seat(member, this);
           var wire = links.wireOf(member.id());
           var suspects = new Suspects(seat, wire, System::nanoTime);
-          return new Tree(seat, wire, suspects, this, threads, fanIn, System::nanoTime);
+          return new Tree(
+              seat, wire, suspects, this, threads, Integer.MAX_VALUE, fanIn, System::nanoTime);
         })
         .toList()
         .getLast()

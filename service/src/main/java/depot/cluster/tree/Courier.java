@@ -37,29 +37,41 @@ record Courier(
   /// @param hangs known only of this node's own surveys; other nodes watch theirs
   record Sent(Runnable abandon, BooleanSupplier hangs) {}
 
-  /// Starts the trip. Its end is told once, as empty if there is no report.
+  /// Starts the trip. Its end is told once, as empty if there is no report, unless it is abandoned.
   <R> Sent send(
       Errand<R> errand,
+      SurveyOwner owner,
       Branch branch,
       int depth,
       Deadline deadline,
       Consumer<Optional<Report<R>>> end) {
     boolean local = isSelf(branch.node());
-    Callable<Report<R>> trip =
-        local ? () -> serve(errand, branch) : () -> call(errand, branch, depth, deadline);
-    var future = new FutureTask<>(() -> travel(errand, branch, trip, end), branch);
-
-    // An interrupt closes any file that its thread is using, so local work is left to finish.
-    Runnable abandon = () -> future.cancel(!local);
-    try {
-      if (local && errand instanceof Errand.Ask) {
-        return new Sent(abandon, surveyors.start(future));
-      }
-      Thread.startVirtualThread(future);
-    } catch (RejectedExecutionException fullOrStopping) {
-      end.accept(Optional.empty());
+    if (local && errand instanceof Errand.Ask) {
+      return survey(errand, owner, branch, end);
     }
-    return new Sent(abandon, () -> false);
+    Callable<Report<R>> trip =
+        local
+            ? () -> serve(errand, branch, () -> {})
+            : () -> call(errand, owner, branch, depth, deadline);
+    var future = new FutureTask<>(() -> travel(errand, branch, trip, end), branch);
+    Thread.startVirtualThread(future);
+    // An interrupt closes a call's connection, which tells the other node to stop. It would close
+    // any file that its thread is using too, so a local pin is left to finish.
+    return new Sent(() -> future.cancel(!local), () -> false);
+  }
+
+  private <R> Sent survey(
+      Errand<R> errand, SurveyOwner owner, Branch branch, Consumer<Optional<Report<R>>> end) {
+    try {
+      Surveyors.Job job =
+          surveyors.start(
+              owner,
+              yieldPoint -> travel(errand, branch, () -> serve(errand, branch, yieldPoint), end));
+      return new Sent(job::cancel, job::hangs);
+    } catch (RejectedExecutionException full) {
+      end.accept(Optional.empty());
+      return new Sent(() -> {}, () -> false);
+    }
   }
 
   boolean isSelf(String node) {
@@ -85,15 +97,16 @@ record Courier(
     }
   }
 
-  private <R> Report<R> serve(Errand<R> errand, Branch branch) {
+  private <R> Report<R> serve(Errand<R> errand, Branch branch, Runnable yieldPoint) {
     Task task = branch.tasks().getFirst();
     return errand
-        .run(partitions, recall, task.entry())
+        .run(partitions, recall, task.entry(), yieldPoint)
         .map(covered -> new Report<>(covered, Map.of(task.partition(), branch.node()), 0))
         .orElseGet(() -> Report.nothing(errand));
   }
 
-  private <R> Report<R> call(Errand<R> errand, Branch branch, int depth, Deadline deadline)
+  private <R> Report<R> call(
+      Errand<R> errand, SurveyOwner owner, Branch branch, int depth, Deadline deadline)
       throws IOException {
     Optional<Member> member = topology.map().member(branch.node());
     if (member.isEmpty()) {
@@ -101,7 +114,8 @@ record Courier(
     }
     double seconds = deadline.secondsLeft() * CHILD_SHARE_OF_TIME;
     Set<Integer> asked = branch.tasks().stream().map(Task::partition).collect(Collectors.toSet());
-    byte[] order = new Order<>(errand.about(asked), branch.tasks(), depth + 1, seconds).encode();
+    byte[] order =
+        new Order<>(errand.about(asked), owner, branch.tasks(), depth + 1, seconds).encode();
     byte[] reply = wire.call(member.get().endpoint(), METHOD, order, deadline.timeLeft());
     Report<R> report = Report.decode(errand, reply);
     return report.withBytesMoved(report.bytesMoved() + order.length + reply.length);

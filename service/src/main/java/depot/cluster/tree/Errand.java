@@ -3,16 +3,22 @@ package depot.cluster.tree;
 import depot.cluster.partition.Partitions;
 import depot.plan.Coverage;
 import depot.plan.survey.Covered;
+import depot.plan.survey.Holding;
 import depot.plan.survey.Survey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.Function;
 
 /// What each partition is asked to do. Pins and surveys travel the same tree in the same way.
 sealed interface Errand<R> {
   /// Empty if this node cannot answer, though another replica may.
-  Optional<Covered<R>> run(Partitions partitions, Recall recall, Coverage.Entry entry);
+  ///
+  /// @param yieldPoint see [Surveyors]
+  Optional<Covered<R>> run(
+      Partitions partitions, Recall recall, Coverage.Entry entry, Runnable yieldPoint);
 
   /// Whether a partition that was asked about `asked` may answer for `answered`.
   boolean accepts(Coverage.Entry asked, Coverage.Entry answered);
@@ -83,7 +89,8 @@ sealed interface Errand<R> {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
     @Override
-    public Optional<Covered<Roll>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
+    public Optional<Covered<Roll>> run(
+        Partitions partitions, Recall recall, Coverage.Entry entry, Runnable yieldPoint) {
       return partitions
           .pin(entry.partition(), COMMIT_TIMEOUT)
           .map(pinned -> new Covered<>(Coverage.of(pinned), this));
@@ -98,7 +105,8 @@ sealed interface Errand<R> {
   /// Asks nothing. It travels the links that a plan would, and so keeps them open.
   record Wake() implements Roll {
     @Override
-    public Optional<Covered<Roll>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
+    public Optional<Covered<Roll>> run(
+        Partitions partitions, Recall recall, Coverage.Entry entry, Runnable yieldPoint) {
       return Optional.of(new Covered<>(Coverage.of(entry), this));
     }
 
@@ -111,9 +119,18 @@ sealed interface Errand<R> {
   /// Puts a survey, which is encoded once however many nodes pass it on.
   record Ask<R>(Survey<R> survey, byte[] encoded) implements Errand<R> {
     @Override
-    public Optional<Covered<R>> run(Partitions partitions, Recall recall, Coverage.Entry entry) {
-      return partitions.read(
-          entry.partition(), entry.version(), holding -> recall.run(survey, encoded, holding));
+    public Optional<Covered<R>> run(
+        Partitions partitions, Recall recall, Coverage.Entry entry, Runnable yieldPoint) {
+      // The cancellation is caught here, so that the store does not take it for a failed read.
+      Function<Holding, Optional<Covered<R>>> reader =
+          holding -> {
+            try {
+              return Optional.of(recall.run(survey, encoded, holding, yieldPoint));
+            } catch (CancellationException _) {
+              return Optional.empty();
+            }
+          };
+      return partitions.read(entry.partition(), entry.version(), reader).flatMap(found -> found);
     }
 
     @Override

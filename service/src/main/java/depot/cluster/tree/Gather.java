@@ -21,7 +21,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 /// hangs, or when it lags far behind the rest. The earlier call stays open, and the [Tally] counts
 /// only one of them. A node below the root tries each replica once and reports what it has. The
 /// root goes on trying for as long as its patience lasts, which outlasts an election, and then does
-/// the same.
+/// the same. Whatever is still under way when a node reports, or is cancelled, is abandoned, and so
+/// stops on every node below.
 final class Gather<R> {
   private static final long TICK_MILLIS = 20;
   private static final double PING_AFTER_SECONDS = 0.1;
@@ -38,6 +39,7 @@ final class Gather<R> {
   private final Suspects suspects;
   private final int fanIn;
   private final Errand<R> errand;
+  private final SurveyOwner owner;
   private final List<Task> tasks;
   private final int depth;
   private final Deadline retrying;
@@ -63,6 +65,7 @@ final class Gather<R> {
       Suspects suspects,
       int fanIn,
       Errand<R> errand,
+      SurveyOwner owner,
       List<Task> tasks,
       int depth,
       Deadline patience) {
@@ -70,6 +73,7 @@ final class Gather<R> {
     this.suspects = suspects;
     this.fanIn = fanIn;
     this.errand = errand;
+    this.owner = owner;
     this.tasks = tasks;
     this.depth = depth;
     double seconds = patience.secondsLeft();
@@ -145,7 +149,8 @@ final class Gather<R> {
     var trip = new Trip(branch, deadline.secondsElapsed(), !anySent);
     trips.put(
         trip,
-        courier.send(errand, branch, depth, deadline, report -> ends.add(new End<>(trip, report))));
+        courier.send(
+            errand, owner, branch, depth, deadline, report -> ends.add(new End<>(trip, report))));
   }
 
   private void awaitEnds() throws InterruptedException {

@@ -14,14 +14,14 @@ import java.util.List;
 /// The message that travels down the tree.
 ///
 /// ```
-/// format u8 | depth u8 | seconds f64 | tasks i32 | task... | the errand, to the end
+/// format u8 | depth u8 | seconds f64 | owner i64 | scheduled u8 | tasks i32 | task... | the errand, to the end
 /// task: partition i32 | version i64 | drops i64 | digest i64 | nodes u8 | node UTF...
 /// ```
 ///
 /// @param depth of the node that receives it; the root is at 0
 /// @param seconds how long that node has
-record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
-  private static final int FORMAT = 2;
+record Order<R>(Errand<R> errand, SurveyOwner owner, List<Task> tasks, int depth, double seconds) {
+  private static final int FORMAT = 3;
 
   /// Every level takes its own tasks out, so the descent ends; no real tree comes near this.
   private static final int DEEPEST = 32;
@@ -38,6 +38,8 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
     out.writeByte(FORMAT);
     out.writeByte(depth);
     out.writeDouble(seconds);
+    out.writeLong(owner.id());
+    out.writeBoolean(owner.priority() == Tree.Priority.SCHEDULED);
     out.writeInt(tasks.size());
     for (Task task : tasks) {
       writeEntry(out, task.entry());
@@ -67,6 +69,9 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
     }
     int depth = in.readUnsignedByte();
     double seconds = in.readDouble();
+    var owner =
+        new SurveyOwner(
+            in.readLong(), in.readBoolean() ? Tree.Priority.SCHEDULED : Tree.Priority.NORMAL);
     var tasks = new ArrayList<Task>();
     for (int left = in.readInt(); left > 0; left--) {
       Coverage.Entry entry = readEntry(in);
@@ -79,7 +84,7 @@ record Order<R>(Errand<R> errand, List<Task> tasks, int depth, double seconds) {
       }
       tasks.add(new Task(entry, nodes));
     }
-    return new Order<>(Errand.decode(in.readAllBytes()), tasks, depth, seconds);
+    return new Order<>(Errand.decode(in.readAllBytes()), owner, tasks, depth, seconds);
   }
 
   static void writeEntry(DataOutput out, Coverage.Entry entry) throws IOException {

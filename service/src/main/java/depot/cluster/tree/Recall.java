@@ -42,27 +42,29 @@ final class Recall {
     this.nanoClock = nanoClock;
   }
 
-  /// The same as [Survey#run].
-  <R> Covered<R> run(Survey<R> survey, byte[] encoded, Holding holding) {
+  /// The same as [Survey#run], with a yield point in every segment.
+  <R> Covered<R> run(Survey<R> survey, byte[] encoded, Holding holding, Runnable yieldPoint) {
     if (!survey.recurs()) {
-      return survey.run(holding);
+      return survey.run(yielding(holding, yieldPoint));
     }
     Optional<Memo> memo = find(encoded, holding);
     List<Segment> bulk = memo.map(Memo::segments).orElseGet(() -> largeSegments(holding));
     R ofBulk =
         memo.isPresent()
             ? survey.decodeResult(ByteBuffer.wrap(memo.get().result()))
-            : answerAndKeep(survey, encoded, partOf(holding, bulk));
+            : answerAndKeep(survey, encoded, partOf(holding, bulk), yieldPoint);
     var rest = new ArrayList<>(holding.segments());
     bulk.forEach(rest::remove);
     R result =
-        rest.isEmpty() ? ofBulk : survey.combine(ofBulk, survey.answer(partOf(holding, rest)));
+        rest.isEmpty()
+            ? ofBulk
+            : survey.combine(ofBulk, survey.answer(yielding(partOf(holding, rest), yieldPoint)));
     return new Covered<>(Coverage.of(holding.entry()), result);
   }
 
-  private <R> R answerAndKeep(Survey<R> survey, byte[] encoded, Holding bulk) {
+  private <R> R answerAndKeep(Survey<R> survey, byte[] encoded, Holding bulk, Runnable yieldPoint) {
     long startNanos = nanoClock.getAsLong();
-    R result = survey.answer(bulk);
+    R result = survey.answer(yielding(bulk, yieldPoint));
     if (nanoClock.getAsLong() - startNanos >= SLOW_NANOS) {
       keep(bulk.partition(), new Memo(encoded, bulk.segments(), survey.encodeResult(result)));
     }
@@ -85,6 +87,10 @@ final class Recall {
   private static List<Segment> largeSegments(Holding holding) {
     long least = holding.entry().drops() / SMALL_PART;
     return holding.segments().stream().filter(segment -> segment.drops() >= least).toList();
+  }
+
+  private static Holding yielding(Holding holding, Runnable yieldPoint) {
+    return holding.mapSegments(segment -> segment.withYieldPoint(yieldPoint));
   }
 
   private static Holding partOf(Holding holding, List<Segment> segments) {

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,39 +33,70 @@ public final class Tree {
 
   private static final double WAKE_SECONDS = 3;
 
+  /// A plan's share of a node's cores, while its surveys compete with others'.
+  public enum Priority {
+    NORMAL(1),
+    /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
+    SCHEDULED(64);
+
+    private final int weight;
+
+    Priority(int weight) {
+      this.weight = weight;
+    }
+
+    int weight() {
+      return weight;
+    }
+  }
+
+  private final AtomicLong rootsMade = new AtomicLong();
   private final Courier courier;
   private final Suspects suspects;
   private final Absences absences = new Absences();
   private final int fanIn;
   private final LongSupplier nanoClock;
 
-  /// @param surveyors platform threads, about one for each core
+  /// @param surveyThreads platform threads, as many as are asked for
+  /// @param cores how many surveys run at once
   public Tree(
       Topology topology,
       Wire wire,
       Suspects suspects,
       Partitions partitions,
-      Executor surveyors,
+      Executor surveyThreads,
+      int cores,
       int fanIn,
       LongSupplier nanoClock) {
     this.courier =
         new Courier(
-            topology, wire, partitions, new Surveyors(surveyors, nanoClock), new Recall(nanoClock));
+            topology,
+            wire,
+            partitions,
+            new Surveyors(surveyThreads, cores, nanoClock),
+            new Recall(nanoClock));
     this.suspects = suspects;
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
-    wire.handle(Courier.METHOD, request -> obey(Order.decode(request)));
+    Wire.CancellableHandler handler =
+        (request, abandoned) -> obey(Order.decode(request), abandoned);
+    wire.handle(Courier.METHOD, handler);
   }
 
-  /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes.
+  /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes,
+  /// and its surveys have one share of each node's cores.
+  public Drops drops(Priority priority) {
+    return new Root(priority);
+  }
+
   public Drops drops() {
-    return new Root();
+    return drops(Priority.NORMAL);
   }
 
   /// Keeps the links of the tree below this node open, and its list of suspects fresh, so that a
   /// plan after a quiet hour pays for neither.
   public void wake() {
-    var root = new Root();
+    var root = new Root(Priority.NORMAL);
     root.run(
         new Errand.Wake(), unpinned(root.partitions()), Deadline.after(WAKE_SECONDS, nanoClock));
   }
@@ -73,13 +105,15 @@ public final class Tree {
     return partitions.stream().map(partition -> new Coverage.Entry(partition, 0, 0)).toList();
   }
 
-  private <R> byte[] obey(Order<R> order) throws IOException {
-    Deadline patience = Deadline.after(order.seconds(), nanoClock);
-    return gather(order.errand(), order.tasks(), order.depth(), patience).encode(order.errand());
+  private <R> byte[] obey(Order<R> order, BooleanSupplier abandoned) throws IOException {
+    Deadline patience = Deadline.after(order.seconds(), nanoClock).orWhen(abandoned);
+    return gather(order.errand(), order.owner(), order.tasks(), order.depth(), patience)
+        .encode(order.errand());
   }
 
-  private <R> Report<R> gather(Errand<R> errand, List<Task> tasks, int depth, Deadline patience) {
-    return new Gather<>(courier, suspects, fanIn, errand, tasks, depth, patience).run();
+  private <R> Report<R> gather(
+      Errand<R> errand, SurveyOwner owner, List<Task> tasks, int depth, Deadline patience) {
+    return new Gather<>(courier, suspects, fanIn, errand, owner, tasks, depth, patience).run();
   }
 
   private final class Root implements Drops {
@@ -89,6 +123,13 @@ public final class Tree {
     /// Who last answered for each partition, so that a plan pays for a slow replica once. The next
     /// plan starts again from the placement, which is what balances the load.
     private final Map<Integer, String> lastServedBy = new ConcurrentHashMap<>();
+
+    private final SurveyOwner owner;
+
+    Root(Priority priority) {
+      long node = courier.topology().self().id().hashCode();
+      owner = new SurveyOwner((node << 32) + rootsMade.incrementAndGet(), priority);
+    }
 
     @Override
     public Space space() {
@@ -112,7 +153,10 @@ public final class Tree {
 
       long startNanos = nanoClock.getAsLong();
       Coverage cut = run(new Errand.Pin(), unpinned(wanted), patience).coverage();
-      absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
+      // A pin that was cancelled says nothing of the partitions that it did not wait for.
+      if (!patience.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+        absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
+      }
       return cut;
     }
 
@@ -137,7 +181,8 @@ public final class Tree {
     }
 
     private <R> Covered<R> run(Errand<R> errand, List<Coverage.Entry> entries, Deadline patience) {
-      Report<R> report = gather(errand, entries.stream().map(this::taskFor).toList(), 0, patience);
+      Report<R> report =
+          gather(errand, owner, entries.stream().map(this::taskFor).toList(), 0, patience);
       bytesMoved.addAndGet(report.bytesMoved());
       if (errand instanceof Errand.Ask<R> ask && ask.survey().summarises()) {
         summaryBytesMoved.addAndGet(report.bytesMoved());

@@ -1,6 +1,7 @@
 package depot.cluster.wire;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /// Calls between nodes: bytes to a named method, and bytes back. Safe for any number of threads;
 /// calls block, so make them on virtual threads, and interrupt one to abandon it.
@@ -29,5 +30,22 @@ public interface Wire {
   @FunctionalInterface
   interface Handler {
     byte[] answer(byte[] request) throws Exception;
+
+    /// @param abandoned whether the caller has stopped waiting, or has died; never blocks
+    default byte[] answer(byte[] request, BooleanSupplier abandoned) throws Exception {
+      return answer(request);
+    }
+  }
+
+  /// A handler of long work, which it stops once its caller has gone.
+  @FunctionalInterface
+  interface CancellableHandler extends Handler {
+    @Override
+    byte[] answer(byte[] request, BooleanSupplier abandoned) throws Exception;
+
+    @Override
+    default byte[] answer(byte[] request) throws Exception {
+      return answer(request, () -> false);
+    }
   }
 }

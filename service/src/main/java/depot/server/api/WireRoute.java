@@ -32,7 +32,8 @@ public final class WireRoute {
     }
     byte[] request = call.body(Wire.LARGEST_MESSAGE_BYTES);
     try {
-      return Reply.of(200, "application/octet-stream", handler.answer(request));
+      return Reply.of(
+          200, "application/octet-stream", handler.answer(request, call::clientHasLeft));
     } catch (Exception e) {
       log.warn("{} failed: {}", method, e.toString());
       log.debug("{} failed", method, e);

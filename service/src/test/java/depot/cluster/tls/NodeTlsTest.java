@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import depot.cli.Run;
 import depot.cli.Shell;
 import depot.client.tls.TlsTrouble;
+import depot.cluster.AbandonedCall;
 import depot.cluster.TestCluster;
 import depot.cluster.replication.Knock;
 import depot.cluster.replication.Peer;
@@ -192,6 +193,16 @@ class NodeTlsTest {
 
   private static SSLContext context(TlsFiles files) throws IOException {
     return Identity.read(files).contextFor(HOST);
+  }
+
+  @Test
+  void aHandlerLearnsThatItsCallWasAbandoned() throws IOException {
+    try (var tls = new NodeTls(ours, HOST, NOW);
+        var ports = new Ports(tls.context(), directory);
+        var caller =
+            new HttpWire("cluster", "caller", Optional.empty(), Optional.of(tls.context()))) {
+      AbandonedCall.check(ports.wire, caller, new Endpoint("node", HOST, ports.api.port()));
+    }
   }
 
   private static void copy(Path from, Path to) throws IOException {

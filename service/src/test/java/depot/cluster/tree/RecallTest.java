@@ -38,7 +38,8 @@ class RecallTest {
       int older = random.nextInt(4) == 0 ? random.nextInt(segments.size() + 1) : 0;
       var holding = Holding.of(step / 100, step + 1, segments.subList(0, segments.size() - older));
       AuditSurvey survey = tallies.get(random.nextInt(8) / 7);
-      assertSame(survey, recall.run(survey, survey.encode(), holding), survey.run(holding));
+      assertSame(
+          survey, recall.run(survey, survey.encode(), holding, () -> {}), survey.run(holding));
     }
   }
 
@@ -48,11 +49,11 @@ class RecallTest {
     Segment large = segment(3_000);
     var later = Holding.of(0, 3, List.of(large, segment(9)));
     Covered<Verdict> expected = survey.run(later);
-    recall.run(survey, survey.encode(), Holding.of(0, 2, List.of(large, segment(5))));
+    recall.run(survey, survey.encode(), Holding.of(0, 2, List.of(large, segment(5))), () -> {});
 
     large.bytes().fill((byte) 0);
     assertThatThrownBy(() -> survey.run(later)).isInstanceOf(DamagedSegmentException.class);
-    assertSame(survey, recall.run(survey, survey.encode(), later), expected);
+    assertSame(survey, recall.run(survey, survey.encode(), later, () -> {}), expected);
   }
 
   private static void assertSame(

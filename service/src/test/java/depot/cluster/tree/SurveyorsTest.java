@@ -3,19 +3,28 @@ package depot.cluster.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/// One thread, on a clock that gains a second whenever it is read.
+/// One slot, on a clock that gains a second whenever it is read.
 class SurveyorsTest {
+  private static final SurveyOwner WHAT_IF = new SurveyOwner(1, Tree.Priority.NORMAL);
+  private static final SurveyOwner OTHER = new SurveyOwner(2, Tree.Priority.NORMAL);
+  private static final SurveyOwner NIGHTLY = new SurveyOwner(3, Tree.Priority.SCHEDULED);
+
   private final AtomicLong nanos = new AtomicLong();
-  private final ExecutorService thread = Executors.newSingleThreadExecutor();
-  private final Surveyors surveyors = new Surveyors(thread, () -> nanos.addAndGet(1_000_000_000));
+  private final ExecutorService thread = Executors.newCachedThreadPool();
+  private final Surveyors surveyors =
+      new Surveyors(thread, 1, () -> nanos.addAndGet(1_000_000_000));
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
   @AfterEach
@@ -26,27 +35,89 @@ class SurveyorsTest {
 
   @Test
   void aBlockedSurveyHangsAndSoDoesOneBehindIt() {
-    BooleanSupplier blocked = surveyors.start(ended::join);
-    BooleanSupplier behind = surveyors.start(() -> {});
-    await().until(blocked::getAsBoolean);
-    await().until(behind::getAsBoolean);
+    Surveyors.Job blocked = surveyors.start(WHAT_IF, _ -> ended.join());
+    Surveyors.Job behind = surveyors.start(WHAT_IF, _ -> {});
+    await().until(blocked::hangs);
+    await().until(behind::hangs);
   }
 
   @Test
   void aBusySurveyNeverHangsAndNorDoesOneBehindIt() {
     var steps = new AtomicLong();
-    BooleanSupplier busy =
-        surveyors.start(() -> {
-          while (!ended.isDone()) {
-            steps.incrementAndGet();
-          }
-        });
-    BooleanSupplier behind = surveyors.start(() -> {});
+    Surveyors.Job busy =
+        surveyors.start(
+            WHAT_IF,
+            _ -> {
+              while (!ended.isDone()) {
+                steps.incrementAndGet();
+              }
+            });
+    Surveyors.Job behind = surveyors.start(WHAT_IF, _ -> {});
     for (int look = 0; look < 15; look++) {
       long before = steps.get();
       await().until(() -> steps.get() > before);
-      assertThat(busy.getAsBoolean()).isFalse();
-      assertThat(behind.getAsBoolean()).isFalse();
+      assertThat(busy.hangs()).isFalse();
+      assertThat(behind.hangs()).isFalse();
     }
+  }
+
+  @Test
+  void ownersShareTimeByWeightHoweverManySurveysEachHas() {
+    var clock = new AtomicLong();
+    var fair = new Surveyors(thread, 1, clock::get);
+    var begin = new CompletableFuture<Boolean>();
+    var steps = new ConcurrentHashMap<SurveyOwner, Integer>();
+    for (SurveyOwner owner : List.of(WHAT_IF, WHAT_IF, WHAT_IF, OTHER, NIGHTLY)) {
+      fair.start(
+          owner,
+          yieldPoint -> {
+            begin.join();
+            while (clock.addAndGet(10_000_000) <= 660 * 10_000_000L) {
+              steps.merge(owner, 1, Integer::sum);
+              yieldPoint.run();
+            }
+            ended.complete(true);
+          });
+    }
+    begin.complete(true);
+    ended.join();
+    await().until(() -> clock.get() == 665 * 10_000_000L);
+    assertThat(steps).isEqualTo(Map.of(WHAT_IF, 10, OTHER, 10, NIGHTLY, 640));
+  }
+
+  @Test
+  void aCancelledSurveyStopsWhetherItRunsIsPausedOrHasNotBegun() {
+    var stopped = new AtomicLong();
+    Consumer<Runnable> endless =
+        yieldPoint -> {
+          try {
+            while (!ended.isDone()) {
+              yieldPoint.run();
+            }
+          } catch (CancellationException _) {
+            stopped.incrementAndGet();
+          }
+        };
+    Surveyors.Job paused = surveyors.start(WHAT_IF, endless);
+    Surveyors.Job waiting = surveyors.start(WHAT_IF, endless);
+    var hasSlot = new CompletableFuture<Boolean>();
+    var mayGoOn = new CompletableFuture<Boolean>();
+    Surveyors.Job running =
+        surveyors.start(
+            OTHER,
+            yieldPoint -> {
+              hasSlot.complete(true);
+              mayGoOn.join();
+              endless.accept(yieldPoint);
+            });
+    hasSlot.join();
+    waiting.cancel();
+    paused.cancel();
+    await().until(() -> stopped.get() == 1);
+    running.cancel();
+    mayGoOn.complete(true);
+    surveyors.start(NIGHTLY, _ -> ended.complete(true));
+    ended.join();
+    assertThat(stopped.get()).isEqualTo(2);
   }
 }

@@ -268,6 +268,7 @@ class TreeTest {
         new Suspects(topology, wire, System::nanoTime),
         new FakePartitions(member.id()),
         Executors.newVirtualThreadPerTaskExecutor(),
+        Integer.MAX_VALUE,
         FAN_IN,
         System::nanoTime);
   }

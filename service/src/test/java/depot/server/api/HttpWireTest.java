@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import depot.cluster.AbandonedCall;
 import depot.cluster.wire.Endpoint;
 import depot.cluster.wire.HttpWire;
 import depot.cluster.wire.Wire;
@@ -91,6 +92,11 @@ class HttpWireTest {
           .isEqualTo(Kind.NO_REPLY);
       assertThat(failure(wire, endpoint, "unknown", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
     }
+  }
+
+  @Test
+  void aHandlerLearnsThatItsCallWasAbandoned() {
+    AbandonedCall.check(callee, caller, endpoint);
   }
 
   @Test

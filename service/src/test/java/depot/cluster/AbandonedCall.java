@@ -1,0 +1,39 @@
+package depot.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.wire.Endpoint;
+import depot.cluster.wire.Wire;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+
+/// Checks that a wire tells a handler when its caller is interrupted, and not before.
+public final class AbandonedCall {
+  private AbandonedCall() {}
+
+  public static void check(Wire callee, Wire caller, Endpoint endpoint) {
+    var signal = new CompletableFuture<BooleanSupplier>();
+    var checked = new CompletableFuture<byte[]>();
+    Wire.CancellableHandler handler =
+        (_, abandoned) -> {
+          signal.complete(abandoned);
+          return checked.join();
+        };
+    callee.handle("long", handler);
+    var call =
+        new FutureTask<>(() -> caller.call(endpoint, "long", new byte[1], Duration.ofHours(1)));
+    Thread.startVirtualThread(call);
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(signal::isDone);
+      BooleanSupplier abandoned = signal.join();
+      await().during(Duration.ofMillis(200)).until(() -> !abandoned.getAsBoolean());
+      assertThat(call.cancel(true)).isTrue();
+      await().until(abandoned::getAsBoolean);
+    } finally {
+      checked.complete(new byte[0]);
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package depot.cluster.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import depot.cluster.partition.Partitions;
+import depot.geometry.Area;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.survey.AreaSurvey;
+import depot.plan.survey.CensusSurvey;
+import depot.plan.survey.Holding;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/// Nodes of one core each, in a tree with inner nodes, all busy with a survey that would take them
+/// many minutes: a count of the drops in a comb of 100,000 vertices.
+@Timeout(60)
+class HeavySurveyTest {
+  private static final int NODES = 6;
+  private static final int VERTICES = 100_000;
+  private static final CensusSurvey CENSUS = new CensusSurvey(Space.EUCLIDEAN_2);
+  private static final Segment DROPS =
+      Segment.of(Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(1_000_000).toArray()));
+  private static final Coverage CUT =
+      new Coverage(IntStream.range(0, NODES).mapToObj(p -> holding(p).entry()).toList());
+
+  private final FakeNetwork network = new FakeNetwork(NODES, NODES);
+  private final AtomicInteger reading = new AtomicInteger();
+  private final AtomicBoolean withdrawn = new AtomicBoolean();
+  private final Tree root = network.members().stream().map(this::treeOn).toList().getFirst();
+
+  @BeforeEach
+  void occupyEveryNode() {
+    var heavy = new AreaSurvey<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), CENSUS);
+    Deadline deadline = Deadline.after(600, System::nanoTime).orWhen(withdrawn::get);
+    Thread.startVirtualThread(() -> root.drops().ask(CUT, heavy, deadline));
+    await().atMost(Duration.ofSeconds(30)).until(() -> reading.get() >= NODES);
+  }
+
+  @AfterEach
+  void withdraw() {
+    withdrawn.set(true);
+  }
+
+  @Test
+  void itStopsOnEveryNodeWhenItIsWithdrawn() {
+    withdrawn.set(true);
+    await().until(() -> reading.get() == 0 && network.underWay.get() == 0);
+  }
+
+  @Test
+  void anotherPlansSurveyDoesNotWaitForIt() {
+    assertThat(root.drops().ask(CUT, CENSUS, Deadline.after(30, System::nanoTime)).coverage())
+        .isEqualTo(CUT);
+    assertThat(reading.get()).isGreaterThanOrEqualTo(NODES);
+  }
+
+  private static Polygon comb() {
+    var ring = new Points.Builder(Space.EUCLIDEAN_2);
+    for (int vertex = 0; vertex < VERTICES - 3; vertex++) {
+      ring.add(new double[] {(double) vertex / VERTICES, vertex % 2}, 0);
+    }
+    ring.addAll(Points.of(Space.EUCLIDEAN_2, 1, -1, 0, -1, 0, 0));
+    return new Polygon(List.of(ring.build()));
+  }
+
+  private static Holding holding(int partition) {
+    return Holding.of(partition, 1, List.of(DROPS));
+  }
+
+  private Tree treeOn(Member member) {
+    var topology = network.topologyOf(member.id());
+    var wire = network.wireOf(member.id());
+    return new Tree(
+        topology,
+        wire,
+        new Suspects(topology, wire, System::nanoTime),
+        new CountedReads(),
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()),
+        1,
+        2,
+        System::nanoTime);
+  }
+
+  private final class CountedReads implements Partitions {
+    @Override
+    public Optional<Coverage.Entry> pin(int partition, Duration timeout) {
+      return Optional.empty();
+    }
+
+    @Override
+    public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+      reading.incrementAndGet();
+      try {
+        return Optional.of(reader.apply(holding(partition)));
+      } finally {
+        reading.decrementAndGet();
+      }
+    }
+  }
+}
