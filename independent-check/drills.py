@@ -87,15 +87,15 @@ class Drills(Faults):
             time.sleep(0.2)
 
     def nightly_failover(self):
-        """A client cannot tell which planner has it. So each in turn is paused for long enough to be replaced, and then killed."""
+        """Each planner in turn is paused for long enough to be replaced, and then killed."""
         self.question, self.night = self.planners.question(k=120, seconds=40, name=NIGHTLY), tonight()
         self.record.note("schedule", name=NIGHTLY)
         planners = self.schedule()
-        self.await_night([303, 404])
+        self.await_night([200, 303, 404])
         self.wait(5, 6)
         for node in planners:
             self.pause(node, 4, 6)
-        print(f"The nightly plan was {'still' if self.await_night([303, 404]) == 404 else 'NOT'} at work after the pauses", flush=True)
+        print(f"The nightly plan was {'still' if self.await_night([200, 303, 404]) != 303 else 'NOT'} at work after the pauses", flush=True)
         for node in planners:
             self.outage([node], 2, 4)
         self.record.expect("N1", "the night's request", 303, self.await_night([303]))

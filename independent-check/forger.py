@@ -2,7 +2,7 @@
 from copy import deepcopy
 
 from history import History
-from plan_rules import issued
+from plan_rules import can_be_latest, issued
 from record import table
 
 OTHER_QUESTIONS = {"radius", "score", "fixed", "only", "within", "exclude"}
@@ -79,15 +79,18 @@ class Forger:
         yield "P7", "a row too heavy", self.certificate(lambda rows: [(*row[:-1], row[-1] + 2 ** 40 * (row == rows[0])) for row in rows])
         yield "P8", "one request, two plans", self.added(read, body=self.plan | {"id": 10 ** 9})
         yield "P9", "another question's plan", self.scaled("k", 2)
+        yield "P10", "a plan that admits to being late", self.edited(lambda plan: plan.update(publishedAt="2999-01-01T00:00:00Z"))
+        yield "P10", "a plan that appeared long after a batch that it lacks", self.added(
+            read, status=404, body={}, start=newest["end"] + 5.001, end=newest["end"] + 5.002)
         yield "O1", "a version that falls", self.added(read, body=self.first | {"id": 10 ** 9})
         yield "O2", "latest going back", self.added(read, body=self.first)
         yield "O2", "latest forgotten", self.added(read, status=404, body={})
         yield "O3", "atLeast ignored", self.added(read, body=self.history.plans[max(
-            plan["id"] for plan in self.history.plans.values() if plan["complete"] and plan["kind"] != "score"
-            and "only" not in plan)], at_least=10 ** 9)
+            plan["id"] for plan in self.history.plans.values() if can_be_latest(self.history, plan, None))], at_least=10 ** 9)
         yield "O4", "a plan lost", self.added(kinds["get"][-1], status=404)
         yield "O4", "one id, two plans", self.added(read, body=self.plan | {"issuedAt": self.first["issuedAt"]})
         yield "O5", "an old plan not superseded", self.added(read, body=self.first | {"superseded": False})
+        yield "O7", "a replay unmarked", self.added(self.history.replies("post", 201)[0], **late, headers={})
         yield "H1", "a 503 without Retry-After", self.added(put, status=503)
         yield "F2", "no recovery", self.added({"kind": "stuck"}, after="forgery")
         yield "C1", "a wrong exit code", self.added(kinds["expect"][0], promise="C1", wanted=3, got=0)

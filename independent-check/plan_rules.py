@@ -1,7 +1,7 @@
 """The promises about plans that need no geometry. Each rule yields (promise, complaint)."""
 from bisect import bisect_left
 from collections import defaultdict
-from datetime import datetime
+from datetime import datetime, timedelta
 from itertools import accumulate
 
 from questions import given_depots, kind_of, partitions_of
@@ -23,9 +23,20 @@ def newest_seen(history, wanted):
     return greatest_before((reply["end"], reply["body"]["id"]) for reply in history.sightings if wanted(reply["body"]))
 
 
+def versions_saved(history):
+    return [greatest_before((put["end"], put["body"]["version"]) for put in history.acknowledged
+                            if put["partition"] == partition) for partition in range(history.partitions)]
+
+
+def can_be_latest(history, plan, name):
+    asked = history.question_of(plan) or {}
+    scheduled = any(plan.get("name") == schedule["name"] for schedule in history.kinds["schedule"])
+    return (plan["complete"] and kind_of(asked) != "score" and "only" not in asked
+            and (name == plan.get("name") if name else scheduled or not plan.get("leftOut")))
+
+
 def plans_include_acknowledged_batches(history):
-    saved = [greatest_before((put["end"], put["body"]["version"]) for put in history.acknowledged
-                             if put["partition"] == partition) for partition in range(history.partitions)]
+    saved = versions_saved(history)
     for plan in history.plans.values():
         if (asking := history.asking_of(plan)) and issued(plan) + history.skew < asking["at"]:
             yield "P1", f"plan {plan['id']} was issued before it was asked for"
@@ -33,6 +44,23 @@ def plans_include_acknowledged_batches(history):
         for entry in plan["partitions"]:
             if entry["version"] < (due := saved[entry["partition"]](surely_before)):
                 yield "P1", f"plan {plan['id']} has {entry}, but version {due} was acknowledged before its issue"
+
+
+def plans_are_published_in_time(history):
+    """By a plan's own two times; and, trusting no clock of the cluster, by the last request that did not find it."""
+    saved = versions_saved(history)
+    reads = [read for read in history.kinds["latest"] if read["status"] in (200, 404)]
+    names = {read["name"] for read in reads}
+    for plan in history.plans.values():
+        delay = datetime.fromisoformat(plan["publishedAt"]) - datetime.fromisoformat(plan["issuedAt"])
+        if not timedelta(0) <= delay <= timedelta(seconds=5):
+            yield "P10", f"plan {plan['id']} says that it was published {delay.total_seconds()} s after its cut"
+        fitting = {name for name in names if can_be_latest(history, plan, name)}
+        absent = max([0] + [read["start"] for read in reads if read["name"] in fitting and read["body"].get("id", 0) < plan["id"]]
+                     + [asking["at"] for other in history.plans.values() if other["id"] < plan["id"] and (asking := history.asking_of(other))])
+        for entry in plan["partitions"]:
+            if entry["version"] < (due := saved[entry["partition"]](absent - 5)):
+                yield "P10", f"plan {plan['id']} has {entry}, and was unpublished at {absent}, over 5 s after version {due} was acknowledged"
 
 
 def plans_account_for_every_partition(history):
@@ -94,12 +122,11 @@ def versions_never_fall(history):
 def latest_never_goes_back(history):
     for name in {read["name"] for read in history.kinds["latest"]}:
         def fits(plan):
-            asked = history.question_of(plan) or {}
-            return plan["complete"] and name in (None, plan.get("name")) and kind_of(asked) != "score" and "only" not in asked
+            return can_be_latest(history, plan, name)
 
         newest = newest_seen(history, fits)
         for read in history.kinds["latest"]:
-            if read["name"] != name or read["status"] not in (200, 404, 409):
+            if read["name"] != name or read["status"] not in (200, 404, 409, 410):
                 continue
             due, got = newest(read["start"]), read["body"].get("id", 0)
             where = f"{read['url']}{read['path']} at {read['end']}"
@@ -117,11 +144,21 @@ def superseded_is_true(history):
         newest = newest_seen(history, lambda plan: plan.get("name") == name)
         for reply in history.sightings:
             plan = reply["body"]
-            if plan.get("name") != name or reply["kind"] == "post":
+            if plan.get("name") != name:
                 continue
             if (history.kinds["archive"] and plan["id"] >= newest(float("inf")) if plan["superseded"]
                     else plan["id"] < newest(reply["start"])):
                 yield "O5", f"{reply['path']} at {reply['end']}: plan {plan['id']}, superseded: {plan['superseded']}"
+
+
+def replays_are_marked(history):
+    first_seen = {}
+    for reply in sorted(history.sightings, key=lambda reply: reply["end"]):
+        first_seen.setdefault(reply["body"]["id"], reply["end"])
+    for post in history.replies("post", 201):
+        marked = post["headers"].get("Idempotent-Replayed") == "true"
+        if "Idempotency-Key" not in post["sent_headers"] if marked else first_seen[post["body"]["id"]] < post["start"]:
+            yield "O7", f"plan {post['body']['id']} at {post['end']} was {'' if marked else 'not '}marked as a replay"
 
 
 def the_archive_keeps_plans(history):
@@ -150,6 +187,6 @@ def agrees(get, plan):
     return get["part"] or get["body"]["id"] == get["plan"]
 
 
-RULES = [plans_include_acknowledged_batches, plans_account_for_every_partition, plans_answer_their_questions,
+RULES = [plans_include_acknowledged_batches, plans_are_published_in_time, plans_account_for_every_partition, plans_answer_their_questions,
          one_plan_for_each_request, versions_never_fall, latest_never_goes_back, superseded_is_true,
-         the_archive_keeps_plans]
+         replays_are_marked, the_archive_keeps_plans]

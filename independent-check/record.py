@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import access
 
-HEADERS = ("Content-Type", "Retry-After", "Location", "Link", "Depot-Version")
+HEADERS = ("Content-Type", "Retry-After", "Location", "Link", "Depot-Version", "Idempotent-Replayed")
 
 
 def digest(places):

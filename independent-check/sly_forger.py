@@ -93,6 +93,7 @@ class SlyForger(Forger):
 
     def of_polygons(self, asked):
         yield "Q2", "a drop left out uncounted", self.moved("partitions", "leftOut", -1)
+        yield "O2", "a plan that leaves drops out as the latest", self.as_latest()
         field = "within" if "within" in asked else "exclude"
         yield "P3", "polygons taken the wrong way round", self.asked_otherwise(within=asked[field], exclude=asked[field])
 

@@ -37,6 +37,12 @@ public final class PartitionClient {
   /// What never changes about a cluster. Its partitions are numbered from 0.
   public record Shape(Space space, int partitions) {}
 
+  /// One version of a partition.
+  ///
+  /// @param digest of its history up to that version, in 16 hexadecimal digits, as a plan shows it
+  /// @param currentVersion includes every batch acknowledged before the call
+  public record VersionInfo(int partition, long version, String digest, long currentVersion) {}
+
   private final Connection connection;
   private final Map<Integer, URI> leaders = new ConcurrentHashMap<>();
 
@@ -89,6 +95,13 @@ public final class PartitionClient {
 
   private static String query(List<String> marks) {
     return marks.isEmpty() ? "" : "?marks=" + URLEncoder.encode(String.join(",", marks), UTF_8);
+  }
+
+  /// @throws ClusterException with status 404 if the partition has not reached the version
+  public VersionInfo version(int partition, long version) throws IOException {
+    JsonNode info =
+        connection.getJson("/v1/partitions/%s/versions/%s".formatted(partition, version));
+    return JsonMapper.shared().treeToValue(info, VersionInfo.class);
   }
 
   /// Hands over the drops of a partition at a version that a recent plan named, page by page.

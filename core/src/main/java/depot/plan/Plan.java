@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// @param leftOut for each partition that has drops outside the question's area, how many
 /// @param leastSites if the question gave a radius, the certificate proves that it takes this many
 ///   new sites; otherwise 0
+/// @param publishedAt when it got its id; absent until then
 public record Plan(
     long id,
     Instant issuedAt,
@@ -37,7 +38,8 @@ public record Plan(
     @Nullable Movement movement,
     List<Step> steps,
     SortedMap<Integer, Long> leftOut,
-    int leastSites) {
+    int leastSites,
+    @Nullable Instant publishedAt) {
 
   /// What the final audit found: the farthest drop of all, and each site's drops and radius.
   public record Service(
@@ -55,6 +57,38 @@ public record Plan(
     missing = missing.stream().sorted().toList();
     steps = List.copyOf(steps);
     leftOut = Collections.unmodifiableSortedMap(new TreeMap<>(leftOut));
+  }
+
+  /// A plan with no time of publication.
+  public Plan(
+      long id,
+      Instant issuedAt,
+      Question question,
+      Coverage coverage,
+      List<Integer> missing,
+      Points sites,
+      double radius,
+      Certificate certificate,
+      @Nullable Service service,
+      @Nullable Movement movement,
+      List<Step> steps,
+      SortedMap<Integer, Long> leftOut,
+      int leastSites) {
+    this(
+        id,
+        issuedAt,
+        question,
+        coverage,
+        missing,
+        sites,
+        radius,
+        certificate,
+        service,
+        movement,
+        steps,
+        leftOut,
+        leastSites,
+        null);
   }
 
   /// How many of the sites, from the first, were given and not chosen.
@@ -92,7 +126,7 @@ public record Plan(
     return Rounding.factorUp(radius, lowerBound());
   }
 
-  public Plan withId(long newId) {
+  public Plan published(long newId, Instant at) {
     return new Plan(
         newId,
         issuedAt,
@@ -106,6 +140,7 @@ public record Plan(
         movement,
         steps,
         leftOut,
-        leastSites);
+        leastSites,
+        at);
   }
 }

@@ -77,14 +77,13 @@ public final class Node implements AutoCloseable {
     Membership.Parts parts = findCluster(wire, directory, tls);
     Services services =
         open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
-    settings
-        .schedule()
-        .filter(_ -> self.has(Role.PLANNER))
-        .ifPresent(schedule -> probes.measure(services.keep(schedule)));
+    if (self.has(Role.PLANNER)) {
+      services.keep(settings.schedule()).ifPresent(probes::measure);
+    }
     Membership membership =
         open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership, services::requireDispensable).addTo(router);
-    services.addTo(router);
+    services.addTo(router, settings.maxSeconds());
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
     open(new HeapTrimmer(!self.has(Role.PLANNER)));

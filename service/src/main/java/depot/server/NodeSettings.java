@@ -19,6 +19,7 @@ import java.util.Optional;
 /// @param charter what to found if there is no cluster yet, and to expect if there is
 /// @param repairDelay how long a node may be silent before it is replaced
 /// @param schedule kept only by a planner
+/// @param maxSeconds the most that a client's question may ask for
 public record NodeSettings(
     String cluster,
     Member self,
@@ -30,7 +31,8 @@ public record NodeSettings(
     AllowedHosts allowedHosts,
     Optional<TlsFiles> tls,
     Duration repairDelay,
-    Optional<Schedule> schedule) {
+    Optional<Schedule> schedule,
+    int maxSeconds) {
   public NodeSettings {
     seeds = List.copyOf(seeds);
     if (!cluster.matches("[A-Za-z0-9._-]{1,100}")) {

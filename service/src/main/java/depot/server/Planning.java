@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -98,11 +100,27 @@ final class Planning implements AutoCloseable {
     return clerk;
   }
 
-  void addTo(Router router) {
+  void addTo(Router router, int maxSeconds) {
     var plans = new PlanRoutes(archive);
     plans.addTo(router);
     new MapRoutes(tree::drops, System::nanoTime).addTo(router);
-    new RequestRoutes(requests, plans, tree.drops(), UUID::randomUUID).addTo(router);
+    new RequestRoutes(requests, plans, tree.drops(), maxSeconds, UUID::randomUUID).addTo(router);
+  }
+
+  /// Tells the catalog, in the background, the name of this planner's schedule or that it has none.
+  /// That comes before the schedule's first request.
+  void reserveName(Optional<Schedule> schedule) {
+    String name = schedule.map(it -> it.question().name()).orElse(null);
+    nights.execute(() -> {
+      while (!Thread.currentThread().isInterrupted()) {
+        try {
+          archive.reserveName(name);
+          return;
+        } catch (ArchiveUnavailableException e) {
+          log.debug("The schedule's name is not recorded yet: {}", e.getMessage());
+        }
+      }
+    });
   }
 
   /// @throws IllegalArgumentException if its question does not suit the cluster
@@ -112,7 +130,12 @@ final class Planning implements AutoCloseable {
         new Nightly(
             schedule,
             request -> archive.trace(request, null).first(),
-            requests::answer,
+            (request, question) ->
+                requests
+                    .answer(
+                        new Requests.Submission(request, true, question, Requester.SCHEDULE),
+                        () -> false)
+                    .state(),
             InstantSource.system());
     var _ = nights.scheduleWithFixedDelay(() -> look(nightly), 0, 1, TimeUnit.SECONDS);
     return nightly;

@@ -48,14 +48,16 @@ final class Services implements Tenant, AutoCloseable {
     warmUp = new WarmUp(topology, partitions, planning.clerk());
   }
 
-  void addTo(Router router) {
+  void addTo(Router router, int maxSeconds) {
     partitionRoutes.addTo(router);
-    planning.addTo(router);
+    planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
   }
 
-  Nightly keep(Schedule schedule) {
-    return planning.keep(schedule);
+  /// For a planner, whether or not it has a schedule.
+  Optional<Nightly> keep(Optional<Schedule> schedule) {
+    planning.reserveName(schedule);
+    return schedule.map(planning::keep);
   }
 
   /// @throws ProblemException if something besides its replicas would be lost with a node

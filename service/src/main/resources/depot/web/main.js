@@ -66,13 +66,25 @@ async function checkHealth() {
   describeHealth(await getJson('/v1/status').catch(() => ({state: 'unreachable'})));
 }
 
+// The plan that the address names; else the schedule's; else, while that has none, the latest.
+async function openingPlan() {
+  const id = /^#plan=(\d+)$/.exec(location.hash)?.[1];
+  if (id) return getJson(`/v1/plans/${id}`);
+  const [name] = (await getJson('/v1/plans?limit=1')).scheduleNames;
+  if (!name) return getJson('/v1/plans/latest');
+  return getJson(`/v1/plans/latest?name=${encodeURIComponent(name)}`).catch((failure) => {
+    if (failure.status !== 404) throw failure;
+    return getJson('/v1/plans/latest');
+  });
+}
+
 async function connect() {
   ({space} = await getJson('/v1/partitions'));
   $('login').hidden = true;
   $('live').hidden = false;
   checkHealth();
   try {
-    await showServed(await getJson(`/v1/plans/${/^#plan=(\d+)$/.exec(location.hash)?.[1] ?? 'latest'}`));
+    await showServed(await openingPlan());
     $('question').elements.k.value = shown.k || 1;
   } catch (failure) {
     await listArchive('/v1/plans?limit=10', []);

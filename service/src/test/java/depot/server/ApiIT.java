@@ -75,6 +75,8 @@ class ApiIT {
     assertThat(get(200, "/v1/partitions/0/batches?marks=a,y").body()).contains("1");
     assertThat(get(200, "/v1/partitions/0/batches?marks=a").body()).contains("0");
     get(200, "/v1/partitions/0/drops");
+    get(200, "/v1/partitions/0/versions/1");
+    get(404, "/v1/partitions/0/versions/99");
   }
 
   private void callPlans() throws IOException {
@@ -114,8 +116,9 @@ class ApiIT {
     } while (reply.statusCode() == 200);
     assertThat(get(303, request).headers().firstValue("Location")).hasValue("/v1/plans/4");
 
-    String endless = leaveToRun("{\"k\": 1, \"seconds\": 86400, \"threads\": 1, \"fresh\": true}");
+    String endless = leaveToRun("{\"k\": 1, \"seconds\": 3600, \"threads\": 1, \"fresh\": true}");
     get(200, endless);
+    assertThat(json(get(200, "/v1/requests")).get("requests")).hasSize(1);
     call(204, "DELETE", endless, "");
     do {
       reply = cluster.send(NODE, "GET", endless, "");
@@ -141,7 +144,12 @@ class ApiIT {
     assertThat(json(ask(201, "{\"score\": [[40, -90]]}")).has("factor")).isFalse();
     assertThat(json(get(200, "/v1/plans?limit=3")).findValuesAsString("kind"))
         .containsExactly("score", "fewest", "plan");
-    assertThat(json(get(200, "/v1/plans/latest")).get("leftOut").asInt()).isOne();
+    assertThat(json(get(200, "/v1/plans/" + plan)).get("leftOut").asInt()).isOne();
+    assertThat(id(get(200, "/v1/plans/latest"))).isEqualTo(4);
+    call(204, "DELETE", "/v1/plans/4", "");
+    for (String gone : Set.of("4", "latest", "latest/sites.csv")) {
+      get(410, "/v1/plans/" + gone);
+    }
     ask(422, "{\"radius\": 5, \"sites\": [[0, 0]]}");
     for (String absurd :
         Set.of(

@@ -14,6 +14,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,9 @@ class TokensIT {
       GET /v1/plans/1/candidate-sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.geojson read,plan,export,admin
+      DELETE /v1/plans/1 admin
+      GET /v1/partitions/0/versions/0 ingest,export
+      GET /v1/requests read,plan,export,admin
       GET /v1/requests/r read,plan,export,admin
       DELETE /v1/requests/r plan,admin
       GET /v1/density read,plan,export,admin
@@ -85,6 +90,7 @@ class TokensIT {
         }
       }
       assertThat(status(port, "stranger", "GET", "/")).isEqualTo(200);
+      assertOnlyTheAdministratorAsksUnderTheSchedulesName(port);
       assertThat(node.info().commandLine().orElseThrow()).doesNotContain(token(""));
       assertThat(Files.readString(log)).contains("serves").doesNotContain(token(""));
       assertThat(Files.readString(log))
@@ -97,6 +103,18 @@ class TokensIT {
     } finally {
       node.destroyForcibly().onExit().join();
     }
+  }
+
+  private static void assertOnlyTheAdministratorAsksUnderTheSchedulesName(int port)
+      throws IOException {
+    String question = "{\"k\": 1, \"seconds\": 0, \"name\": \"%s\"}";
+    String nightly = question.formatted("nightly");
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(() -> status(port, "plan", "POST", "/v1/plans", nightly) == 403);
+    assertThat(status(port, "admin", "POST", "/v1/plans", nightly)).isEqualTo(201);
+    assertThat(status(port, "plan", "POST", "/v1/plans", question.formatted("mine")))
+        .isEqualTo(201);
   }
 
   private ProcessBuilder node(int port, int raftPort) throws IOException {
@@ -112,11 +130,13 @@ class TokensIT {
         raft-port = %2$s
         partitions = 1
         single-copy = true
+        nightly-at = %3$tR UTC
+        nightly-question = {"k": 1, "name": "nightly"}
         secret-file = secret
         ingest-token-file = ingest
         plan-token-file = ${env:PLAN_FILE}
         """
-            .formatted(port, raftPort));
+            .formatted(port, raftPort, LocalTime.now(ZoneOffset.UTC).plusHours(12)));
     var builder = new ProcessBuilder(TestCluster.command("node", "--config", "depot.conf"));
     builder.environment().put("PLAN_FILE", "plan");
     builder.environment().put("DEPOT_ADMIN_TOKEN", token("admin"));
@@ -133,8 +153,13 @@ class TokensIT {
 
   private static int status(int port, String holder, String method, String path)
       throws IOException {
+    return status(port, holder, method, path, method.equals("PUT") ? "lat,lon\n1,2\n" : "");
+  }
+
+  private static int status(int port, String holder, String method, String path, String text)
+      throws IOException {
     List<URI> node = List.of(URI.create("http://127.0.0.1:" + port));
-    byte[] body = (method.equals("PUT") ? "lat,lon\n1,2\n" : "").getBytes(UTF_8);
+    byte[] body = text.getBytes(UTF_8);
     try (var connection = new Connection(node, Optional.of(token(holder)), Duration.ZERO)) {
       return connection
           .send(Request.of(method, path, "text/csv", body).withTimeout(TestCluster.PATIENCE))

@@ -15,6 +15,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -113,6 +115,21 @@ class MapIT {
             assertThat(page.locator("#nodes")).isInViewport();
             screenshot(page, 2, "health");
           });
+    }
+  }
+
+  @Test
+  void theMapOpensOnTheSchedulesPlanThoughAWhatIfIsNewer() throws IOException {
+    String at = "--nightly-at=%tR UTC".formatted(LocalTime.now(ZoneOffset.UTC).plusHours(12));
+    String nightly = "{\"k\": 1, \"seconds\": 0, \"name\": \"nightly\"}";
+    try (var cluster =
+        TestCluster.up(directory, 1, 1, "--single-copy", "--", at, "--nightly-question", nightly)) {
+      cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", "[[40, -74], [34, -118]]");
+      cluster.send("node-00", "POST", "/v1/plans", nightly);
+      cluster.send("node-00", "POST", "/v1/plans", "{\"k\": 2, \"seconds\": 0}");
+      browse(
+          cluster.url().toString(),
+          page -> assertThat(page.locator("#plan-title")).containsText("Plan 1"));
     }
   }
 

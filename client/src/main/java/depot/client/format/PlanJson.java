@@ -12,6 +12,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Suspect;
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,8 +42,9 @@ public final class PlanJson {
         .getBytes(UTF_8);
   }
 
-  /// Gives a written plan its place in the archive, without parsing its thousands of sites.
-  public static byte[] listed(byte[] written, long id, boolean superseded) {
+  /// Gives a plan that was written before its publication its place in the archive, without parsing
+  /// its thousands of sites.
+  public static byte[] listed(byte[] written, long id, boolean superseded, Instant publishedAt) {
     byte[] opening = "{\n  \"id\": ".getBytes(UTF_8);
     if (!Arrays.equals(written, 0, opening.length, opening, 0, opening.length)) {
       throw new IllegalArgumentException("a written plan begins with its id");
@@ -51,9 +53,11 @@ public final class PlanJson {
     while (written[rest] != ',') {
       rest++;
     }
-    var listed = new ByteArrayOutputStream(written.length + 64);
+    var listed = new ByteArrayOutputStream(written.length + 128);
     listed.writeBytes(opening);
-    listed.writeBytes((id + ",\n  \"superseded\": " + superseded).getBytes(UTF_8));
+    listed.writeBytes(
+        (id + ",\n  \"superseded\": " + superseded + ",\n  \"publishedAt\": \"" + publishedAt + '"')
+            .getBytes(UTF_8));
     listed.write(written, rest, written.length - rest);
     return listed.toByteArray();
   }
@@ -94,6 +98,9 @@ public final class PlanJson {
   public static ObjectNode toTree(Plan plan) {
     ObjectNode tree = Fields.JSON.createObjectNode();
     tree.put("id", plan.id()).put("issuedAt", plan.issuedAt().toString());
+    if (plan.publishedAt() != null) {
+      tree.put("publishedAt", plan.publishedAt().toString());
+    }
     if (plan.question().name() != null) {
       tree.put("name", plan.question().name());
     }

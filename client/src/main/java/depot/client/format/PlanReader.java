@@ -40,7 +40,7 @@ record PlanReader(Fields json) {
     var plan =
         new Plan(
             json.get("id").count(),
-            issuedAt(),
+            instant("issuedAt"),
             question,
             coverage(),
             json.get("missing").list().stream().map(Fields::integer).toList(),
@@ -52,7 +52,8 @@ record PlanReader(Fields json) {
             movement(),
             steps(),
             leftOut(),
-            kind == Question.Kind.FEWEST ? json.get("leastSites").integer() : 0);
+            kind == Question.Kind.FEWEST ? json.get("leastSites").integer() : 0,
+            json.has("publishedAt") ? instant("publishedAt") : null);
     compareDerivedFields(plan);
     compareFieldsOfTheQuestion(plan, sites);
     return plan;
@@ -121,13 +122,13 @@ record PlanReader(Fields json) {
     return leftOut;
   }
 
-  private Instant issuedAt() {
-    String text = json.get("issuedAt").text();
+  private Instant instant(String field) {
+    String text = json.get(field).text();
     try {
       return Instant.parse(text);
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          "issuedAt must be a time in ISO 8601, not " + BadInputException.quote(text), e);
+          field + " must be a time in ISO 8601, not " + BadInputException.quote(text), e);
     }
   }
 

@@ -15,6 +15,7 @@ import depot.search.Deadline;
 import depot.search.Problem;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +23,20 @@ import org.jspecify.annotations.Nullable;
 /// Takes one question from its first cut to publication, and starts over from a new cut whenever a
 /// partition, the turn or the archive lets it down.
 final class Proceedings {
-  /// A plan is published this soon after its final cut begins, or pins again. The interface allows
-  /// five seconds to be ready.
+  /// A plan on an older cut is not offered to the publisher, which would refuse it at five seconds.
+  /// This only saves work: the publisher's clock enforces the limit.
   private static final double FRESH_SECONDS = 4.5;
+
+  /// A first cut does not wait longer for the publisher's clock. Without it, it cannot be final.
+  private static final double FIRST_CUT_CLOCK_TIMEOUT_SECONDS = 0.5;
 
   /// A plan that is late because it was hard to compute still gets this many tries.
   private static final int LEAST_ATTEMPTS = 3;
 
-  private static final Outcome NO_TURN = unpublished("no turn to publish came in time");
+  private static final Outcome NO_TURN =
+      unpublished(
+          "the plan was not published: the catalog did not answer in time, or other plans held the"
+              + " queue. See 'depot status', and ask again");
 
   /// The moment at which a cut began, and how long a plan on it may still be published.
   private record Issue(Instant at, Deadline fresh) {}
@@ -77,7 +84,8 @@ final class Proceedings {
 
   Outcome conclude() {
     for (int attempt = 1; ; attempt++) {
-      Issue first = beginIssue();
+      Optional<Issue> first =
+          searches() ? Optional.empty() : beginIssue(limit.allow(FIRST_CUT_CLOCK_TIMEOUT_SECONDS));
       Cut cut = attendance.await();
       double pinSeconds = stopwatch.charge("pin");
       if (!attendance.suffices(cut)) {
@@ -102,7 +110,7 @@ final class Proceedings {
             && attendance.hasWaitedOut(refusal.missing()));
   }
 
-  private Outcome attempt(Cut cut, Issue first, double pinSeconds) {
+  private Outcome attempt(Cut cut, Optional<Issue> first, double pinSeconds) {
     try {
       if (cut.inArea().drops() == 0) {
         if (!cut.missing().isEmpty()) {
@@ -112,9 +120,7 @@ final class Proceedings {
             "within and exclude leave out all %s drops; a GeoJSON position is [longitude, latitude]"
                 .formatted(cut.coverage().drops()));
       }
-      if (question.seconds() == 0
-          || question.kind() == Question.Kind.SCORE
-          || question.oneRound()) {
+      if (!searches()) {
         return issueUnsearched(cut, first);
       }
       if (!searched) {
@@ -137,15 +143,20 @@ final class Proceedings {
     }
   }
 
+  private boolean searches() {
+    return question.seconds() > 0 && question.kind() != Question.Kind.SCORE && !question.oneRound();
+  }
+
   /// With no search to wait for, the first cut serves as the final one, and is audited before the
   /// turn. Only if it has aged or been overtaken by then is there a second.
-  private Outcome issueUnsearched(Cut cut, Issue first) {
+  private Outcome issueUnsearched(Cut cut, Optional<Issue> first) {
     Assessment assessed = assess(cut);
     stopwatch.charge("issue");
     return inTurn(turn ->
-        publish(turn, first, cut, assessed) instanceof Outcome.Issued issued
-            ? issued
-            : issueOnNewCut(turn));
+        first
+            .map(issue -> publish(turn, issue, cut, assessed))
+            .filter(Outcome.Issued.class::isInstance)
+            .orElseGet(() -> issueOnNewCut(turn)));
   }
 
   private Outcome inTurn(Function<Publisher.Turn, Outcome> issuing) {
@@ -159,7 +170,10 @@ final class Proceedings {
   }
 
   private Outcome issueOnNewCut(Publisher.Turn turn) {
-    var issue = beginIssue();
+    Issue issue = beginIssue(limit.allowAll()).orElse(null);
+    if (issue == null) {
+      return NO_TURN;
+    }
     Cut cut = attendance.pin();
     if (!attendance.suffices(cut)) {
       return unavailable(cut.missing());
@@ -169,8 +183,11 @@ final class Proceedings {
     return publish(turn, issue, cut, assessed);
   }
 
-  private Issue beginIssue() {
-    return new Issue(planner.calendar().instant(), limit.deadline().fromNow(FRESH_SECONDS));
+  private Optional<Issue> beginIssue(Deadline timeout) {
+    return planner
+        .publisher()
+        .beginCut(planner.calendar(), timeout)
+        .map(at -> new Issue(at, limit.deadline().fromNow(FRESH_SECONDS)));
   }
 
   private Outcome publish(Publisher.Turn turn, Issue issue, Cut cut, Assessment assessed) {
@@ -179,7 +196,10 @@ final class Proceedings {
     }
     return turn.publish(plan(issue.at(), cut, assessed))
         .<Outcome>map(Outcome.Issued::new)
-        .orElse(unpublished("the archive did not take the plan"));
+        .orElse(
+            unpublished(
+                "the plan was not published: it could not be saved and listed within 5 s of its"
+                    + " cut. See 'depot status', and ask again"));
   }
 
   /// A cut that has not moved since the last attempt needs no second audit.

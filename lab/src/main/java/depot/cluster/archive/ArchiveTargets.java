@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import depot.client.format.CertificateCsv;
+import depot.cluster.catalog.LeaderTime;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Target;
 import depot.plan.Question;
@@ -13,6 +14,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// Fuzzing of the plan chain's commands and state, and of the bodies of plans.
 public final class ArchiveTargets {
+  private static final LeaderTime TIME = new LeaderTime(1, "p", 2, Instant.EPOCH);
+
   private ArchiveTargets() {}
 
   public static List<Target> all() {
@@ -40,7 +43,7 @@ public final class ArchiveTargets {
     for (byte[] command : Samples.parts(input)) {
       byte[] before = chain.save();
       try {
-        chain.apply(command);
+        chain.apply(command, TIME);
       } catch (IllegalArgumentException refusal) {
         Target.require(Arrays.equals(before, chain.save()), "a refused command changes nothing");
       }
@@ -58,7 +61,7 @@ public final class ArchiveTargets {
   private static void restore(byte[] state) {
     var chain = new PlanChain();
     chain.restore(state);
-    commands().forEach(chain::apply);
+    commands().forEach(command -> chain.apply(command, TIME));
     chain.save();
   }
 
@@ -73,8 +76,19 @@ public final class ArchiveTargets {
     var holders = List.of("n0", "n1");
     return Stream.of(
             new Command.Attend("t", true, List.of(new Turns.Place("u", 1))),
-            new Command.Publish(header("a", null), new long[] {1, -1}, holders, 0, 100),
-            new Command.Publish(header("b", "nightly"), new long[] {2, 1}, holders, 1, 100),
+            new Command.Publish(
+                header("a", null), Requester.USER, TIME, new long[] {1, -1}, holders, 0, 100),
+            new Command.Publish(
+                header("b", "nightly"),
+                Requester.SCHEDULE,
+                TIME,
+                new long[] {2, 1},
+                holders,
+                1,
+                100),
+            new Command.ReserveName("n0", "nightly"),
+            new Command.ReadClock(),
+            new Command.Delete(2),
             new Command.Move(1, holders, List.of("n2")),
             new Command.Trace("a", "note"),
             new Command.Close("c", "note"),

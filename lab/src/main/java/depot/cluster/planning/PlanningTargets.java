@@ -3,11 +3,13 @@ package depot.cluster.planning;
 import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.archive.Header;
 import depot.cluster.archive.Listing;
+import depot.cluster.archive.Requester;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Target;
 import depot.lab.fuzz.Wholeness;
 import depot.plan.Progress;
 import depot.plan.Question;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -39,9 +41,10 @@ public final class PlanningTargets {
   private static List<byte[]> calls() {
     Header header = ArchiveTargets.header("a", null);
     return Stream.of(
-            new Desk.Enquiry("a", Asked.of(Question.of(2, 1)), 0.5, Desk.Wish.START),
+            new Desk.Enquiry(
+                "a", Asked.of(Question.of(2, 1), Requester.USER), 0.5, Desk.Wish.START, "f", false),
             new RequestState.Working("n0", new Progress(1, 3.5, 2)),
-            new RequestState.Published(new Listing(1, header, List.of("n0"), false)),
+            new RequestState.Published(new Listing(1, Instant.EPOCH, header, List.of("n0"), false)),
             new RequestState.Unavailable("away", List.of(3)),
             new RequestState.Unanswerable("no"),
             new RequestState.Busy("later"),

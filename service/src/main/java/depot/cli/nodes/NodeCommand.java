@@ -7,6 +7,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.wire.Endpoint;
 import depot.geometry.Space;
+import depot.plan.Question;
 import depot.server.Node;
 import depot.server.NodeSettings;
 import depot.server.http.AllowedHosts;
@@ -146,6 +147,14 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Mixin private CredentialOptions credentials;
   @Mixin private TlsOptions tls;
+
+  @Option(
+      names = "--max-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "The most 'seconds' that a question to this node may ask for; the nightly question is exempt (default: ${DEFAULT-VALUE}).")
+  private int maxSeconds = 3_600;
+
   @Mixin private NightlyOptions nightly;
 
   @Override
@@ -179,6 +188,11 @@ public final class NodeCommand implements Callable<Integer> {
             .toList();
     Credentials access = credentials.read();
     boolean hasSecret = access.secret().isPresent();
+    if (maxSeconds < 0 || maxSeconds > Question.MOST_SECONDS) {
+      throw new IllegalArgumentException(
+          "--max-seconds must be from 0 to %s, not %s"
+              .formatted(Question.MOST_SECONDS, maxSeconds));
+    }
     return new NodeSettings(
         cluster,
         self(),
@@ -192,7 +206,8 @@ public final class NodeCommand implements Callable<Integer> {
             !hasSecret || !allowedHosts.isEmpty()),
         tls.read(hasSecret ? clusterHosts : List.of()),
         Duration.ofSeconds(repairSeconds),
-        nightly.read(Space.named(space)));
+        nightly.read(Space.named(space)),
+        maxSeconds);
   }
 
   private Member self() {

@@ -6,6 +6,7 @@ import depot.client.format.DropFiles;
 import depot.client.format.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.Siting;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -30,6 +31,20 @@ final class Inputs {
     } catch (IOException e) {
       throw BadInputException.unreadable(file.toString(), e);
     }
+  }
+
+  /// The value of `--sites`.
+  static Siting siting(String sites) {
+    return switch (sites) {
+      case "anywhere" -> Siting.ANYWHERE;
+      case "drops" -> Siting.AT_DROPS;
+      case String file when Files.exists(Path.of(file)) ->
+          new Siting.Among(sites(Path.of(file), Siting.Among.MOST));
+      default ->
+          throw new IllegalArgumentException(
+              "sites must be anywhere or drops, or a CSV file that exists, not '%s'"
+                  .formatted(sites));
+    };
   }
 
   /// Sites in any format of drops, in the file's order. A plan's directory stands for its sites.

@@ -6,9 +6,7 @@ import depot.cli.common.Terminal;
 import depot.cli.common.Threads;
 import depot.client.format.Length;
 import depot.plan.Question;
-import depot.search.Siting;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -131,7 +129,7 @@ public final class PlanCommand implements Callable<Integer> {
             seconds,
             factor,
             epsilon,
-            siting(),
+            Inputs.siting(sites),
             allowPartial,
             fresh,
             oneRound,
@@ -148,18 +146,5 @@ public final class PlanCommand implements Callable<Integer> {
           out,
           terminal);
     }
-  }
-
-  private Siting siting() {
-    return switch (sites) {
-      case "anywhere" -> Siting.ANYWHERE;
-      case "drops" -> Siting.AT_DROPS;
-      case String file when Files.exists(Path.of(file)) ->
-          new Siting.Among(Inputs.sites(Path.of(file), Siting.Among.MOST));
-      default ->
-          throw new IllegalArgumentException(
-              "sites must be anywhere or drops, or a CSV file that exists, not '%s'"
-                  .formatted(sites));
-    };
   }
 }

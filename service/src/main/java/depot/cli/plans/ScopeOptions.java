@@ -32,6 +32,10 @@ final class ScopeOptions {
       description = "None of the drops in these polygons. The plan counts them.")
   private List<Path> exclude = List.of();
 
+  boolean isEmpty() {
+    return only.isEmpty() && within.isEmpty() && exclude.isEmpty();
+  }
+
   Scope scope() {
     return new Scope(
         PartitionRanges.parse("--only", only, MOST_PARTITIONS),

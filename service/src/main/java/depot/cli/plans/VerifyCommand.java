@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = {
       "Checks a plan against the raw drops, with none of the planner's code.",
+      "With --url, also against the cluster's archive and the digests of its versions, and says how far each version lags.",
       "Exits with 0 if all that the plan says is true, and with 1 if not."
     },
     mixinStandardHelpOptions = true,
@@ -54,6 +55,8 @@ public final class VerifyCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
+  @Mixin private ExpectedQuestion expected;
+
   @Mixin private FileOptions reading;
 
   @Mixin private Threads threads;
@@ -62,12 +65,18 @@ public final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec);
         Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
-      return verify(directory, source, threads.here(), terminal);
+      return verify(directory, expected, source, threads.here(), terminal);
     }
   }
 
   /// Says what it found, and returns the exit code.
   public static int verify(Path directory, Source source, int threads, Terminal terminal)
+      throws IOException {
+    return verify(directory, new ExpectedQuestion(), source, threads, terminal);
+  }
+
+  private static int verify(
+      Path directory, ExpectedQuestion expected, Source source, int threads, Terminal terminal)
       throws IOException {
     Plan plan;
     Optional<List<Suspect>> suspects;
@@ -77,6 +86,17 @@ public final class VerifyCommand implements Callable<Integer> {
     } catch (BadInputException malformed) {
       return reject(List.of(String.valueOf(malformed.getMessage())), terminal);
     }
+    var faults = new ArrayList<>(expected.differencesFrom(plan.question()));
+    var notes = new ArrayList<String>();
+    if (source instanceof ClusterSource cluster) {
+      ArchiveCheck check = ArchiveCheck.of(plan, cluster.connection(), threads);
+      faults.addAll(check.faults());
+      notes.addAll(check.notes());
+    }
+    // These take a moment, and reading the drops may take hours.
+    if (!faults.isEmpty()) {
+      return reject(faults, terminal);
+    }
     var verifier = new Verifier(plan);
     Set<Integer> partitions = source.feed(plan, verifier);
     int rows = plan.certificate().rows().size();
@@ -84,7 +104,7 @@ public final class VerifyCommand implements Callable<Integer> {
       terminal.note("Checking a certificate of " + Wording.count(rows, "row"));
     }
     Verdict verdict = verifier.finish(partitions, threads);
-    var faults = new ArrayList<>(verdict.faults());
+    faults.addAll(verdict.faults());
     suspects.ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
     for (String file : PlanFiles.foreignSiteFiles(plan, directory)) {
       faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
@@ -101,6 +121,13 @@ public final class VerifyCommand implements Callable<Integer> {
     Wording.scope(plan).forEach(terminal::result);
     if (!plan.complete()) {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
+    }
+    notes.forEach(terminal::result);
+    List<String> options = expected.missingFor(plan.question());
+    if (!options.isEmpty()) {
+      terminal.result(
+          "Not checked: that the plan's question is yours. Give your own files with "
+              + String.join(", ", options));
     }
     return Exit.DONE;
   }

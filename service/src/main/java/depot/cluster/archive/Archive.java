@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Topology;
 import depot.cluster.tree.Suspects;
 import depot.cluster.wire.Wire;
@@ -52,14 +53,27 @@ public final class Archive {
   }
 
   /// Publishes at most one plan for a request, however many planners work on it.
-  public Publication publisherFor(String request) {
+  public Publication publisherFor(String request, Requester requester) {
     String ticket = request + "@" + topology.self().id();
-    return new Publication(this, chain, shelves, request, ticket, unnamedLimitBytes);
+    return new Publication(this, chain, shelves, request, requester, ticket, unnamedLimitBytes);
   }
 
-  /// The newest complete plan, of any name or of the one given.
-  public Optional<Listing> latest(@Nullable String name) throws ArchiveUnavailableException {
-    return chain.submit(new Command.Latest(name), PATIENCE).first();
+  /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
+  /// only its id is found.
+  public Findings latest(@Nullable String name) throws ArchiveUnavailableException {
+    return chain.submit(new Command.Latest(name), PATIENCE);
+  }
+
+  /// Removes a plan from the chain. Its body is swept as that of an expired plan is.
+  public void delete(long id) throws ArchiveUnavailableException {
+    chain.submit(new Command.Delete(id), PATIENCE);
+  }
+
+  /// Reserves the name of this node's schedule, in place of any that it had before.
+  ///
+  /// @param name absent if it has no schedule
+  public void reserveName(@Nullable String name) throws ArchiveUnavailableException {
+    chain.submit(new Command.ReserveName(topology.self().id(), name), PATIENCE);
   }
 
   /// Up to `limit` plans with ids below `id`, the newest first.
@@ -76,6 +90,15 @@ public final class Archive {
     return chain.submit(new Command.Trace(request, note), PATIENCE);
   }
 
+  /// The same as [#trace] without a new note; or empty if the catalog does not answer in time.
+  public Optional<Findings> tryTrace(String request, Duration timeout) {
+    try {
+      return Optional.of(chain.submit(new Command.Trace(request, null), timeout));
+    } catch (ArchiveUnavailableException _) {
+      return Optional.empty();
+    }
+  }
+
   /// Ends a request with a last note, so that no plan is published for it afterwards. Finds the
   /// plan or the last note that came first, if any did.
   public Findings close(String request, String note) throws ArchiveUnavailableException {
@@ -89,7 +112,7 @@ public final class Archive {
 
   /// A plan whose certificate has its bound but not its rows.
   public Plan readWithoutRows(Listing listing) throws ArchiveUnavailableException {
-    return front(listing).plan().withId(listing.id());
+    return front(listing).plan().published(listing.id(), listing.publishedAt());
   }
 
   /// A plan's JSON as it was stored, which is before it had an id.
@@ -98,7 +121,7 @@ public final class Archive {
   }
 
   public Plan read(Listing listing) throws ArchiveUnavailableException {
-    return load(listing, Body.Extent.WHOLE).plan().withId(listing.id());
+    return load(listing, Body.Extent.WHOLE).plan().published(listing.id(), listing.publishedAt());
   }
 
   /// The plan from which a question should start, if there is one at hand.
@@ -127,12 +150,15 @@ public final class Archive {
   /// Takes a plan through the formats of publication, on a chain of its own that is thrown away.
   public static Listing rehearse(Plan plan) throws ArchiveUnavailableException {
     var ledger = new PlanChain();
-    var chain = new Chain((_, command, _) -> Optional.of(ledger.apply(command)));
+    var chain = new Chain((_, command, _) -> Optional.of(ledger.apply(command, LeaderTime.NONE)));
     Body body = Body.of(plan);
     var header = Header.of("rehearsal", body.plan(), body);
     chain.submit(new Command.Attend("", true, List.of(new Turns.Place("", 0))), PATIENCE);
     return chain
-        .submit(new Command.Publish(header, new long[0], List.of(), 0, 0), PATIENCE)
+        .submit(
+            new Command.Publish(
+                header, Requester.USER, LeaderTime.NONE, new long[0], List.of(), 0, 0),
+            PATIENCE)
         .first()
         .orElseThrow();
   }

@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.LeaderTime;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +20,45 @@ sealed interface Command {
   /// Appends a plan, unless it is stale or its request is answered or closed; finds the answer.
   ///
   /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
+  /// @param cutBegan the chain's time from before the plan's cut was pinned
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#LONGEST_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   @JsonTypeName("publish")
   record Publish(
-      Header header, long[] versions, List<String> holders, long newestSeen, long unnamedLimitBytes)
+      Header header,
+      Requester requester,
+      LeaderTime cutBegan,
+      long[] versions,
+      List<String> holders,
+      long newestSeen,
+      long unnamedLimitBytes)
       implements Command {
     public Publish {
       Objects.requireNonNull(header, "header");
+      Objects.requireNonNull(requester, "requester");
+      Objects.requireNonNull(cutBegan, "cutBegan");
       Objects.requireNonNull(versions, "versions");
       holders = List.copyOf(holders);
     }
   }
 
-  /// Finds the newest complete plan over all partitions, of any name or of the one given.
+  /// Finds only what every reply has, such as the time.
+  @JsonTypeName("read-clock")
+  record ReadClock() implements Command {}
+
+  /// Records the name under which a planner's schedule asks, or that it has no schedule.
+  @JsonTypeName("reserve-name")
+  record ReserveName(String planner, @Nullable String name) implements Command {
+    public ReserveName {
+      Objects.requireNonNull(planner, "planner");
+    }
+  }
+
+  /// Removes a plan from the chain.
+  @JsonTypeName("delete-plan")
+  record Delete(long id) implements Command {}
+
+  /// Finds the latest plan, of any name or of the one given: see [PlanChain].
   @JsonTypeName("latest")
   record Latest(@Nullable String name) implements Command {}
 

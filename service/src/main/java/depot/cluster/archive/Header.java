@@ -59,7 +59,7 @@ public record Header(
         body.bytes().length);
   }
 
-  /// Whether it may be served as the latest plan.
+  /// Whether it may be served as the latest plan of its name.
   boolean isWholePlan() {
     return complete && !scoped && kind != Question.Kind.SCORE;
   }

@@ -1,7 +1,10 @@
 package depot.cluster.archive;
 
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Ledger;
 import depot.store.UnknownFormatException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -11,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +27,10 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The order of all published plans, kept in the catalog. Along it no partition's version falls.
+///
+/// The *latest* plan of a name is the newest that is complete, covers all partitions and is no
+/// score. The latest of all must also leave no drop out, unless the schedule made it. Their ids are
+/// recorded when they are published, so the removal of one never makes an older plan the latest.
 public final class PlanChain implements Ledger {
   public static final String NAME = "plans";
 
@@ -30,18 +38,31 @@ public final class PlanChain implements Ledger {
   /// stays unlisted for this many plans will never be listed, and can go without asking a clock.
   static final int LONGEST_LAG = 16;
 
+  /// A plan is refused if its cut began longer ago than this, by the clock of the catalog's leader.
+  static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
+
+  /// In place of a name, which is never empty.
+  private static final String ANY_NAME = "";
+
   private static final int FORMAT = 1;
   private static final int MOST_UNNAMED = 5_000;
   private static final int MOST_NOTES = 1_000;
 
   private record Saved(
       int format,
+      long newestId,
+      LeaderTime time,
+      Map<String, Long> latestIds,
+      Map<String, String> scheduleNames,
       Collection<Listing> listings,
       long[] floors,
       Map<String, String> notes,
       @Nullable Collection<String> closed,
       List<Turns.Place> turns) {
     Saved {
+      Objects.requireNonNull(time, "time");
+      latestIds = new TreeMap<>(Map.copyOf(latestIds));
+      scheduleNames = new TreeMap<>(Map.copyOf(scheduleNames));
       listings = List.copyOf(listings);
       Objects.requireNonNull(floors, "floors");
       Objects.requireNonNull(notes, "notes");
@@ -49,7 +70,17 @@ public final class PlanChain implements Ledger {
     }
   }
 
-  /// The newest never expires, so its key is the last id given out.
+  private long newestId;
+
+  /// The latest time of any command so far.
+  private LeaderTime now = LeaderTime.NONE;
+
+  /// By name, and for [#ANY_NAME].
+  private SortedMap<String, Long> latestIds = new TreeMap<>();
+
+  /// By planner.
+  private SortedMap<String, String> scheduleNames = new TreeMap<>();
+
   private NavigableMap<Long, Listing> listings = new TreeMap<>();
 
   /// Each partition's greatest version in any plan so far, whether partial or expired.
@@ -68,14 +99,21 @@ public final class PlanChain implements Ledger {
   }
 
   @Override
-  public byte[] apply(byte[] command) {
-    return JsonMapper.shared().writeValueAsBytes(apply(parse(command, Command.class)));
+  public byte[] apply(byte[] command, LeaderTime time) {
+    return JsonMapper.shared().writeValueAsBytes(apply(parse(command, Command.class), time));
   }
 
-  Findings apply(Command command) {
+  Findings apply(Command command, LeaderTime time) {
+    now = now.advancedTo(time);
     return switch (command) {
-      case Command.Publish publish -> found(publish(publish).stream());
-      case Command.Latest(String name) -> found(latest(header -> isNamed(header, name)).stream());
+      case Command.Publish publish -> found(publish(publish, time).stream());
+      case Command.Latest(String name) -> latest(name);
+      case Command.ReadClock() -> found(Stream.empty());
+      case Command.ReserveName(String planner, String name) -> {
+        scheduleNames.compute(planner, (_, _) -> name);
+        yield found(Stream.empty());
+      }
+      case Command.Delete(long id) -> found(Stream.ofNullable(listings.remove(id)));
       case Command.Earlier earlier -> found(earlier(earlier).stream());
       case Command.Before(long before, String name, int limit) ->
           found(
@@ -91,7 +129,7 @@ public final class PlanChain implements Ledger {
         closed.remove(request);
         yield found(Stream.empty());
       }
-      case Command.Attend attend -> new Findings(newestId(), List.of(), turns.attend(attend), null);
+      case Command.Attend attend -> findings(0, List.of(), turns.attend(attend), null);
       case Command.Leave(String ticket) -> {
         turns.leave(ticket);
         yield found(Stream.empty());
@@ -99,21 +137,48 @@ public final class PlanChain implements Ledger {
     };
   }
 
-  private Optional<Listing> publish(Command.Publish publish) {
+  private Optional<Listing> publish(Command.Publish publish, LeaderTime time) {
     Header header = publish.header();
     Optional<Listing> answer = answerTo(header.request());
+    Optional<Duration> age = ageOfFreshCut(publish.cutBegan(), time);
     if (answer.isPresent()
+        || age.isEmpty()
         || closed.contains(header.request())
+        || (publish.requester() == Requester.USER && isReserved(header.name()))
         || goesBack(publish.versions())
-        || newestId() - publish.newestSeen() >= LONGEST_LAG) {
+        || newestId - publish.newestSeen() >= LONGEST_LAG) {
       return answer;
     }
+    // Not the leader's time of day, which may have jumped since the cut began.
+    Instant publishedAt = header.issuedAt().plus(age.get());
     raiseFloors(publish.versions());
     newest(other -> Objects.equals(other.name(), header.name()))
-        .ifPresent(old -> put(new Listing(old.id(), old.header(), old.holders(), true)));
-    Listing listing = put(new Listing(newestId() + 1, header, publish.holders(), false));
+        .ifPresent(old -> put(old.asSuperseded()));
+    Listing listing = put(new Listing(++newestId, publishedAt, header, publish.holders(), false));
+    if (header.isWholePlan() && header.name() != null) {
+      latestIds.put(header.name(), newestId);
+    }
+    if (header.isWholePlan()
+        && (header.leftOut() == 0 || publish.requester() == Requester.SCHEDULE)) {
+      latestIds.put(ANY_NAME, newestId);
+    }
     expire(publish.unnamedLimitBytes());
     return Optional.of(listing);
+  }
+
+  /// Empty if the cut is too old, or began under another leader, whose clock means nothing now.
+  ///
+  /// The age is counted up to the latest time in the log, which may be after the command's own. So
+  /// a read that the leader received after a plan's `publishedAt` always finds that plan.
+  private Optional<Duration> ageOfFreshCut(LeaderTime cutBegan, LeaderTime commandTime) {
+    return commandTime
+        .since(cutBegan)
+        .flatMap(_ -> now.since(cutBegan))
+        .filter(age -> !age.isNegative() && age.compareTo(MAX_CUT_AGE) <= 0);
+  }
+
+  private boolean isReserved(@Nullable String name) {
+    return name != null && scheduleNames.containsValue(name);
   }
 
   private boolean goesBack(long[] versions) {
@@ -130,8 +195,7 @@ public final class PlanChain implements Ledger {
 
   /// Keeps the newest unnamed plans that fit the limit, and whatever `latest` returns.
   private void expire(long limitBytes) {
-    long latestId = latest(_ -> true).map(Listing::id).orElse(0L);
-    long newestId = newestId();
+    long latestId = latestIds.getOrDefault(ANY_NAME, 0L);
     long bytes = 0;
     int count = 0;
     for (var older = listings.reversed().values().iterator(); older.hasNext(); ) {
@@ -157,7 +221,7 @@ public final class PlanChain implements Ledger {
   private Optional<Listing> move(Command.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
         .filter(old -> old.holders().equals(move.from()))
-        .map(old -> put(new Listing(old.id(), old.header(), move.to(), old.superseded())));
+        .map(old -> put(old.heldBy(move.to())));
   }
 
   private Findings trace(Command.Trace trace) {
@@ -169,7 +233,7 @@ public final class PlanChain implements Ledger {
       }
     }
     List<Listing> answer = answerTo(trace.request()).stream().toList();
-    return new Findings(newestId(), answer, List.of(), notes.get(trace.request()));
+    return findings(0, answer, List.of(), notes.get(trace.request()));
   }
 
   private Findings close(Command.Close close) {
@@ -183,8 +247,9 @@ public final class PlanChain implements Ledger {
     return newest(header -> header.request().equals(request));
   }
 
-  private Optional<Listing> latest(Predicate<Header> wanted) {
-    return newest(wanted.and(Header::isWholePlan));
+  private Findings latest(@Nullable String name) {
+    long id = latestIds.getOrDefault(Objects.requireNonNullElse(name, ANY_NAME), 0L);
+    return findings(id, Stream.ofNullable(listings.get(id)).toList(), List.of(), null);
   }
 
   private Optional<Listing> newest(Predicate<Header> wanted) {
@@ -202,19 +267,31 @@ public final class PlanChain implements Ledger {
     return listing;
   }
 
-  private long newestId() {
-    return listings.isEmpty() ? 0 : listings.lastKey();
+  private Findings found(Stream<Listing> found) {
+    return findings(0, found.toList(), List.of(), null);
   }
 
-  private Findings found(Stream<Listing> found) {
-    return new Findings(newestId(), found.toList(), List.of(), null);
+  private Findings findings(
+      long latestId, List<Listing> found, List<Turns.Place> ahead, @Nullable String note) {
+    List<String> names = scheduleNames.values().stream().distinct().sorted().toList();
+    return new Findings(newestId, now, names, latestId, found, ahead, note);
   }
 
   @Override
   public byte[] save() {
     return JsonMapper.shared()
         .writeValueAsBytes(
-            new Saved(FORMAT, listings.values(), floors, notes, closed, turns.places()));
+            new Saved(
+                FORMAT,
+                newestId,
+                now,
+                latestIds,
+                scheduleNames,
+                listings.values(),
+                floors,
+                notes,
+                closed,
+                turns.places()));
   }
 
   @Override
@@ -224,6 +301,10 @@ public final class PlanChain implements Ledger {
       throw new UnknownFormatException(
           "a plan chain in format %s, not %s".formatted(saved.format(), FORMAT));
     }
+    newestId = saved.newestId();
+    now = saved.time();
+    latestIds = new TreeMap<>(saved.latestIds());
+    scheduleNames = new TreeMap<>(saved.scheduleNames());
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
     floors = saved.floors();

@@ -1,18 +1,23 @@
 package depot.cluster.archive;
 
+import depot.cluster.catalog.LeaderTime;
 import depot.plan.Plan;
 import depot.plan.Publisher;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Publishes the plan for one request: first the body goes to two machines, then its header to the
 /// chain. So whatever the chain lists can be read.
+///
+/// The header goes with the time that the catalog's leader gave before the cut was pinned. However
+/// long this node stalls after that, the chain refuses the plan once five seconds have passed.
 public final class Publication implements Publisher {
   private static final Logger log = LoggerFactory.getLogger(Publication.class);
 
@@ -22,13 +27,22 @@ public final class Publication implements Publisher {
   /// For a plan whose patience is spent.
   private static final double LEAST_SECONDS = 2;
 
+  /// A time from the start of a turn is used for a cut that begins this soon, which saves a round
+  /// trip. An earlier time is always safe, and only leaves less of the five seconds.
+  private static final double TURN_TIME_REUSE_SECONDS = 0.02;
+
+  private record TurnStart(LeaderTime time, Deadline reusable) {}
+
   private final Archive archive;
   private final Chain chain;
   private final Shelves shelves;
   private final String request;
+  private final Requester requester;
   private final String ticketPrefix;
   private final long unnamedLimitBytes;
   private int turnsTaken;
+  private Optional<TurnStart> turnStart = Optional.empty();
+  private Optional<LeaderTime> cutBegan = Optional.empty();
   private Optional<Listing> listing = Optional.empty();
 
   Publication(
@@ -36,12 +50,14 @@ public final class Publication implements Publisher {
       Chain chain,
       Shelves shelves,
       String request,
+      Requester requester,
       String ticketPrefix,
       long unnamedLimitBytes) {
     this.archive = archive;
     this.chain = chain;
     this.shelves = shelves;
     this.request = request;
+    this.requester = requester;
     this.ticketPrefix = ticketPrefix;
     this.unnamedLimitBytes = unnamedLimitBytes;
   }
@@ -50,15 +66,36 @@ public final class Publication implements Publisher {
   public Optional<Turn> awaitTurn(Deadline patience) {
     var ticket = new Ticket(chain, ticketPrefix + "/" + turnsTaken++);
     try {
-      OptionalLong newestSeen = ticket.await(patience);
-      if (newestSeen.isPresent()) {
-        return Optional.of(new HeldTurn(ticket, newestSeen.getAsLong(), patience));
+      Findings start = ticket.await(patience).orElse(null);
+      if (start != null) {
+        turnStart =
+            Optional.of(new TurnStart(start.time(), patience.fromNow(TURN_TIME_REUSE_SECONDS)));
+        return Optional.of(new HeldTurn(ticket, start.newestId(), patience));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
     ticket.close();
     return Optional.empty();
+  }
+
+  @Override
+  public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
+    cutBegan =
+        turnStart
+            .filter(start -> !start.reusable().passed())
+            .map(TurnStart::time)
+            .or(() -> readClock(timeout));
+    turnStart = Optional.empty();
+    return cutBegan.map(LeaderTime::timeOfDay);
+  }
+
+  private Optional<LeaderTime> readClock(Deadline timeout) {
+    try {
+      return Optional.of(chain.submit(new Command.ReadClock(), timeout.timeLeft()).time());
+    } catch (ArchiveUnavailableException _) {
+      return Optional.empty();
+    }
   }
 
   /// Where the plan stands in the chain, once it is published.
@@ -86,12 +123,19 @@ public final class Publication implements Publisher {
 
     @Override
     public Optional<Plan> publish(Plan plan) {
+      LeaderTime began =
+          cutBegan
+              .filter(time -> time.timeOfDay().equals(plan.issuedAt()))
+              .orElseThrow(() ->
+                  new IllegalStateException(
+                      "a plan issued at %s, but the last cut began at %s"
+                          .formatted(plan.issuedAt(), cutBegan)));
       try {
         Body body = Body.of(plan);
         Header header = Header.of(request, plan, body);
         Optional<List<String>> holders = shelves.save(body, header.body());
         if (holders.isPresent()) {
-          return list(plan, header, holders.get());
+          return list(plan, header, began, holders.get());
         }
         log.warn("Too few machines saved the plan for request {}", request);
       } catch (ArchiveUnavailableException e) {
@@ -103,20 +147,37 @@ public final class Publication implements Publisher {
     }
 
     /// If another attempt has already answered the request, its plan is the one returned.
-    private Optional<Plan> list(Plan plan, Header header, List<String> holders)
+    private Optional<Plan> list(Plan plan, Header header, LeaderTime began, List<String> holders)
         throws ArchiveUnavailableException {
       double seconds = Math.clamp(patience.secondsLeft(), LEAST_SECONDS, MOST_SECONDS);
       Findings findings =
           chain.submit(
-              new Command.Publish(header, versionsOf(plan), holders, newestSeen, unnamedLimitBytes),
+              new Command.Publish(
+                  header,
+                  requester,
+                  began,
+                  versionsOf(plan),
+                  holders,
+                  newestSeen,
+                  unnamedLimitBytes),
               Duration.ofMillis((long) (1e3 * seconds)));
       newestSeen = findings.newestId();
       listing = findings.first();
       if (listing.isEmpty()) {
+        log.info(
+            "The catalog refused a plan for request {}, whose cut began {}",
+            request,
+            findings
+                .time()
+                .since(began)
+                .map(age -> age.toMillis() + " ms ago")
+                .orElse("under another leader"));
         return Optional.empty();
       }
-      boolean ours = listing.get().header().body().equals(header.body());
-      return Optional.of(ours ? plan.withId(listing.get().id()) : archive.read(listing.get()));
+      Listing listed = listing.get();
+      boolean ours = listed.header().body().equals(header.body());
+      return Optional.of(
+          ours ? plan.published(listed.id(), listed.publishedAt()) : archive.read(listed));
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /// One planner's place in the queue of [Turns], from joining to leaving.
 ///
@@ -36,8 +36,8 @@ final class Ticket implements AutoCloseable {
     this.name = name;
   }
 
-  /// Waits for the turn, and keeps it until closed. Gives the newest plan's id at its start.
-  OptionalLong await(Deadline patience) throws InterruptedException {
+  /// Waits for the turn, and keeps it until closed. Gives the chain's reply that began the turn.
+  Optional<Findings> await(Deadline patience) throws InterruptedException {
     List<Turns.Place> stalled = List.of();
     while (!patience.passed()) {
       try {
@@ -45,7 +45,7 @@ final class Ticket implements AutoCloseable {
         Findings findings = chain.submit(attend, patience.timeLeft());
         if (findings.ahead().isEmpty()) {
           Thread.startVirtualThread(this::beatUntilClosed);
-          return OptionalLong.of(findings.newestId());
+          return Optional.of(findings);
         }
         stalled = stalledAmong(findings.ahead());
         long pause = Math.min(BEAT_MILLIS, PAUSE_FOR_EACH_AHEAD_MILLIS * findings.ahead().size());
@@ -55,7 +55,7 @@ final class Ticket implements AutoCloseable {
         Thread.sleep(BEAT_MILLIS);
       }
     }
-    return OptionalLong.empty();
+    return Optional.empty();
   }
 
   /// Does not wait: if the catalog never hears of it, those behind will evict the ticket.

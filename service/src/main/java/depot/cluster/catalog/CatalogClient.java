@@ -9,9 +9,11 @@ import depot.cluster.wire.Endpoint;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +42,7 @@ public final class CatalogClient implements Catalog {
   /// A member's answer: the verdict if it leads, else perhaps who does.
   record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
 
+  private final String process = UUID.randomUUID().toString();
   private final Wire wire;
   private final MapCache cache;
   private final CatalogState state;
@@ -68,10 +71,10 @@ public final class CatalogClient implements Catalog {
         });
   }
 
-  private static Answer answer(Optional<Replica> local, byte[] command) {
+  private Answer answer(Optional<Replica> local, byte[] command) {
     Reply reply =
         local
-            .map(replica -> replica.submit(command, ATTEMPT).join())
+            .map(replica -> replica.submit(stamped(command, replica), ATTEMPT).join())
             .orElse(new Reply.NotLeader(Optional.empty()));
     return switch (reply) {
       case Reply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
@@ -79,6 +82,12 @@ public final class CatalogClient implements Catalog {
       case Reply.Overloaded _, Reply.Unavailable _ ->
           new Answer(Optional.empty(), Optional.empty());
     };
+  }
+
+  /// Only a leader appends, so only a leader's time reaches the log.
+  private byte[] stamped(byte[] command, Replica replica) {
+    var now = new LeaderTime(replica.status().term(), process, System.nanoTime(), Instant.now());
+    return CatalogState.stamped(command, now);
   }
 
   @Override

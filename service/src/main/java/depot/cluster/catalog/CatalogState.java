@@ -26,7 +26,12 @@ public final class CatalogState implements StateMachine {
   ///
   /// @param identity the cluster's, as the sender knows it. A catalog founded anew on emptied seeds
   ///   thus refuses the old cluster's nodes, instead of showing them an empty chain of plans.
-  record Command(String identity, String ledger, byte[] body) {}
+  /// @param time when the leader received it
+  record Command(String identity, String ledger, byte[] body, LeaderTime time) {
+    Command(String identity, String ledger, byte[] body) {
+      this(identity, ledger, body, LeaderTime.NONE);
+    }
+  }
 
   /// @param refusal why the command had no effect
   /// @param epoch of the map after the command
@@ -50,6 +55,12 @@ public final class CatalogState implements StateMachine {
   /// The command that founds a cluster, unless one has been.
   public static byte[] founding(Change.Found found) {
     return Codec.encode(new Command(found.identity(), MAP, Codec.encode(found)));
+  }
+
+  /// A valid command, with the time at which the leader received it.
+  static byte[] stamped(byte[] bytes, LeaderTime time) {
+    Command command = Codec.decodeStored(bytes, Command.class);
+    return Codec.encode(new Command(command.identity(), command.ledger(), command.body(), time));
   }
 
   /// Checks a command before it is appended, from any thread. One that passes cannot stop a replica
@@ -86,7 +97,7 @@ public final class CatalogState implements StateMachine {
     if (!command.ledger().equals(MAP)) {
       Ledger ledger = named(ledgers, command.ledger());
       mapOf(command.identity());
-      return ledger.apply(command.body());
+      return ledger.apply(command.body(), command.time());
     }
     Change change = Codec.decodeStored(command.body(), Change.class);
     if (map == null && change instanceof Change.Found found) {

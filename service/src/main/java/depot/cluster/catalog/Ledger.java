@@ -3,7 +3,7 @@ package depot.cluster.catalog;
 import depot.store.UnknownFormatException;
 
 /// A named part of the catalog's replicated state, such as the chain of plans. Called from one
-/// thread at a time. Deterministic: no clock, no randomness, no I/O.
+/// thread at a time. Deterministic: no clock but the entry's, no randomness, no I/O.
 public interface Ledger {
   /// Parses a command without applying it. Unlike the other methods, it is called from any thread,
   /// and must not read the state.
@@ -16,7 +16,7 @@ public interface Ledger {
   ///
   /// @throws UnknownFormatException if it cannot be parsed; that stops the replica
   /// @throws IllegalArgumentException if it is refused, before changing anything
-  byte[] apply(byte[] command);
+  byte[] apply(byte[] command, LeaderTime time);
 
   /// The whole state, for a checkpoint.
   byte[] save();

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /// Reads a partition's drops at a version, a page at a time, from any node. A page is named by the
 /// place before it, so any replica can serve any page, and nothing is held between them.
@@ -21,6 +22,7 @@ public final class Exports {
   public static final int PAGE_PLACES = 65_536;
 
   private static final String PAGE = "partition.page";
+  private static final String DIGEST = "partition.digest";
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /// A page, or why there is none.
@@ -45,6 +47,7 @@ public final class Exports {
     this.wire = wire;
     this.host = host;
     wire.handle(PAGE, this::serve);
+    wire.handle(DIGEST, this::serveDigest);
   }
 
   /// Asks each replica in turn.
@@ -56,7 +59,7 @@ public final class Exports {
     var replicas = topology.map().replicas(partition);
     boolean gone = !replicas.isEmpty();
     for (Member replica : replicas) {
-      byte[] reply = ask(replica, request.array());
+      byte[] reply = ask(replica, PAGE, request.array());
       if (reply.length > GONE.length) {
         return new Outcome.Page(Segment.open(MemorySegment.ofArray(reply)));
       }
@@ -66,9 +69,36 @@ public final class Exports {
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
   }
 
-  private byte[] ask(Member replica, byte[] request) {
+  /// The digest of a partition's history up to a version, whether or not its drops are still kept
+  /// apart. Empty if no replica answers.
+  ///
+  /// @param pinned a version that was just pinned, and is not below `version`
+  public OptionalLong digest(int partition, long pinned, long version) {
+    var request = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES);
+    request.putInt(partition).putLong(pinned).putLong(version);
+    for (Member replica : topology.map().replicas(partition)) {
+      byte[] reply = ask(replica, DIGEST, request.array());
+      if (reply.length == Long.BYTES) {
+        return OptionalLong.of(ByteBuffer.wrap(reply).getLong());
+      }
+    }
+    topology.doubt();
+    return OptionalLong.empty();
+  }
+
+  private byte[] serveDigest(byte[] bytes) {
+    var request = ByteBuffer.wrap(bytes);
+    int partition = request.getInt();
+    long pinned = request.getLong();
+    long version = request.getLong();
+    return host.read(partition, pinned, held -> held.digests().applyAsLong(version))
+        .map(digest -> ByteBuffer.allocate(Long.BYTES).putLong(digest).array())
+        .orElse(new byte[0]);
+  }
+
+  private byte[] ask(Member replica, String method, byte[] request) {
     try {
-      return wire.call(replica.endpoint(), PAGE, request, TIMEOUT);
+      return wire.call(replica.endpoint(), method, request, TIMEOUT);
     } catch (WireException silent) {
       return new byte[0];
     }

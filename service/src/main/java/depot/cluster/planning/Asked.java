@@ -1,6 +1,7 @@
 package depot.cluster.planning;
 
 import depot.client.format.QuestionJson;
+import depot.cluster.archive.Requester;
 import depot.plan.Question;
 import java.util.Objects;
 
@@ -10,15 +11,16 @@ import java.util.Objects;
 /// to repeat four times a second, so only the node that took it has it, and sends it once.
 ///
 /// @param json empty if it is withheld
-record Asked(byte[] json, double seconds) {
+record Asked(byte[] json, double seconds, Requester requester) {
   Asked {
     Objects.requireNonNull(json, "json");
+    Objects.requireNonNull(requester, "requester");
   }
 
   private static final int LARGEST_REPEATED_BYTES = 8 << 10;
 
-  static Asked of(Question question) {
-    return new Asked(QuestionJson.write(question), question.seconds());
+  static Asked of(Question question, Requester requester) {
+    return new Asked(QuestionJson.write(question), question.seconds(), requester);
   }
 
   /// Its share of a node's limit on large questions.
@@ -28,6 +30,6 @@ record Asked(byte[] json, double seconds) {
 
   /// Withholds a large question.
   Asked inBrief() {
-    return bulk() > 0 ? new Asked(new byte[0], seconds) : this;
+    return bulk() > 0 ? new Asked(new byte[0], seconds, requester) : this;
   }
 }

@@ -2,6 +2,7 @@ package depot.cluster.planning;
 
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.Publication;
+import depot.cluster.archive.Requester;
 import depot.cluster.tree.Tree;
 import depot.plan.Outcome;
 import depot.plan.Plan;
@@ -42,7 +43,10 @@ public final class Clerk implements Desk.Work {
   /// Makes a first plan for the real drops and takes a turn, but publishes nothing. That leads
   /// every node through its part, and leaves the scale of the drops in memory.
   public Outcome runDry(int k, Deadline now) {
-    archive.publisherFor("dry-run").awaitTurn(now.fromNow(1)).ifPresent(Publisher.Turn::close);
+    archive
+        .publisherFor("dry-run", Requester.USER)
+        .awaitTurn(now.fromNow(1))
+        .ifPresent(Publisher.Turn::close);
     var question = new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
     var scratch = new NetMemory();
     Outcome outcome =
@@ -59,12 +63,13 @@ public final class Clerk implements Desk.Work {
   @Override
   public RequestState answer(
       String request,
+      Requester requester,
       Question question,
       Deadline deadline,
       long heapBytes,
       Consumer<Progress> progress) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
-    Publication publication = archive.publisherFor(Nightly.publishedAs(request));
+    Publication publication = archive.publisherFor(request, requester);
     var planner =
         new Planner(tree.drops(), publication, nets, heapBytes, calendar, request.hashCode());
     Outcome outcome = planner.answer(question, deadline, earlier, progress);

@@ -1,53 +1,76 @@
 package depot.cluster.planning;
 
-import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
-import depot.cluster.catalog.Topology;
-import depot.cluster.tree.Suspects;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Sees one request through: finds it a planner, and another whenever that one stops answering. Two
 /// planners may then work on it at once, but the chain takes only one plan for a request.
 ///
-/// @param forgivenSeconds of those elapsed, how many a planner that starts now is not told of
-record Follower(
-    Topology topology,
-    Wire wire,
-    Suspects suspects,
-    String request,
-    Asked question,
-    Deadline deadline,
-    double forgivenSeconds) {
+/// One thread at a time uses it.
+final class Follower {
   private static final Logger log = LoggerFactory.getLogger(Follower.class);
-  private static final Duration TIMEOUT = Desk.HOLD.plusMillis(1_500);
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final double SECONDS_PAST_DEADLINE = 10;
-  private static final int SLOWEST_BYTES_PER_MILLISECOND = 4_000;
-  private static final int MOST_PLANNERS_ASKED = 8;
 
   /// A successor gets back this much of the time that was lost. It must usually sit out an election
   /// first, and the plan should still be less than five seconds late.
   private static final double SECONDS_FOR_A_TAKEOVER = 3.5;
 
+  private final String id = UUID.randomUUID().toString();
+  private final PlannerClient planners;
+  private final String request;
+  private final Asked question;
+  private final Deadline deadline;
+  private final @Nullable BooleanSupplier clientHasLeft;
+
+  /// Of the seconds elapsed, how many a planner that starts now is not told of.
+  private double forgivenSeconds;
+
+  private boolean joined;
+
+  /// @param clientHasLeft absent for a request that goes on whether or not anybody waits for it
+  Follower(
+      PlannerClient planners,
+      String request,
+      Asked question,
+      Deadline deadline,
+      @Nullable BooleanSupplier clientHasLeft) {
+    this.planners = planners;
+    this.request = request;
+    this.question = question;
+    this.deadline = deadline;
+    this.clientHasLeft = clientHasLeft;
+  }
+
+  String request() {
+    return request;
+  }
+
+  Asked question() {
+    return question;
+  }
+
+  /// Whether the planner that answered last had the request from another follower.
+  boolean joined() {
+    return joined;
+  }
+
   /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
   /// failing that any with room.
   RequestState place() throws InterruptedException {
-    while (true) {
-      List<String> planners = planners();
+    while (!isUnwanted()) {
+      List<String> candidates = planners.candidates();
       var busy = new ArrayList<String>();
-      for (String planner : planners) {
+      for (String planner : candidates) {
         Optional<RequestState> state = enquire(planner, Desk.Wish.START_IF_IDLE, question);
         if (state.orElse(null) instanceof RequestState.Busy) {
           busy.add(planner);
@@ -61,38 +84,47 @@ record Follower(
         return state.get();
       }
       if (deadline.extendedBy(SECONDS_PAST_DEADLINE).passed()) {
-        return new RequestState.Unavailable("no planner answers, of " + planners, List.of());
+        return new RequestState.Unavailable("no planner answers, of " + candidates, List.of());
       }
-      topology.doubt();
+      planners.topology().doubt();
       Thread.sleep(PAUSE);
     }
+    return new RequestState.Withdrawn();
   }
 
-  /// Posts each state until one is final. That one it returns.
+  /// Posts each state until one is final, and returns that one. If the client leaves, that is
+  /// [RequestState.Withdrawn], though the request goes on for any other client that waits.
   RequestState follow(Bulletin bulletin) throws InterruptedException {
-    var resuming =
-        new Follower(topology, wire, suspects, request, question, deadline, SECONDS_FOR_A_TAKEOVER);
+    forgivenSeconds = SECONDS_FOR_A_TAKEOVER;
     RequestState state = bulletin.read();
     while (state instanceof RequestState.Working working) {
+      if (isUnwanted()) {
+        log.info("A client of request {} has left", request);
+        enquire(working.planner(), Desk.Wish.RELEASE, question.inBrief());
+        return new RequestState.Withdrawn();
+      }
       bulletin.post(working);
-      Optional<RequestState> news =
-          resuming.enquire(working.planner(), Desk.Wish.START, question.inBrief());
+      Optional<RequestState> news = enquire(working.planner(), Desk.Wish.START, question.inBrief());
       if (news.isEmpty()) {
         log.info("{} does not answer for request {}; seeking another", working.planner(), request);
       }
-      state = news.isPresent() ? news.get() : resuming.place();
+      state = news.isPresent() ? news.get() : place();
     }
     return state;
   }
 
   /// Tells every planner, since any might be asked to take the request over.
   void withdraw() {
-    planners().forEach(planner -> enquire(planner, Desk.Wish.WITHDRAW, question.inBrief()));
+    planners.tellAll(enquiry(Desk.Wish.WITHDRAW, question.inBrief()));
   }
 
-  private Optional<RequestState> placeAmong(List<String> planners) {
+  private boolean isUnwanted() {
+    return clientHasLeft != null && clientHasLeft.getAsBoolean();
+  }
+
+  private Optional<RequestState> placeAmong(List<String> busy) {
     Optional<RequestState> refusal = Optional.empty();
-    for (String planner : planners) {
+    for (String planner : busy) {
       Optional<RequestState> state = enquire(planner, Desk.Wish.START, question);
       if (state.orElse(null) instanceof RequestState.Busy) {
         refusal = state;
@@ -103,37 +135,14 @@ record Follower(
     return refusal;
   }
 
-  /// Those that are draining or thought to be away come last.
-  private List<String> planners() {
-    var staying = Set.copyOf(topology.map().membersWith(Role.PLANNER));
-    return topology.map().members().stream()
-        .filter(member -> member.has(Role.PLANNER))
-        .sorted(Comparator.comparing(planner -> !staying.contains(planner)))
-        .map(Member::id)
-        .filter(planner -> !suspects.contains(planner))
-        .limit(MOST_PLANNERS_ASKED)
-        .toList();
+  private Optional<RequestState> enquire(String planner, Desk.Wish wish, Asked told) {
+    Optional<Desk.EnquiryReply> reply = planners.enquire(planner, enquiry(wish, told));
+    reply.ifPresent(answered -> joined = answered.joined());
+    return reply.map(Desk.EnquiryReply::state);
   }
 
-  /// Empty if the planner does not answer, or neither knows the request nor was told its question.
-  private Optional<RequestState> enquire(String planner, Desk.Wish wish, Asked told) {
-    Optional<Member> member = topology.map().member(planner);
-    if (member.isEmpty()) {
-      return Optional.empty();
-    }
-    JsonMapper json = JsonMapper.shared();
-    var enquiry =
-        new Desk.Enquiry(
-            request, told, Math.max(0, deadline.secondsElapsed() - forgivenSeconds), wish);
-    // The ping runs beside the call, so a paused planner is a suspect by the time that it fails.
-    suspects.check(planner);
-    try {
-      Duration timeout = TIMEOUT.plusMillis(told.bulk() / SLOWEST_BYTES_PER_MILLISECOND);
-      byte[] reply =
-          wire.call(member.get().endpoint(), Desk.METHOD, json.writeValueAsBytes(enquiry), timeout);
-      return Optional.ofNullable(json.readValue(reply, RequestState.class));
-    } catch (WireException _) {
-      return Optional.empty();
-    }
+  private Desk.Enquiry enquiry(Desk.Wish wish, Asked told) {
+    double elapsed = Math.max(0, deadline.secondsElapsed() - forgivenSeconds);
+    return new Desk.Enquiry(request, told, elapsed, wish, id, clientHasLeft == null);
   }
 }

@@ -24,7 +24,6 @@ public final class Nightly {
   private static final Duration GRACE = Duration.ofHours(6);
 
   private static final long LONGEST_PAUSE_SECONDS = 300;
-  private static final char ATTEMPT_MARK = '#';
 
   /// Finds the plan that answered a request.
   public interface Answers {
@@ -33,7 +32,8 @@ public final class Nightly {
 
   /// Sees a request through to a final state.
   public interface Planners {
-    RequestState answer(String request, Question question) throws InterruptedException;
+    RequestState answer(String request, Question question)
+        throws InterruptedException, ArchiveUnavailableException;
   }
 
   private final Schedule schedule;
@@ -52,13 +52,6 @@ public final class Nightly {
     this.answers = answers;
     this.planners = planners;
     this.calendar = calendar;
-  }
-
-  /// The id under which a request's plan is published. A planner remembers a refusal, so each of a
-  /// day's attempts is a request of its own, but they share one place in the chain.
-  static String publishedAs(String request) {
-    int mark = request.indexOf(ATTEMPT_MARK);
-    return mark < 0 ? request : request.substring(0, mark);
   }
 
   /// Makes an attempt if one is due, and waits for its end.
@@ -81,8 +74,10 @@ public final class Nightly {
     RequestState end = attempt(request);
     if (end instanceof RequestState.Published(Listing plan)) {
       log.info("{} is plan {}", request, plan.id());
-      answered = true;
-      awaitedSince = null;
+      endDay();
+    } else if (end instanceof RequestState.Withdrawn) {
+      log.warn("{} was cancelled by an administrator, so this date has no scheduled plan", request);
+      endDay();
     } else {
       long pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 1L << Math.min(attempts++, 30));
       log.warn("{} has no plan yet, and is tried again in {} s: {}", request, pauseSeconds, end);
@@ -96,6 +91,11 @@ public final class Nightly {
     return since == null ? 0 : Duration.between(since, calendar.instant()).toMillis() / 1e3;
   }
 
+  private void endDay() {
+    answered = true;
+    awaitedSince = null;
+  }
+
   private RequestState attempt(String request) throws InterruptedException {
     try {
       Optional<Listing> plan = answers.to(request);
@@ -103,7 +103,7 @@ public final class Nightly {
         return new RequestState.Published(plan.get());
       }
       log.info("Asking for {}", request);
-      return planners.answer(request + ATTEMPT_MARK + attempts, schedule.question());
+      return planners.answer(request, schedule.question());
     } catch (ArchiveUnavailableException | RuntimeException e) {
       return new RequestState.Failed(e.toString());
     }

@@ -3,6 +3,7 @@ package depot.cluster.planning;
 import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.Findings;
+import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Topology;
 import depot.cluster.tree.Suspects;
 import depot.cluster.wire.Wire;
@@ -10,16 +11,23 @@ import depot.plan.Question;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Requests for plans, on any node.
+///
+/// A request whose client waits for the plan lasts only as long as some client does.
 ///
 /// A request that a client leaves to run is noted in the catalog. Any node that is asked about it
 /// then follows it too, so it outlives both its planner and the node that took it. A large question
@@ -42,14 +50,40 @@ public final class Requests {
   /// The room is counted in bytes, and even a small request takes this share of it.
   private static final int LEAST_SHARE = MOST_BULK_BYTES / MOST_FOLLOWED;
 
+  /// A request does not wait out an election for what the catalog knows of it.
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
   /// What another node needs in order to follow a request.
   ///
   /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
   record Note(Asked question, long askedAtMillis, RequestState state) {}
 
-  private final Topology topology;
-  private final Wire wire;
-  private final Suspects suspects;
+  /// A question as it reaches this node.
+  ///
+  /// @param repeatable the id may have been submitted before
+  public record Submission(String id, boolean repeatable, Question question, Requester caller) {}
+
+  /// @param replayed an earlier submission of the same id started the request
+  public record SubmissionResult(RequestState state, boolean replayed) {}
+
+  /// @param requests the highest priority first, and then the oldest
+  /// @param unreachablePlanners their requests, if any, are missing from the list
+  public record Overview(List<OpenRequest> requests, List<String> unreachablePlanners) {}
+
+  /// What the catalog knew of a submission.
+  ///
+  /// @param noted the state in which its id was last seen
+  private record Admission(Requester requester, Optional<RequestState> noted) {
+    /// The end of a request that is not tried again.
+    Optional<SubmissionResult> replay() {
+      return noted
+          .filter(
+              it -> it instanceof RequestState.Published || it instanceof RequestState.Withdrawn)
+          .map(end -> new SubmissionResult(end, true));
+    }
+  }
+
+  private final PlannerClient planners;
   private final Archive archive;
   private final LongSupplier nanoClock;
   private final InstantSource calendar;
@@ -63,80 +97,172 @@ public final class Requests {
       Archive archive,
       LongSupplier nanoClock,
       InstantSource calendar) {
-    this.topology = topology;
-    this.wire = wire;
-    this.suspects = suspects;
+    this.planners = new PlannerClient(topology, wire, suspects);
     this.archive = archive;
     this.nanoClock = nanoClock;
     this.calendar = calendar;
   }
 
-  /// Waits for a final state.
-  public RequestState answer(String request, Question question) throws InterruptedException {
-    Follower follower = follower(request, Asked.of(question), 0);
-    if (!room.tryAcquire(shareOf(follower))) {
-      return FULL;
+  /// Waits for a final state, or until the client leaves.
+  ///
+  /// @throws NotPermittedException if the caller may not use the question's name
+  public SubmissionResult answer(Submission submission, BooleanSupplier clientHasLeft)
+      throws InterruptedException, ArchiveUnavailableException {
+    Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
+    Admission admission = admit(submission);
+    if (admission.replay().isPresent()) {
+      return admission.replay().get();
     }
-    Thread.startVirtualThread(() -> reopen(request));
+    if (admission.noted().orElse(null) instanceof RequestState.Refusal) {
+      archive.reopen(submission.id());
+    }
+    Asked asked = Asked.of(submission.question(), admission.requester());
+    var follower = new Follower(planners, submission.id(), asked, deadline, clientHasLeft);
+    if (!room.tryAcquire(shareOf(follower))) {
+      return new SubmissionResult(FULL, false);
+    }
     try {
-      return follower.follow(new Bulletin(follower.place()));
+      RequestState first = follower.place();
+      RequestState end = follower.follow(new Bulletin(first));
+      // A planner remembers a plan as it was when it was published, and never as superseded.
+      return new SubmissionResult(
+          first instanceof RequestState.Published ? state(submission.id()).orElse(end) : end,
+          follower.joined());
     } finally {
       room.release(shareOf(follower));
     }
   }
 
   /// Returns once a planner has taken the request, or none would.
-  public RequestState start(String request, Question question)
+  ///
+  /// @throws NotPermittedException if the caller may not use the question's name
+  public SubmissionResult start(Submission submission)
       throws InterruptedException, ArchiveUnavailableException {
-    Follower follower = follower(request, Asked.of(question), 0);
+    Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
     long askedAtMillis = calendar.millis();
-    RequestState state = follower.place();
-    if (!(state instanceof RequestState.Working)) {
-      return state;
+    Admission admission = admit(submission);
+    if (admission.replay().isPresent()) {
+      return admission.replay().get();
     }
-    var note = new Note(follower.question().inBrief(), askedAtMillis, state);
-    archive.trace(request, JsonMapper.shared().writeValueAsString(note));
-    return follow(follower, note).read();
+    Asked asked = Asked.of(submission.question(), admission.requester());
+    var follower = new Follower(planners, submission.id(), asked, deadline, null);
+    RequestState state = follower.place();
+    boolean replayed =
+        follower.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
+    if (state instanceof RequestState.Working) {
+      var note = new Note(asked.inBrief(), askedAtMillis, state);
+      archive.trace(submission.id(), JsonMapper.shared().writeValueAsString(note));
+      state = follow(follower, note).read();
+    }
+    return new SubmissionResult(state, replayed);
   }
 
-  /// How a started request stands, after a short wait for its end. Empty if it is unknown.
+  /// How a request stands, after a short wait for its end. Empty if it is unknown.
   public Optional<RequestState> state(String request)
       throws InterruptedException, ArchiveUnavailableException {
     Bulletin bulletin = followed.get(request);
     if (bulletin == null) {
       Findings trace = archive.trace(request, null);
-      if (trace.first().isPresent() || trace.note() == null) {
-        return trace.first().map(RequestState.Published::new);
+      Optional<RequestState> noted = stateIn(trace);
+      if (noted.isEmpty()) {
+        return findOpen(request).map(open -> new RequestState.Working(open.planner(), null));
       }
-      Note note = JsonMapper.shared().readValue(trace.note(), Note.class);
-      if (!(note.state() instanceof RequestState.Working)) {
-        return Optional.of(note.state());
+      if (!(noted.get() instanceof RequestState.Working)) {
+        return noted;
       }
+      Note note = noteIn(trace).orElseThrow();
       bulletin = follow(follower(request, note), note);
     }
     return Optional.of(bulletin.readAfter(Desk.HOLD));
   }
 
-  /// Stops work on a started request; a plan that is already being published may still appear.
-  /// Returns whether the request is known.
-  public boolean withdraw(String request) throws ArchiveUnavailableException {
-    String text = archive.trace(request, null).note();
-    if (text != null) {
-      Note note = JsonMapper.shared().readValue(text, Note.class);
-      close(request, note, new RequestState.Withdrawn());
-      follower(request, note).withdraw();
+  /// Asks every planner for its running and queued requests. One that two planners have is listed
+  /// once.
+  public Overview list() {
+    var byId = new HashMap<String, OpenRequest>();
+    var unreachable = new ArrayList<String>();
+    for (var planner : planners.openRequests().entrySet()) {
+      if (planner.getValue().isEmpty()) {
+        unreachable.add(planner.getKey());
+      }
+      for (OpenRequest open : planner.getValue().orElse(List.of())) {
+        byId.merge(open.id(), open, (one, other) -> one.isRunning() ? one : other);
+      }
     }
-    return text != null;
+    Comparator<OpenRequest> order =
+        Comparator.comparing(OpenRequest::requester)
+            .thenComparingDouble(OpenRequest::secondsElapsed)
+            .reversed();
+    return new Overview(byId.values().stream().sorted(order).toList(), unreachable);
   }
 
-  /// The same request may have been started and refused before. That is rare, so its plan does not
-  /// wait for this: at worst it is refused again.
-  private void reopen(String request) {
-    try {
-      archive.reopen(request);
-    } catch (ArchiveUnavailableException e) {
-      log.debug("Request {} is not reopened: {}", request, e.toString());
+  /// Ends a request for good: unless it has a plan already, it gets none. Returns whether the
+  /// request is known.
+  ///
+  /// @throws NotPermittedException if a user tries to end a request under the schedule's name
+  public boolean withdraw(String request, Requester caller) throws ArchiveUnavailableException {
+    Findings trace = archive.trace(request, null);
+    if (trace.first().isPresent()) {
+      return true;
     }
+    Note note = noteIn(trace).or(() -> findOpen(request).map(this::noteOn)).orElse(null);
+    if (note == null) {
+      return false;
+    }
+    if (caller == Requester.USER && note.question().requester() != Requester.USER) {
+      throw new NotPermittedException(
+          "request '%s' is under the schedule's name, so only an administrator may cancel it"
+              .formatted(request));
+    }
+    close(request, note, new RequestState.Withdrawn());
+    follower(request, note).withdraw();
+    return true;
+  }
+
+  /// If the catalog does not answer, the request goes ahead: the chain itself refuses a second plan
+  /// for a request, and a user's plan under the schedule's name.
+  private Admission admit(Submission submission) {
+    String name = submission.question().name();
+    Optional<Findings> known =
+        submission.repeatable() || name != null
+            ? archive.tryTrace(submission.id(), LOOKUP_TIMEOUT)
+            : Optional.empty();
+    Requester caller = submission.caller();
+    boolean reserved =
+        name != null
+            && known.map(it -> it.scheduleNames().contains(name)).orElse(caller != Requester.USER);
+    if (reserved && caller == Requester.USER) {
+      throw new NotPermittedException(
+          "the name '%s' is reserved for the schedule and for administrators; choose another"
+              .formatted(name));
+    }
+    // An administrator's what-if has no more priority than anybody else's.
+    return new Admission(
+        reserved || caller == Requester.SCHEDULE ? caller : Requester.USER,
+        known.flatMap(Requests::stateIn));
+  }
+
+  private Optional<OpenRequest> findOpen(String request) {
+    return list().requests().stream().filter(open -> open.id().equals(request)).findFirst();
+  }
+
+  private Note noteOn(OpenRequest open) {
+    return new Note(
+        new Asked(new byte[0], open.seconds(), open.requester()),
+        calendar.millis(),
+        new RequestState.Working(open.planner(), null));
+  }
+
+  private static Optional<Note> noteIn(Findings trace) {
+    return Optional.ofNullable(trace.note())
+        .map(text -> JsonMapper.shared().readValue(text, Note.class));
+  }
+
+  private static Optional<RequestState> stateIn(Findings trace) {
+    return trace
+        .first()
+        .<RequestState>map(RequestState.Published::new)
+        .or(() -> noteIn(trace).map(Note::state));
   }
 
   private Bulletin follow(Follower follower, Note note) {
@@ -166,30 +292,25 @@ public final class Requests {
     }
   }
 
+  /// The schedule has one request at a time, and needs no room.
   private static int shareOf(Follower follower) {
-    return Math.max(LEAST_SHARE, follower.question().bulk());
+    Asked question = follower.question();
+    return question.requester() == Requester.SCHEDULE ? 0 : Math.max(LEAST_SHARE, question.bulk());
   }
 
   /// Returns the request's true end: this refusal, an earlier one, or a plan.
   private RequestState close(String request, Note note, RequestState refusal)
       throws ArchiveUnavailableException {
-    JsonMapper json = JsonMapper.shared();
     var last = new Note(note.question(), note.askedAtMillis(), refusal);
-    Findings found = archive.close(request, json.writeValueAsString(last));
-    return found.first().isPresent()
-        ? new RequestState.Published(found.first().get())
-        : json.readValue(found.note(), Note.class).state();
+    return stateIn(archive.close(request, JsonMapper.shared().writeValueAsString(last)))
+        .orElseThrow();
   }
 
   private Follower follower(String request, Note note) {
     Asked question = note.question();
     Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
-    return follower(
-        request, question, Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1));
-  }
-
-  private Follower follower(String request, Asked question, double secondsElapsed) {
+    double secondsElapsed = Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1);
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(secondsElapsed);
-    return new Follower(topology, wire, suspects, request, question, deadline, 0);
+    return new Follower(planners, request, question, deadline, null);
   }
 }

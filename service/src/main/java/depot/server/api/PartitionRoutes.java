@@ -14,6 +14,7 @@ import depot.server.http.ProblemException;
 import depot.server.http.Reply;
 import depot.server.http.Router;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,7 +58,8 @@ public final class PartitionRoutes {
         .get("/v1/partitions", _ -> shape())
         .put("/v1/partitions/{p}/batches/{id}", this::save)
         .get("/v1/partitions/{p}/batches", this::firstMarked)
-        .get("/v1/partitions/{p}/drops", this::export);
+        .get("/v1/partitions/{p}/drops", this::export)
+        .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
 
   private Reply shape() {
@@ -150,6 +152,29 @@ public final class PartitionRoutes {
       pagesInFlight.release();
       throw refusal;
     }
+  }
+
+  private Reply describeVersion(Call call) {
+    int partition = partition(call);
+    long version = version(call.path("version"));
+    long current = pin(partition);
+    if (version > current) {
+      throw new ProblemException(
+          404,
+          "partition %s is at version %s, and has no version %s"
+              .formatted(partition, current, version));
+    }
+    long digest =
+        exports
+            .digest(partition, current, version)
+            .orElseThrow(() ->
+                new ProblemException(
+                    503, "no replica of partition %s answers".formatted(partition)));
+    return Reply.json(
+            200,
+            new PartitionClient.VersionInfo(
+                partition, version, HexFormat.of().toHexDigits(digest), current))
+        .withHeader("Cache-Control", "no-store");
   }
 
   private Reply page(Call call) {

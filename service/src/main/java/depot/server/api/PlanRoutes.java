@@ -23,7 +23,7 @@ import java.util.function.Function;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/// Reading published plans.
+/// Reading published plans, and deleting them.
 public final class PlanRoutes {
   private static final int USUAL_PAGE = 100;
   private static final int LARGEST_PAGE = 1_000;
@@ -33,6 +33,10 @@ public final class PlanRoutes {
 
   /// The same for a certificate, as a multiple of its size in the archive.
   private static final long CERTIFICATE_SWELL = 8;
+
+  private interface FileOfPlan {
+    Reply of(Listing plan) throws Exception;
+  }
 
   private final Archive archive;
   private final ReplyBudget budget = new ReplyBudget();
@@ -44,16 +48,29 @@ public final class PlanRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/plans", orUnavailable(this::list))
-        .get("/v1/plans/latest", orUnavailable(this::latest))
+        .get("/v1/plans/latest", orUnavailable(call -> show(latest(call))))
         .get("/v1/plans/{id}", orUnavailable(call -> show(find(call))))
-        .get("/v1/plans/{id}/certificate.csv", orUnavailable(this::certificate))
-        .get("/v1/plans/{id}/candidate-sites.csv", orUnavailable(this::candidates))
-        .get(
-            "/v1/plans/{id}/sites.csv",
-            orUnavailable(call -> render(find(call), PlanRoutes::sites)))
+        .delete("/v1/plans/{id}", orUnavailable(this::delete))
+        .get("/v1/plans/{id}/certificate.csv", file("certificate.csv", this::certificate))
+        .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
+        .get("/v1/plans/{id}/sites.csv", file("sites.csv", plan -> render(plan, PlanRoutes::sites)))
         .get(
             "/v1/plans/{id}/sites.geojson",
-            orUnavailable(call -> render(find(call), PlanRoutes::geoJson)));
+            file("sites.geojson", plan -> render(plan, PlanRoutes::geoJson)));
+  }
+
+  /// A file of the plan with an id, or of the latest. That changes between calls, so the reply says
+  /// which plan it is from.
+  private Router.Route file(String name, FileOfPlan file) {
+    return orUnavailable(call -> {
+      if (!call.path("id").equals("latest")) {
+        return file.of(find(call));
+      }
+      Listing latest = latest(call);
+      return file.of(latest)
+          .withHeader("Content-Location", pathOf(latest.id()) + "/" + name)
+          .withHeader("Cache-Control", "no-store");
+    });
   }
 
   static Router.Route orUnavailable(Router.Route route) {
@@ -75,23 +92,39 @@ public final class PlanRoutes {
     return json(201, listing).withHeader("Location", pathOf(listing.id()));
   }
 
-  private Reply latest(Call call) throws Exception {
+  private Listing latest(Call call) throws ArchiveUnavailableException {
     long atLeast = number(call, "atLeast", 0, Long.MAX_VALUE).orElse(0L);
     Optional<String> name = call.query("name");
-    Optional<Listing> latest = archive.latest(name.orElse(null));
-    String plan = "complete plan" + name.map(" named '%s'"::formatted).orElse("");
-    if (latest.map(Listing::id).orElse(0L) < atLeast) {
+    if (name.filter(String::isEmpty).isPresent()) {
+      throw new ProblemException(
+          400, "name is empty; leave it out for the latest plan of any name");
+    }
+    Findings latest = archive.latest(name.orElse(null));
+    long id = latest.latestId();
+    String plan = "complete plan" + name.map(" named '%s'"::formatted).orElse(" of all the drops");
+    if (id > 0 && latest.first().isEmpty()) {
+      throw new ProblemException(
+          410, "the latest %s, plan %s, was deleted; ask for a new plan".formatted(plan, id));
+    }
+    if (id < atLeast) {
       throw new ProblemException(409, "no %s is as new as plan %s".formatted(plan, atLeast));
     }
-    return show(latest.orElseThrow(() -> new ProblemException(404, "there is no " + plan)));
+    return latest.first().orElseThrow(() -> new ProblemException(404, "there is no " + plan));
+  }
+
+  private Reply delete(Call call) throws ArchiveUnavailableException {
+    archive.delete(find(call).id());
+    return Reply.of(204, "text/plain", new byte[0]);
   }
 
   private Reply list(Call call) throws ArchiveUnavailableException {
     int limit = number(call, "limit", 1, LARGEST_PAGE).map(Long::intValue).orElse(USUAL_PAGE);
     long before = number(call, "before", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     Optional<String> name = call.query("name");
-    List<Listing> found = archive.before(before, name.orElse(null), limit + 1).listings();
+    Findings findings = archive.before(before, name.orElse(null), limit + 1);
+    List<Listing> found = findings.listings();
     ObjectNode page = JsonMapper.shared().createObjectNode();
+    findings.scheduleNames().forEach(page.putArray("scheduleNames")::add);
     page.putArray("plans").addAll(found.stream().limit(limit).map(PlanRoutes::summary).toList());
     if (found.size() > limit) {
       page.put(
@@ -102,15 +135,13 @@ public final class PlanRoutes {
     return Reply.json(200, page).withHeader("Cache-Control", "no-store");
   }
 
-  private Reply certificate(Call call) throws Exception {
-    Listing listing = find(call);
+  private Reply certificate(Listing listing) throws Exception {
     return budget.spend(
         CERTIFICATE_SWELL * listing.header().bodyBytes(),
         () -> Reply.of(200, "text/csv", CertificateCsv.write(archive.read(listing).certificate())));
   }
 
-  private Reply candidates(Call call) throws Exception {
-    Listing listing = find(call);
+  private Reply candidates(Listing listing) throws Exception {
     return budget.spend(
         CERTIFICATE_SWELL * listing.header().bodyBytes(),
         () -> {
@@ -145,7 +176,9 @@ public final class PlanRoutes {
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
   private Reply json(int status, Listing listing) throws ArchiveUnavailableException {
-    byte[] json = PlanJson.listed(archive.readJson(listing), listing.id(), listing.superseded());
+    byte[] json =
+        PlanJson.listed(
+            archive.readJson(listing), listing.id(), listing.superseded(), listing.publishedAt());
     return Reply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
   }
 
@@ -162,8 +195,9 @@ public final class PlanRoutes {
     return findings
         .first()
         .filter(listing -> listing.id() == id)
-        .orElseThrow(
-            () -> new ProblemException(410, "plan %s had no name, and has expired".formatted(id)));
+        .orElseThrow(() ->
+            new ProblemException(
+                410, "plan %s was deleted, or had no name and has expired".formatted(id)));
   }
 
   private static ObjectNode summary(Listing listing) {
@@ -174,6 +208,7 @@ public final class PlanRoutes {
     }
     tree.put("superseded", listing.superseded())
         .put("issuedAt", header.issuedAt().toString())
+        .put("publishedAt", listing.publishedAt().toString())
         .put("kind", PlanJson.word(header.kind()))
         .put("k", header.k())
         .put("allPartitions", !header.scoped())

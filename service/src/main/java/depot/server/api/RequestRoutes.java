@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.client.format.QuestionJson;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.Listing;
+import depot.cluster.archive.Requester;
+import depot.cluster.planning.NotPermittedException;
+import depot.cluster.planning.OpenRequest;
 import depot.cluster.planning.RequestState;
 import depot.cluster.planning.Requests;
 import depot.plan.Progress;
@@ -21,32 +24,80 @@ import java.util.function.Supplier;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/// Asking for a plan, and following a request that was left to run.
+/// Asking for a plan, and listing, following and cancelling requests.
+///
+/// @param maxSeconds the most that a question may ask for
 public record RequestRoutes(
-    Requests requests, PlanRoutes plans, Drops drops, Supplier<UUID> randomIds) {
+    Requests requests, PlanRoutes plans, Drops drops, int maxSeconds, Supplier<UUID> randomIds) {
+  private static final String KEY_HEADER = "Idempotency-Key";
 
   public void addTo(Router router) {
     router
-        .post("/v1/plans", orUnavailable(this::ask))
+        .post("/v1/plans", orUnavailable(orForbidden(this::ask)))
+        .get("/v1/requests", _ -> list())
         .get("/v1/requests/{id}", orUnavailable(this::follow))
-        .delete("/v1/requests/{id}", orUnavailable(this::withdraw));
+        .delete("/v1/requests/{id}", orUnavailable(orForbidden(this::withdraw)));
+  }
+
+  private static Router.Route orForbidden(Router.Route route) {
+    return call -> {
+      try {
+        return route.answer(call);
+      } catch (NotPermittedException e) {
+        throw new ProblemException(403, String.valueOf(e.getMessage()));
+      }
+    };
   }
 
   private Reply ask(Call call) throws ArchiveUnavailableException, InterruptedException {
     Question question = question(call);
     String request = idOf(call, question);
-    if (call.header("Prefer").orElse("").toLowerCase(Locale.ROOT).contains("respond-async")) {
-      return Reply.json(202, describe(request, requests.start(request, question)))
-          .withHeader("Location", "/v1/requests/" + request)
-          .withHeader("Preference-Applied", "respond-async");
-    }
+    var submission =
+        new Requests.Submission(
+            request, call.header(KEY_HEADER).isPresent(), question, callerOf(call));
     // A large question would otherwise keep batches out for as long as its plan takes.
     call.forgetBody();
-    RequestState end = requests.answer(request, question);
-    if (end instanceof RequestState.Published(Listing plan)) {
-      return plans.created(plan);
+    if (call.header("Prefer").orElse("").toLowerCase(Locale.ROOT).contains("respond-async")) {
+      Requests.SubmissionResult started = requests.start(submission);
+      return Reply.json(202, describe(request, started.state()))
+          .withHeader("Location", "/v1/requests/" + request)
+          .withHeader("Preference-Applied", "respond-async")
+          .markedAsReplay(started.replayed());
     }
-    throw refusal(end);
+    Requests.SubmissionResult end = requests.answer(submission, call::clientHasLeft);
+    if (end.state() instanceof RequestState.Published(Listing plan)) {
+      return plans.created(plan).markedAsReplay(end.replayed());
+    }
+    throw refusal(end.state());
+  }
+
+  private Reply list() {
+    Requests.Overview overview = requests.list();
+    ObjectNode tree = JsonMapper.shared().createObjectNode();
+    tree.putArray("requests")
+        .addAll(overview.requests().stream().map(RequestRoutes::summary).toList());
+    overview.unreachablePlanners().forEach(tree.putArray("unreachablePlanners")::add);
+    return Reply.json(200, tree).withHeader("Cache-Control", "no-store");
+  }
+
+  private static ObjectNode summary(OpenRequest open) {
+    ObjectNode tree = JsonMapper.shared().createObjectNode().put("id", open.id());
+    tree.put("state", open.isRunning() ? "running" : "queued")
+        .put("planner", open.planner())
+        .put("priority", open.requester().name().toLowerCase(Locale.ROOT));
+    if (open.name() != null) {
+      tree.put("name", open.name());
+    }
+    if (open.k() > 0) {
+      tree.put("k", open.k());
+    }
+    return tree.put("seconds", open.seconds())
+        .put("secondsElapsed", open.secondsElapsed())
+        .put("threads", open.threads());
+  }
+
+  private static Requester callerOf(Call call) {
+    return call.isAdministrator() ? Requester.ADMINISTRATOR : Requester.USER;
   }
 
   private Reply follow(Call call) throws ArchiveUnavailableException, InterruptedException {
@@ -59,7 +110,7 @@ public record RequestRoutes(
   }
 
   private Reply withdraw(Call call) throws ArchiveUnavailableException {
-    if (!requests.withdraw(call.path("id"))) {
+    if (!requests.withdraw(call.path("id"), callerOf(call))) {
       throw unknown(call.path("id"));
     }
     return Reply.of(204, "text/plain", new byte[0]);
@@ -70,6 +121,11 @@ public record RequestRoutes(
       Question question =
           QuestionJson.read(call.body(Requests.LARGEST_QUESTION_BYTES), drops.space());
       question.requireSuits(drops.space(), drops.partitions());
+      if (question.seconds() > maxSeconds) {
+        throw new IllegalArgumentException(
+            "seconds must be at most %s, not %s. An operator can raise the limit with --max-seconds"
+                .formatted(maxSeconds, question.seconds()));
+      }
       return question;
     } catch (IllegalArgumentException e) {
       throw new ProblemException(400, String.valueOf(e.getMessage()));
@@ -78,7 +134,7 @@ public record RequestRoutes(
 
   /// The question is part of the id, so a key that is used again cannot fetch another's answer.
   private String idOf(Call call, Question question) {
-    return call.header("Idempotency-Key")
+    return call.header(KEY_HEADER)
         .map(key -> key + new String(QuestionJson.write(question), UTF_8))
         .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)))
         .orElseGet(randomIds)

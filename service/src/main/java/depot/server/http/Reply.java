@@ -23,6 +23,11 @@ public record Reply(int status, Map<String, String> headers, byte[] body, Runnab
     return new Reply(status, more, body, whenSent);
   }
 
+  /// @param replayed an earlier request under the same key or id had the effect that this reports
+  public Reply markedAsReplay(boolean replayed) {
+    return replayed ? withHeader("Idempotent-Replayed", "true") : this;
+  }
+
   public Reply whenSent(Runnable action) {
     return new Reply(status, headers, body, action);
   }

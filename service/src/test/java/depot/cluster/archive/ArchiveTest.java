@@ -2,6 +2,8 @@ package depot.cluster.archive;
 
 import static depot.cluster.archive.SamplePlans.MISSING;
 import static depot.cluster.archive.SamplePlans.at;
+import static depot.cluster.archive.SamplePlans.issuedBy;
+import static depot.cluster.archive.SamplePlans.leavingOutADrop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -31,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveTest {
-  private static final long LIMIT_BYTES = 3L * Body.of(at(null, 1, 1)).bytes().length + 30;
+  private static final long LIMIT_BYTES = 3L * Body.of(at(null, 1, 1)).bytes().length + 60;
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 2);
@@ -59,7 +61,7 @@ class ArchiveTest {
   @Test
   void anyNodeReadsBackExactlyWhatWasPublished() throws IOException {
     Plan plan = publish(at("nightly", 3, 4)).orElseThrow();
-    Listing listing = archives.get(4).latest("nightly").orElseThrow();
+    Listing listing = archives.get(4).latest("nightly").first().orElseThrow();
 
     assertThat(archives.get(4).read(listing)).usingRecursiveComparison().isEqualTo(plan);
     assertThat(archives.get(4).readWithoutRows(listing).lowerBound()).isEqualTo(2);
@@ -73,8 +75,103 @@ class ArchiveTest {
 
     assertThat(publish(at(null, 4, 9))).isEmpty();
     assertThat(publish(at(null, MISSING, 3))).isEmpty();
-    assertThat(archives.get(2).latest(null).map(Listing::id)).hasValue(1L);
+    assertThat(archives.get(2).latest(null).first().map(Listing::id)).hasValue(1L);
     assertThat(publish(at(null, 5, 4)).map(Plan::id)).hasValue(3L);
+  }
+
+  @Test
+  void aPlannerThatStallsAfterItsCutBeganIsRefusedUntilItPinsAgain() throws IOException {
+    Publisher publisher = publisher(0, "frozen", Requester.USER);
+    try (Publisher.Turn turn = turn(publisher)) {
+      Plan stale = issuedBy(publisher, at(null, 1, 1));
+      catalog.advance(PlanChain.MAX_CUT_AGE);
+      assertThat(turn.publish(stale)).isEmpty();
+      assertThat(archives.get(1).latest(null).first()).isEmpty();
+
+      Plan fresh = issuedBy(publisher, at(null, 2, 1));
+      assertThatThrownBy(() -> turn.publish(stale)).isInstanceOf(IllegalStateException.class);
+      assertThat(turn.publish(fresh)).isPresent();
+    }
+  }
+
+  @Test
+  void theLeadersMonotonicClockAloneMeasuresTheDelay() {
+    for (Duration jump : List.of(Duration.ofDays(400), Duration.ofDays(-400))) {
+      Runnable delay =
+          () -> {
+            catalog.advance(Duration.ofMillis(4_900));
+            catalog.jumpTimeOfDay(jump);
+          };
+      Plan plan = publishAfter(delay).orElseThrow();
+      assertThat(Duration.between(plan.issuedAt(), plan.publishedAt()).toMillis()).isEqualTo(4_900);
+    }
+  }
+
+  @Test
+  void aTimeFromAnEarlierLeaderIsRefused() {
+    assertThat(publishAfter(() -> catalog.changeTerm(1))).isEmpty();
+    assertThat(publishAfter(() -> {})).isPresent();
+  }
+
+  /// The leader stalls between stamping the plan's entry and appending it, and meanwhile the log
+  /// takes a read, which does not find the plan.
+  @Test
+  void anEntryThatWasStampedInTimeButAppendedLateIsRefused() {
+    Duration stall = Duration.ofSeconds(40);
+    assertThat(
+            publishAfter(() -> {
+              catalog.advance(stall);
+              archives.get(1).tryTrace("a read", Duration.ZERO);
+              catalog.advance(stall.negated());
+            }))
+        .isEmpty();
+    catalog.advance(stall);
+    assertThat(
+            publishAfter(() -> {
+              catalog.changeTerm(1);
+              archives.get(1).tryTrace("a read", Duration.ZERO);
+              catalog.changeTerm(-1);
+            }))
+        .isEmpty();
+  }
+
+  @Test
+  void aPlanThatLeavesDropsOutIsTheLatestOfAllOnlyIfTheScheduleMadeIt() throws IOException {
+    publish(at(null, 1, 1));
+    publish(Requester.USER, leavingOutADrop(null));
+    publish(Requester.ADMINISTRATOR, leavingOutADrop("nightly"));
+    assertThat(latest().id()).isEqualTo(1);
+    assertThat(archives.get(1).latest("nightly").latestId()).isEqualTo(3);
+
+    publish(Requester.SCHEDULE, leavingOutADrop("nightly"));
+    assertThat(latest().id()).isEqualTo(4);
+  }
+
+  @Test
+  void aDeletedLatestPlanIsNeverReplacedByAnOlderOneNorIsItsIdUsedAgain() throws IOException {
+    publish(at("nightly", 1, 1));
+    publish(at("nightly", 2, 2));
+    archives.get(1).delete(2);
+
+    for (Findings latest :
+        List.of(archives.get(2).latest(null), archives.get(2).latest("nightly"))) {
+      assertThat(latest.latestId()).isEqualTo(2);
+      assertThat(latest.first()).isEmpty();
+    }
+    publish(at(null, 2, 2));
+    assertThat(latest().id()).isEqualTo(3);
+  }
+
+  @Test
+  void theChainTakesNoPlanOfAUserUnderANameThatAScheduleHas() throws IOException {
+    archives.get(1).reserveName("nightly");
+    archives.get(2).reserveName(null);
+    assertThat(publish(Requester.USER, at("nightly", 1, 1))).isEmpty();
+    assertThat(publish(Requester.USER, at("other", 1, 1))).isPresent();
+    assertThat(publish(Requester.ADMINISTRATOR, at("nightly", 1, 1))).isPresent();
+
+    archives.get(1).reserveName(null);
+    assertThat(publish(Requester.USER, at("nightly", 1, 1))).isPresent();
   }
 
   @Test
@@ -105,7 +202,7 @@ class ArchiveTest {
   void aPlanIsListedOnlyOnceItIsOnTwoMachines() throws IOException {
     network.dead.addAll(List.of("n1", "n2", "n3", "n4"));
     assertThat(publish(at(null, 1, 1))).isEmpty();
-    assertThat(archives.getFirst().latest(null)).isEmpty();
+    assertThat(archives.getFirst().latest(null).first()).isEmpty();
 
     network.dead.removeAll(List.of("n1", "n4"));
     network.paused.add("n1");
@@ -129,7 +226,8 @@ class ArchiveTest {
 
   @Test
   void expiredBodiesAreSweptAndTooLateAPlanIsRefused() throws IOException {
-    Publisher.Turn overtaken = turn(1, "overtaken");
+    Publisher publisher = publisher(1, "overtaken", Requester.USER);
+    Publisher.Turn overtaken = turn(publisher);
     overtaken.close();
     for (int plan = 0; plan < 50; plan++) {
       publish(at(null, 1, 1));
@@ -139,7 +237,7 @@ class ArchiveTest {
     try (Stream<Path> files = Files.list(directory.resolve("n0"))) {
       assertThat(files.count()).isBetween(3L, 4L + PlanChain.LONGEST_LAG);
     }
-    assertThat(overtaken.publish(at(null, 1, 1))).isEmpty();
+    assertThat(overtaken.publish(issuedBy(publisher, at(null, 1, 1)))).isEmpty();
   }
 
   @Test
@@ -203,8 +301,10 @@ class ArchiveTest {
   }
 
   private Plan publishNewest(int node, AtomicLong version) {
-    try (Publisher.Turn turn = turn(node, UUID.randomUUID().toString())) {
-      return turn.publish(at(null, version.incrementAndGet(), 1)).orElseThrow();
+    Publisher publisher = publisher(node, UUID.randomUUID().toString(), Requester.USER);
+    try (Publisher.Turn turn = turn(publisher)) {
+      return turn.publish(issuedBy(publisher, at(null, version.incrementAndGet(), 1)))
+          .orElseThrow();
     }
   }
 
@@ -213,18 +313,36 @@ class ArchiveTest {
   }
 
   private Optional<Plan> publish(int node, String request, Plan plan) {
-    try (Publisher.Turn turn = turn(node, request)) {
-      return turn.publish(plan);
+    return publish(publisher(node, request, Requester.USER), plan, () -> {});
+  }
+
+  private Optional<Plan> publish(Requester requester, Plan plan) {
+    return publish(publisher(0, UUID.randomUUID().toString(), requester), plan, () -> {});
+  }
+
+  private Optional<Plan> publishAfter(Runnable delay) {
+    return publish(
+        publisher(0, UUID.randomUUID().toString(), Requester.USER), at(null, 1, 1), delay);
+  }
+
+  private static Optional<Plan> publish(Publisher publisher, Plan plan, Runnable afterCutBegan) {
+    try (Publisher.Turn turn = turn(publisher)) {
+      Plan issued = issuedBy(publisher, plan);
+      afterCutBegan.run();
+      return turn.publish(issued);
     }
   }
 
-  private Publisher.Turn turn(int node, String request) {
-    Deadline patience = Deadline.after(60, System::nanoTime);
-    return archives.get(node).publisherFor(request).awaitTurn(patience).orElseThrow();
+  private Publisher publisher(int node, String request, Requester requester) {
+    return archives.get(node).publisherFor(request, requester);
+  }
+
+  private static Publisher.Turn turn(Publisher publisher) {
+    return publisher.awaitTurn(Deadline.after(60, System::nanoTime)).orElseThrow();
   }
 
   private Listing latest() throws IOException {
-    return archives.getFirst().latest(null).orElseThrow();
+    return archives.getFirst().latest(null).first().orElseThrow();
   }
 
   private List<String> copies(Listing listing) {

@@ -1,20 +1,46 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.LeaderTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 
 /// The plan chain at its least obliging: every command applies twice, to a state that has been
-/// through a checkpoint in between.
+/// through a checkpoint in between. Its leader's clock moves a microsecond with each command, and
+/// otherwise only when told to.
 public final class FakeCatalog implements Catalog {
   private PlanChain chain = new PlanChain();
+  private long term = 1;
+  private long nanos;
+  private Instant timeOfDay = Instant.parse("2027-01-04T02:00:00Z");
 
   @Override
   public synchronized Optional<byte[]> submit(String ledger, byte[] command, Duration timeout) {
-    chain.apply(command);
+    advance(Duration.ofNanos(1_000));
+    chain.apply(command, now());
     byte[] saved = chain.save();
     chain = new PlanChain();
     chain.restore(saved);
-    return Optional.of(chain.apply(command));
+    return Optional.of(chain.apply(command, now()));
+  }
+
+  /// A negative time stands for a command that was stamped long before it was appended.
+  synchronized void advance(Duration time) {
+    nanos += time.toNanos();
+    timeOfDay = timeOfDay.plus(time);
+  }
+
+  synchronized void jumpTimeOfDay(Duration jump) {
+    timeOfDay = timeOfDay.plus(jump);
+  }
+
+  /// The same process may be elected again, with its clock running on.
+  synchronized void changeTerm(int by) {
+    term += by;
+  }
+
+  private LeaderTime now() {
+    return new LeaderTime(term, "leader", nanos, timeOfDay);
   }
 }

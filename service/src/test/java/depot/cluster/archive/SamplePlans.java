@@ -2,13 +2,20 @@ package depot.cluster.archive;
 
 import depot.bound.Certificate;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.Publisher;
 import depot.plan.Question;
+import depot.plan.Scope;
+import depot.search.Deadline;
 import depot.search.Siting;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -25,7 +32,45 @@ public final class SamplePlans {
 
   public static Listing listed(long id) {
     Plan plan = at(null, 1);
-    return new Listing(id, Header.of("request", plan, Body.of(plan)), List.of("n0"), false);
+    return new Listing(
+        id, Instant.EPOCH, Header.of("request", plan, Body.of(plan)), List.of("n0"), false);
+  }
+
+  /// The same plan on a cut that begins now.
+  public static Plan issuedBy(Publisher publisher, Plan plan) {
+    Instant now =
+        publisher
+            .beginCut(InstantSource.system(), Deadline.after(60, System::nanoTime))
+            .orElseThrow();
+    return copy(plan, now, plan.question(), plan.leftOut());
+  }
+
+  /// A complete plan whose polygon leaves a drop out.
+  static Plan leavingOutADrop(@Nullable String name) {
+    Plan plan = at(name, 1, 1);
+    var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 8, 8, 9, 8, 9, 9, 8, 8)));
+    var scope = new Scope(List.of(), List.of(), List.of(triangle));
+    var question =
+        new Question(1, 0, 1, 0.1, Siting.ANYWHERE, true, false, true, 0, name, null, 0, scope);
+    return copy(plan, plan.issuedAt(), question, new TreeMap<>(Map.of(0, 1L)));
+  }
+
+  private static Plan copy(
+      Plan plan, Instant issuedAt, Question question, SortedMap<Integer, Long> leftOut) {
+    return new Plan(
+        0,
+        issuedAt,
+        question,
+        plan.coverage(),
+        plan.missing(),
+        plan.sites(),
+        plan.radius(),
+        plan.certificate(),
+        null,
+        null,
+        List.of(),
+        leftOut,
+        0);
   }
 
   public static Plan at(@Nullable String name, long... versions) {

@@ -30,7 +30,7 @@ class CatalogStateTest {
     }
 
     @Override
-    public byte[] apply(byte[] command) {
+    public byte[] apply(byte[] command, LeaderTime time) {
       return new byte[] {++count};
     }
 

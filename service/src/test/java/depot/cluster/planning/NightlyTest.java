@@ -24,14 +24,15 @@ class NightlyTest {
   private final List<String> asked = new ArrayList<>();
   private Instant now = Instant.parse("2027-01-04T00:00:00Z");
   private boolean refusing;
+  private boolean cancelled;
 
   @Test
   void eachDayIsAskedOnceAtItsTimeByWhicheverNodeComesFirst() throws InterruptedException {
     run(Duration.ofDays(2), node("02:00 America/Chicago"), node("02:00 America/Chicago"));
     assertThat(asked)
         .containsExactly(
-            "nightly-2027-01-04#0 at 2027-01-04T08:00:00Z",
-            "nightly-2027-01-05#0 at 2027-01-05T08:00:00Z");
+            "nightly-2027-01-04 at 2027-01-04T08:00:00Z",
+            "nightly-2027-01-05 at 2027-01-05T08:00:00Z");
   }
 
   @Test
@@ -42,21 +43,31 @@ class NightlyTest {
     run(Duration.ofDays(1), node("01:30 America/Chicago"));
     assertThat(asked)
         .containsExactly(
-            "nightly-2027-03-14#0 at 2027-03-14T08:30:00Z",
-            "nightly-2027-11-07#0 at 2027-11-07T06:30:00Z");
+            "nightly-2027-03-14 at 2027-03-14T08:30:00Z",
+            "nightly-2027-11-07 at 2027-11-07T06:30:00Z");
   }
 
   @Test
-  void aRefusalIsTriedAgainAsANewRequestForTheSamePlan() throws InterruptedException {
+  void aRefusalIsTriedAgainUnderTheSameId() throws InterruptedException {
     Nightly node = node("00:00 UTC");
     refusing = true;
     run(Duration.ofMinutes(2), node);
     assertThat(node.overdueSeconds()).isEqualTo(120);
     refusing = false;
     run(Duration.ofHours(1), node);
-    assertThat(asked).hasSize(3).last().asString().startsWith("nightly-2027-01-04#2");
+    assertThat(asked).hasSize(3).last().asString().startsWith("nightly-2027-01-04 at");
     assertThat(chain).containsOnlyKeys("nightly-2027-01-04");
     assertThat(node.overdueSeconds()).isZero();
+  }
+
+  @Test
+  void aCancelledDayIsNotTriedAgain() throws InterruptedException {
+    cancelled = true;
+    run(Duration.ofHours(25), node("00:00 UTC"));
+    assertThat(asked)
+        .containsExactly(
+            "nightly-2027-01-04 at 2027-01-04T00:00:00Z",
+            "nightly-2027-01-05 at 2027-01-05T00:00:00Z");
   }
 
   @Test
@@ -77,13 +88,15 @@ class NightlyTest {
 
   private RequestState answer(String request) {
     asked.add(request + " at " + now);
+    if (cancelled) {
+      return new RequestState.Withdrawn();
+    }
     if (refusing) {
       return new RequestState.Unavailable("away", List.of(3));
     }
-    String id = Nightly.publishedAs(request);
     var header =
         new Header(
-            id,
+            request,
             "nightly",
             "",
             Question.Kind.PLAN,
@@ -99,8 +112,8 @@ class NightlyTest {
             "0".repeat(64),
             1,
             1);
-    var listing = new Listing(chain.size() + 1, header, List.of(), false);
-    chain.put(id, listing);
+    var listing = new Listing(chain.size() + 1, now, header, List.of(), false);
+    chain.put(request, listing);
     return new RequestState.Published(listing);
   }
 

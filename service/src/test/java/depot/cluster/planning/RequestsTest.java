@@ -1,6 +1,10 @@
 package depot.cluster.planning;
 
+import static depot.cluster.archive.Requester.ADMINISTRATOR;
+import static depot.cluster.archive.Requester.SCHEDULE;
+import static depot.cluster.archive.Requester.USER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -24,9 +28,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +43,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// Three planners whose work ends when the test says so.
 class RequestsTest {
-  private static final Question NIGHTLY = Question.of(5, 600);
+  private static final Question LONG = Question.of(5, 600);
   private static final Progress PROGRESS = new Progress(1, 3, 2);
   private static final RequestState PUBLISHED = new RequestState.Published(SamplePlans.listed(7));
 
-  private record Job(Deadline deadline, CompletableFuture<RequestState> outcome) {}
+  private record Job(int threads, Deadline deadline, CompletableFuture<RequestState> outcome) {}
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 1);
@@ -48,9 +57,10 @@ class RequestsTest {
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
   private volatile boolean ended;
   private volatile long skippedNanos;
+  private volatile long skippedNanosOnPlanners;
 
   @BeforeEach
-  void start() throws IOException {
+  void startNodes() throws IOException {
     var catalog = new FakeCatalog();
     for (Member member : network.members()) {
       var topology = network.topologyOf(member.id());
@@ -69,7 +79,11 @@ class RequestsTest {
               InstantSource.system()));
       if (member.has(Role.PLANNER)) {
         desks.add(
-            new Desk(member.id(), new Capacity(16, 0), workOn(member.id()), System::nanoTime));
+            new Desk(
+                member.id(),
+                new Capacity(16, 0),
+                workOn(member.id()),
+                () -> System.nanoTime() + skippedNanosOnPlanners));
         desks.getLast().serve(wire);
       }
     }
@@ -83,7 +97,7 @@ class RequestsTest {
 
   @Test
   void aPlannerThatPausesOrDiesIsReplacedAndTheClockRunsOn() throws Exception {
-    var answer = new FutureTask<>(() -> nodes.get(4).answer("a", NIGHTLY));
+    var answer = new FutureTask<>(() -> answer(4, "a", () -> false));
     Thread.startVirtualThread(answer);
     job("a on n0");
     skippedNanos = 100_000_000_000L;
@@ -98,7 +112,7 @@ class RequestsTest {
 
   @Test
   void aPlannerThatShutsDownIsReplacedThoughItsPlanFails() throws Exception {
-    nodes.get(3).start("a", NIGHTLY);
+    start(3, "a", LONG);
     Job doomed = job("a on n0");
     desks.getFirst().close();
     doomed.outcome().complete(new RequestState.Failed("its pools are gone"));
@@ -108,7 +122,7 @@ class RequestsTest {
 
   @Test
   void anyNodeShowsProgressAndThenTheRefusal() throws Exception {
-    nodes.get(3).start("a", NIGHTLY);
+    start(3, "a", LONG);
     awaitState(4, new RequestState.Working("n0", PROGRESS));
     job("a on n0").outcome().complete(new RequestState.Unavailable("gone", List.of(2)));
 
@@ -119,7 +133,7 @@ class RequestsTest {
 
   @Test
   void aPlannerThatWasGivenUpPublishesNothingOnceItsSuccessorHasRefused() throws Exception {
-    nodes.get(3).start("a", NIGHTLY);
+    start(3, "a", LONG);
     job("a on n0");
     network.paused.add("n0");
     job("a on n1").outcome().complete(new RequestState.Unavailable("gone", List.of(2)));
@@ -131,19 +145,19 @@ class RequestsTest {
 
   @Test
   void aPlannerThatMissedAWithdrawalPublishesNothing() throws Exception {
-    nodes.get(3).start("a", NIGHTLY);
+    start(3, "a", LONG);
     job("a on n0");
     network.dead.addAll(List.of("n0", "n1", "n2"));
-    nodes.get(4).withdraw("a");
+    nodes.get(4).withdraw("a", USER);
     network.dead.clear();
 
     assertNoPlanIsTaken();
   }
 
   private void assertNoPlanIsTaken() {
-    Publisher publisher = archives.getFirst().publisherFor("a");
+    Publisher publisher = archives.getFirst().publisherFor("a", USER);
     try (Publisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
-      assertThat(turn.publish(SamplePlans.at(null, 1))).isEmpty();
+      assertThat(turn.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(null, 1)))).isEmpty();
     }
     // The third copy of the body is made in the background, and would race the directory's removal.
     network.members().forEach(member -> network.dead.add(member.id()));
@@ -155,22 +169,23 @@ class RequestsTest {
     for (RequestState end :
         List.of(
             new RequestState.Busy("no seat"),
+            new RequestState.Unanswerable("no drops yet"),
             new RequestState.Unavailable("gone", List.of(2)),
             PUBLISHED)) {
-      var answer = new FutureTask<>(() -> nodes.get(4).answer("a", NIGHTLY));
+      var answer = new FutureTask<>(() -> answer(4, "a", () -> false));
       Thread.startVirtualThread(answer);
       job("a on n0");
       Objects.requireNonNull(jobs.remove("a on n0")).outcome().complete(end);
       assertThat(answer.get()).isEqualTo(end);
     }
-    assertThat(nodes.get(4).answer("a", NIGHTLY)).isEqualTo(PUBLISHED);
+    assertThat(answer(4, "a", () -> false)).isEqualTo(PUBLISHED);
     assertThat(jobs).isEmpty();
   }
 
   @Test
   void aLargeQuestionOutlivesItsPlannerThoughOnlyOneNodeHasIt() throws Exception {
     var among = new Siting.Among(new Points(Space.GEO, new double[20_000]));
-    nodes.get(3).start("a", new Question(5, 60, 1, 0.1, among, false, false, false, 0, null));
+    start(3, "a", new Question(5, 60, 1, 0.1, among, false, false, false, 0, null));
     awaitState(4, new RequestState.Working("n0", PROGRESS));
     network.dead.add("n0");
     job("a on n1");
@@ -180,19 +195,139 @@ class RequestsTest {
 
   @Test
   void aWithdrawnRequestStopsItsPlanner() throws Exception {
-    nodes.get(3).start("a", NIGHTLY);
+    start(3, "a", LONG);
     Job job = job("a on n0");
-    nodes.get(4).withdraw("a");
+    nodes.get(4).withdraw("a", USER);
 
     assertThat(job.deadline().passed()).isTrue();
     awaitState(3, new RequestState.Withdrawn());
   }
 
   @Test
+  void aPlainRequestEndsWhenTheLastClientUnderItsKeyHasLeftAndMayThenBeAskedAgain()
+      throws Exception {
+    var firstLeft = new AtomicBoolean();
+    var secondLeft = new AtomicBoolean();
+    var polls = new AtomicInteger();
+    Future<RequestState> first = inBackground(() -> answer(3, "a", firstLeft::get));
+    Job job = job("a on n0");
+    Future<RequestState> second =
+        inBackground(() -> answer(4, "a", () -> polls.incrementAndGet() > 0 && secondLeft.get()));
+    await().until(() -> polls.get() > 1);
+
+    firstLeft.set(true);
+    first.get();
+    assertThat(job.deadline().passed()).isFalse();
+    secondLeft.set(true);
+    second.get();
+    assertThat(job.deadline().passed()).isTrue();
+    assertThat(nodes.get(1).list().requests()).isEmpty();
+
+    jobs.remove("a on n0");
+    job.outcome().complete(new RequestState.Unavailable("cancelled", List.of()));
+    Future<RequestState> again = inBackground(() -> answer(4, "a", () -> false));
+    job("a on n0").outcome().complete(PUBLISHED);
+    assertThat(again.get()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aPlainRequestEndsWhenItsNodeFallsSilentButOneLeftToRunGoesOn() throws Exception {
+    var stalled = new CompletableFuture<Boolean>();
+    var polls = new AtomicInteger();
+    start(3, "left to run", LONG);
+    var _ = inBackground(() -> answer(4, "a", () -> polls.incrementAndGet() > 1 && stalled.join()));
+    await().until(() -> polls.get() > 1);
+    assertThat(job("a on n1").deadline().passed()).isFalse();
+
+    skippedNanosOnPlanners = 6_000_000_000L;
+    assertThat(job("a on n1").deadline().passed()).isTrue();
+    assertThat(job("left to run on n0").deadline().passed()).isFalse();
+    stalled.complete(true);
+  }
+
+  @Test
+  void aCancelledPlainRequestGetsNoPlanEvenIfItIsAskedAgain() throws Exception {
+    Future<RequestState> waiting = inBackground(() -> answer(3, "a", () -> false));
+    Job job = job("a on n0");
+    assertThat(nodes.get(4).withdraw("a", USER)).isTrue();
+
+    assertThat(job.deadline().passed()).isTrue();
+    assertThat(waiting.get()).isEqualTo(new RequestState.Withdrawn());
+    assertThat(answer(4, "a", () -> false)).isEqualTo(new RequestState.Withdrawn());
+    assertThat(nodes.get(4).withdraw("unknown", USER)).isFalse();
+    assertNoPlanIsTaken();
+  }
+
+  @Test
+  void onlyAnAdministratorAsksUnderTheSchedulesNameOrCancelsSuchARequest() throws Exception {
+    archives.getFirst().reserveName("nightly");
+    var named = new Question(5, 600, 1, 0.1, Siting.ANYWHERE, false, false, false, 0, "nightly");
+    Requests node = nodes.get(4);
+    assertThatThrownBy(() -> node.start(new Requests.Submission("a", false, named, USER)))
+        .isInstanceOf(NotPermittedException.class);
+
+    node.start(new Requests.Submission("what-if", false, LONG, ADMINISTRATOR));
+    node.start(new Requests.Submission("a", false, named, ADMINISTRATOR));
+    assertThat(node.list().requests())
+        .extracting(open -> open.id() + " as " + open.requester())
+        .containsExactly("a as ADMINISTRATOR", "what-if as USER");
+    assertThatThrownBy(() -> node.withdraw("a", USER)).isInstanceOf(NotPermittedException.class);
+    assertThat(node.withdraw("a", ADMINISTRATOR)).isTrue();
+  }
+
+  /// The what-if that holds the only long seat does not even stop when it is told to.
+  @Test
+  void theScheduleTakesTheCoresOfAFullPlannerAndTheWhatIfResumesAfterIt() throws Exception {
+    network.dead.addAll(List.of("n1", "n2"));
+    start(3, "r0", LONG);
+    Job whatIf = job("r0 on n0");
+    for (int request = 1; request < 32; request++) {
+      start(3, "r" + request, LONG);
+    }
+    assertThat(start(3, "one too many", LONG)).isInstanceOf(RequestState.Busy.class);
+
+    var submission = new Requests.Submission("night", true, Question.of(5, 10), SCHEDULE);
+    var night = inBackground(() -> nodes.get(4).answer(submission, () -> false).state());
+    assertThat(job("night on n0").threads()).isEqualTo(16);
+    assertThat(whatIf.deadline().passed()).isTrue();
+
+    jobs.remove("r0 on n0");
+    whatIf.outcome().complete(new RequestState.Unavailable("cancelled", List.of()));
+    await()
+        .untilAsserted(() ->
+            assertThat(nodes.get(4).list().requests())
+                .hasSize(33)
+                .filteredOn(OpenRequest::isRunning)
+                .extracting(OpenRequest::id)
+                .containsExactly("night"));
+    assertThat(nodes.get(4).list().unreachablePlanners()).containsExactly("n1", "n2");
+    job("night on n0").outcome().complete(PUBLISHED);
+    assertThat(night.get()).isEqualTo(PUBLISHED);
+    assertThat(job("r0 on n0").threads()).isEqualTo(16);
+    assertThat(job("r0 on n0").deadline().passed()).isFalse();
+  }
+
+  @Test
+  void theScheduleGetsAllCoresBesideLongWhatIfsAndLaterOnesGetOneThread() throws Exception {
+    var capacity = new Capacity(16, 32L << 30);
+    Capacity.Seat first = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
+    Capacity.Seat second = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
+    Capacity.Seat night =
+        capacity.await(Question.of(5, 10), SCHEDULE, after(10), after(0)).orElseThrow();
+
+    assertThat(night.threads()).isEqualTo(16);
+    assertThat(List.of(first, second)).allMatch(Capacity.Seat::isPreempted);
+    assertThat(capacity.await(Question.of(5, 5), USER, after(5), after(0)).orElseThrow().threads())
+        .isOne();
+    assertThat(capacity.await(LONG, USER, after(600), after(0))).isEmpty();
+    assertThat(night.isPreempted()).isFalse();
+  }
+
+  @Test
   void idlePlannersAreUsedFirstAndOverloadIsRefused() throws Exception {
     var states = new ArrayList<RequestState>();
     for (int request = 0; request < 100; request++) {
-      states.add(nodes.get(3).start("r" + request, NIGHTLY));
+      states.add(start(3, "r" + request, LONG));
     }
 
     List.of("r0 on n0", "r1 on n1", "r2 on n2").forEach(this::job);
@@ -200,25 +335,26 @@ class RequestsTest {
   }
 
   @Test
-  void whatIfsNeitherStarveTheNightlyPlanNorWaitForIt() throws InterruptedException {
+  void shortPlansNeitherStarveALongOneNorWaitForIt() throws InterruptedException {
     var capacity = new Capacity(16, 4L << 30);
     Question whatIf = Question.of(5, 1);
     for (int seat = 0; seat < 3; seat++) {
-      assertThat(capacity.await(whatIf, after(1), after(0))).isPresent();
+      assertThat(capacity.await(whatIf, USER, after(1), after(0))).isPresent();
     }
 
-    assertThat(capacity.await(NIGHTLY, after(600), after(0)).orElseThrow().threads()).isEqualTo(16);
-    assertThat(capacity.await(whatIf, after(1), after(0)).orElseThrow().threads()).isOne();
-    assertThat(capacity.await(whatIf, after(1), after(0))).isEmpty();
+    assertThat(capacity.await(LONG, USER, after(600), after(0)).orElseThrow().threads())
+        .isEqualTo(16);
+    assertThat(capacity.await(whatIf, USER, after(1), after(0)).orElseThrow().threads()).isOne();
+    assertThat(capacity.await(whatIf, USER, after(1), after(0))).isEmpty();
   }
 
   @Test
   void aPartialPlanIsSeatedWhileOthersFillThePlanner() throws InterruptedException {
     var capacity = new Capacity(16, 0);
     var partial = new Question(5, 1, 1, 0.1, Siting.ANYWHERE, true, false, false, 0, null);
-    assertThat(capacity.await(Question.of(5, 1), after(1), after(0))).isPresent();
-    assertThat(capacity.await(Question.of(5, 1), after(1), after(0))).isEmpty();
-    assertThat(capacity.await(partial, after(1), after(0))).isPresent();
+    assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isPresent();
+    assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isEmpty();
+    assertThat(capacity.await(partial, USER, after(1), after(0))).isPresent();
   }
 
   @Test
@@ -227,17 +363,39 @@ class RequestsTest {
       var capacity = new Capacity(16, heapBytes);
       long granted = 0;
       for (int plan = 0; plan < 20; plan++) {
-        Question question = plan % 2 == 0 ? NIGHTLY : Question.of(5, 1);
+        Question question = plan % 2 == 0 ? LONG : Question.of(5, 1);
         granted +=
-            capacity.await(question, after(1), after(0)).map(Capacity.Seat::heapBytes).orElse(0L);
+            capacity
+                .await(question, USER, after(1), after(0))
+                .map(Capacity.Seat::heapBytes)
+                .orElse(0L);
       }
       assertThat(granted).isEqualTo(heapBytes / 4 * 3);
     }
   }
 
+  private RequestState answer(int node, String id, BooleanSupplier clientHasLeft)
+      throws InterruptedException, IOException {
+    return nodes
+        .get(node)
+        .answer(new Requests.Submission(id, true, LONG, USER), clientHasLeft)
+        .state();
+  }
+
+  private RequestState start(int node, String id, Question question)
+      throws InterruptedException, IOException {
+    return nodes.get(node).start(new Requests.Submission(id, true, question, USER)).state();
+  }
+
+  private static Future<RequestState> inBackground(Callable<RequestState> call) {
+    var task = new FutureTask<>(call);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
   private Desk.Work workOn(String node) {
-    return (request, _, deadline, _, progress) -> {
-      var job = new Job(deadline, new CompletableFuture<>());
+    return (request, _, question, deadline, _, progress) -> {
+      var job = new Job(question.threads(), deadline, new CompletableFuture<>());
       jobs.put(request + " on " + node, job);
       progress.accept(PROGRESS);
       return ended ? PUBLISHED : job.outcome().join();

@@ -27,11 +27,13 @@ public final class Checker {
   public static Verdict check(History history) {
     var violations = new ArrayList<Violation>();
     var saved = new SavedBatches(history, violations::add);
-    List<List<Sighting>> plans = List.copyOf(new Sightings(history, violations::add).ofEachPlan());
+    var seen = new Sightings(history, violations::add);
+    List<List<Sighting>> plans = List.copyOf(seen.ofEachPlan());
     Map<Long, String> certificates = certificates(history);
     plans.reversed().parallelStream()
         .map(sightings ->
-            new PlanCheck(history, saved, sightings)
+            new PlanCheck(
+                    history, saved, sightings, seen.lastAbsentMicros(sightings.getFirst().plan()))
                 .run(Optional.ofNullable(certificates.get(sightings.getFirst().plan().id()))))
         .forEachOrdered(violations::addAll);
     history.exchanges().stream()

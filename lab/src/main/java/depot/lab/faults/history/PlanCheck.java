@@ -11,11 +11,13 @@ import depot.lab.faults.history.SavedBatches.Batch;
 import depot.lab.faults.history.Sightings.Sighting;
 import depot.plan.Plan;
 import depot.verify.Verifier;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,14 +29,19 @@ final class PlanCheck {
   /// How far a node's time of day may be from the clients' when no clock is being tampered with.
   private static final long CLOCK_ERROR_MICROS = 100_000;
 
+  private static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
+
   private final History history;
   private final SavedBatches saved;
   private final SeenPlan plan;
   private final Exchange firstSeen;
   private final long askedMicros;
+  private final long lastAbsentMicros;
   private final List<Violation> violations = new ArrayList<>();
 
-  PlanCheck(History history, SavedBatches saved, List<Sighting> sightings) {
+  /// @param lastAbsentMicros the plan is known to have been published after this
+  PlanCheck(History history, SavedBatches saved, List<Sighting> sightings, long lastAbsentMicros) {
+    this.lastAbsentMicros = lastAbsentMicros;
     this.history = history;
     this.saved = saved;
     plan = sightings.getFirst().plan();
@@ -52,6 +59,7 @@ final class PlanCheck {
     checkEveryPartitionOnce();
     if (violations.isEmpty()) {
       plan.entries().forEach(this::checkVersion);
+      checkPublishedInTime();
       recompute(certificate)
           .forEach(objection -> violations.add(EXACT.broken("%s: %s", plan, objection)));
     }
@@ -131,6 +139,26 @@ final class PlanCheck {
             INCLUDED.broken(
                 "%s, issued after %.3f s, has %s, but %s had got version %d",
                 plan, issuedMicros / 1e6, entry, batch.acknowledgment(), batch.version()))
+        .forEach(violations::add);
+  }
+
+  /// By the plan's own two times; and, trusting no clock of the cluster, by what clients saw. Its
+  /// cut began before any batch that it lacks was acknowledged.
+  private void checkPublishedInTime() {
+    Duration stated = Duration.between(plan.issuedAt(), plan.publishedAt());
+    if (stated.isNegative() || stated.compareTo(MAX_CUT_AGE) > 0) {
+      violations.add(
+          INCLUDED.broken("%s says that it was published %s after its cut", plan, stated));
+    }
+    long dueMicros = lastAbsentMicros - TimeUnit.MICROSECONDS.convert(MAX_CUT_AGE);
+    plan.entries().stream()
+        .flatMap(entry -> saved.after(entry.partition(), entry.version()).stream())
+        .filter(batch -> batch.acknowledgment().endedMicros() < dueMicros)
+        .limit(1)
+        .map(batch ->
+            INCLUDED.broken(
+                "%s was still unpublished after %.3f s, over 5 s later than %s, whose batch it lacks",
+                plan, lastAbsentMicros / 1e6, batch.acknowledgment()))
         .forEach(violations::add);
   }
 

@@ -29,6 +29,10 @@ record SeenPlan(JsonNode json) {
     return Instant.parse(json.required("issuedAt").asString());
   }
 
+  Instant publishedAt() {
+    return Instant.parse(json.required("publishedAt").asString());
+  }
+
   Optional<String> name() {
     return json.path("name").stringValueOpt();
   }
@@ -42,8 +46,15 @@ record SeenPlan(JsonNode json) {
     return json.optional("only").map(only -> only.valueStream().map(JsonNode::asInt).toList());
   }
 
-  boolean canBeLatest() {
-    return complete() && only().isEmpty() && !question().has("score");
+  /// The clusters of the suite have no schedule, whose plans alone may leave drops out and still be
+  /// the latest of any name.
+  boolean canBeLatest(Optional<String> wanted) {
+    return complete()
+        && only().isEmpty()
+        && !question().has("score")
+        && (wanted.isPresent()
+            ? wanted.equals(name())
+            : entries().stream().allMatch(entry -> entry.leftOut() == 0));
   }
 
   /// Whether it asks more than for k sites anywhere or at drops.

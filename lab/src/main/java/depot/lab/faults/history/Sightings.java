@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,12 +32,13 @@ final class Sightings {
   record Sighting(Exchange exchange, SeenPlan plan) {}
 
   private final SortedMap<Long, List<Sighting>> byId = new TreeMap<>(Comparator.reverseOrder());
-  private final Map<Exchange, SeenPlan> plans = new HashMap<>();
+  private final IdentityHashMap<Exchange, SeenPlan> plans = new IdentityHashMap<>();
+  private final List<Exchange> exchanges;
   private final Consumer<Violation> report;
 
   Sightings(History history, Consumer<Violation> report) {
     this.report = report;
-    List<Exchange> exchanges =
+    exchanges =
         history.exchanges().stream()
             .filter(each -> each.target().startsWith(PLANS) && !each.target().endsWith(".csv"))
             .filter(each -> !each.inconclusive())
@@ -56,6 +57,21 @@ final class Sightings {
   /// For each plan, its sightings in the order in which they ended.
   Collection<List<Sighting>> ofEachPlan() {
     return byId.values();
+  }
+
+  /// When the last request was sent whose answer proves that a plan was not published yet: it got a
+  /// new plan with a lower id, or an older one or none as the latest. 0 if there is none.
+  long lastAbsentMicros(SeenPlan plan) {
+    return exchanges.stream()
+        .filter(each ->
+            plans.containsKey(each) ? plans.get(each).id() < plan.id() : each.status() == 404)
+        .filter(exchange ->
+            exchange.method().equals("POST")
+                || (exchange.target().startsWith(PLANS + "/latest")
+                    && plan.canBeLatest(parameter(exchange, "name"))))
+        .mapToLong(Exchange::sentMicros)
+        .max()
+        .orElse(0);
   }
 
   private void add(Sighting sighting) {
@@ -115,8 +131,7 @@ final class Sightings {
   private void checkLatest(Exchange exchange) {
     Optional<String> name = parameter(exchange, "name");
     long atLeast = parameter(exchange, "atLeast").map(Long::parseLong).orElse(0L);
-    Predicate<SeenPlan> eligible =
-        plan -> plan.canBeLatest() && (name.isEmpty() || name.equals(plan.name()));
+    Predicate<SeenPlan> eligible = plan -> plan.canBeLatest(name);
     SeenPlan plan = plans.get(exchange);
     if (plan == null
         ? exchange.status() != 404 && exchange.status() != 409

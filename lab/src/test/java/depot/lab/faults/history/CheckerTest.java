@@ -106,6 +106,34 @@ class CheckerTest {
   }
 
   @Test
+  void findsAPlanThatSaysThatItWasPublishedLate() {
+    assertThat(story.ask(sound.published(1, sound.issuedAt().plusMillis(5_001))).broken())
+        .containsExactly(INCLUDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void findsAPlanThatAppearsLongAfterABatchThatItLacksWhateverTimesItStates(int secondsAbsent) {
+    story.save(1, "d", 20, 3);
+    for (int second = 0; second < secondsAbsent; second++) {
+      story.get("latest", 404, "{}");
+    }
+    assertThat(story.get("latest", sound).broken())
+        .isEqualTo(secondsAbsent > 5 ? List.of(INCLUDED) : List.of());
+  }
+
+  @Test
+  void findsALatestPlanThatLeavesDropsOutUnlessItIsAskedForByName() {
+    ObjectNode plan = PlanJson.toTree(sound).put("name", "east");
+    plan.withObject("question").putObject("exclude");
+    plan.withArray("partitions").forEach(entry -> ((ObjectNode) entry).put("leftOut", 1));
+
+    assertThat(story.get("latest?name=east", 200, plan.toString()).broken())
+        .doesNotContain(NEVER_WRONG);
+    assertThat(story.get("latest", 200, plan.toString()).broken()).contains(NEVER_WRONG);
+  }
+
+  @Test
   void findsARadiusThatOverlooksABatch() {
     assertThat(story.ask(story.plan(1, 2, 2)).broken()).containsExactly(EXACT);
   }

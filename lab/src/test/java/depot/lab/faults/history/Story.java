@@ -56,7 +56,8 @@ final class Story {
         null,
         List.of(),
         new TreeMap<>(),
-        0);
+        0,
+        Instant.EPOCH.plusSeconds(exchanges.size()));
   }
 
   Story ask(Plan plan) {

@@ -1,0 +1,134 @@
+package depot.cli.plans;
+
+import depot.cli.common.Parallel;
+import depot.cli.common.Wording;
+import depot.client.ClusterException;
+import depot.client.Connection;
+import depot.client.PartitionClient;
+import depot.client.Plans;
+import depot.client.format.CertificateCsv;
+import depot.client.format.PlanFiles;
+import depot.client.format.PlanJson;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import tools.jackson.databind.JsonNode;
+
+/// Holds a plan against a cluster's archive and its partitions' histories. The drops alone cannot
+/// expose a plan that names old versions, since it is true of those.
+///
+/// @param faults each is a reason to reject the plan
+/// @param notes how far its versions lag, and anything that could not be checked
+record ArchiveCheck(List<String> faults, List<String> notes) {
+  static ArchiveCheck of(Plan plan, Connection connection, int threads) throws IOException {
+    var faultByPartition = new ConcurrentSkipListMap<Integer, String>();
+    var lagByPartition = new ConcurrentSkipListMap<Integer, Long>();
+    var client = new PartitionClient(connection);
+    Parallel.forEach(
+        plan.coverage().entries(),
+        threads,
+        entry -> checkVersion(client, entry, faultByPartition, lagByPartition));
+    var check = new ArchiveCheck(new ArrayList<>(faultByPartition.values()), new ArrayList<>());
+    check.compareWithArchive(plan, connection, !lagByPartition.isEmpty());
+    check.describeLags(plan, lagByPartition);
+    return check;
+  }
+
+  private static void checkVersion(
+      PartitionClient client,
+      Coverage.Entry entry,
+      Map<Integer, String> faults,
+      Map<Integer, Long> lags)
+      throws IOException {
+    PartitionClient.VersionInfo actual;
+    try {
+      actual = client.version(entry.partition(), entry.version());
+    } catch (ClusterException problem) {
+      if (problem.status() != 404) {
+        throw problem;
+      }
+      faults.put(entry.partition(), problem.problem().path("detail").asString());
+      return;
+    }
+    String stated = HexFormat.of().toHexDigits(entry.digest());
+    if (!actual.digest().equals(stated)) {
+      faults.put(
+          entry.partition(),
+          "version %s of partition %s has the digest %s, not %s"
+              .formatted(entry.version(), entry.partition(), actual.digest(), stated));
+    }
+    if (actual.currentVersion() > entry.version()) {
+      lags.put(entry.partition(), actual.currentVersion() - entry.version());
+    }
+  }
+
+  /// A plan that is no longer in the archive passes only if it covers the current versions, since
+  /// it can then have left nothing out.
+  private void compareWithArchive(Plan plan, Connection connection, boolean lags)
+      throws IOException {
+    try {
+      List<String> different = differences(plan, new Plans(connection).get(plan.id()));
+      if (!different.isEmpty()) {
+        faults.add(
+            "this is not plan %s of the cluster's archive, which differs in: %s"
+                .formatted(plan.id(), String.join(", ", different)));
+      }
+    } catch (ClusterException problem) {
+      String gone = "plan %s is no longer in the cluster's archive".formatted(plan.id());
+      if (problem.status() == 404) {
+        faults.add("the cluster's archive has no plan " + plan.id());
+      } else if (problem.status() != 410) {
+        throw problem;
+      } else if (lags) {
+        faults.add(gone + ", so nothing shows that its versions were current when it was issued");
+      } else {
+        notes.add("Not checked: that the cluster published it, since " + gone);
+      }
+    }
+  }
+
+  private static List<String> differences(Plan plan, Plan archived) {
+    JsonNode stated = PlanJson.toTree(plan);
+    JsonNode actual = PlanJson.toTree(archived);
+    var fields = new TreeSet<>(stated.propertyNames());
+    fields.addAll(actual.propertyNames());
+    fields.removeIf(field -> stated.path(field).equals(actual.path(field)));
+    var different = new ArrayList<>(fields);
+    if (!fields.contains("question") && !plan.question().equals(archived.question())) {
+      different.add(PlanFiles.CANDIDATES);
+    }
+    if (!Arrays.equals(
+        CertificateCsv.write(plan.certificate()), CertificateCsv.write(archived.certificate()))) {
+      different.add(PlanFiles.CERTIFICATE);
+    }
+    return different;
+  }
+
+  private void describeLags(Plan plan, SortedMap<Integer, Long> lags) {
+    if (lags.isEmpty()) {
+      notes.add("No partition has changed since the plan's cut");
+      return;
+    }
+    notes.add(
+        "Of the plan's %s, %s changed since its cut, and it says nothing of the changes:"
+            .formatted(Wording.count(plan.coverage().entries().size(), "partition"), lags.size()));
+    lags.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(lag ->
+            "  Partition %s is now at version %s, %s ahead of the plan"
+                .formatted(
+                    lag.getKey(),
+                    plan.coverage().versionOf(lag.getKey()) + lag.getValue(),
+                    lag.getValue()))
+        .forEach(notes::add);
+  }
+}

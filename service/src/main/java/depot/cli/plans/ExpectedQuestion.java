@@ -1,0 +1,100 @@
+package depot.cli.plans;
+
+import depot.cli.common.Wording;
+import depot.geometry.Points;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.search.Siting;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// The options by which the user of `depot verify` states what the plan was asked. A plan repeats
+/// its own question, and a trimmed list of candidates or a smaller area would verify just as well.
+final class ExpectedQuestion {
+  @Option(
+      names = "--sites",
+      paramLabel = "anywhere|drops|FILE",
+      description =
+          "This and the next four are as for 'depot plan'. The plan is rejected unless it was asked with the same.")
+  private @Nullable String sites;
+
+  @Option(names = "--fixed", paramLabel = "FILE", description = "The depots that exist already.")
+  private @Nullable Path fixed;
+
+  @Mixin private ScopeOptions scope = new ScopeOptions();
+
+  /// How a plan's question differs from the options that were given. Order and repeats are ignored.
+  /// The options of a scope go together: with any of them, the others count as empty.
+  List<String> differencesFrom(Question asked) {
+    var faults = new ArrayList<String>();
+    Siting siting = sites == null ? asked.siting() : Inputs.siting(sites);
+    if (siting instanceof Siting.Among own && asked.siting() instanceof Siting.Among stated) {
+      compare("candidate sites", "--sites", stated.candidates(), own.candidates(), faults);
+    } else if (!siting.equals(asked.siting())) {
+      faults.add("the plan was not asked with --sites " + sites);
+    }
+    if (fixed != null) {
+      Points own = Inputs.sites(fixed, Question.MOST_SITES);
+      compare("fixed depots", "--fixed", asked.fixedIn(own.space()), own, faults);
+    }
+    Scope own = scope.scope();
+    if (!own.equals(Scope.EVERYTHING)) {
+      compare("partitions", "--only", asked.scope().only(), own.only(), faults);
+      compare("polygons", "--within", asked.scope().within(), own.within(), faults);
+      compare("polygons", "--exclude", asked.scope().exclude(), own.exclude(), faults);
+    }
+    return faults;
+  }
+
+  /// The options that would check the parts of a question that were taken from the plan itself.
+  List<String> missingFor(Question asked) {
+    var options = new ArrayList<String>();
+    if (sites == null && asked.siting() instanceof Siting.Among) {
+      options.add("--sites");
+    }
+    if (fixed == null && asked.fixed() != null) {
+      options.add("--fixed");
+    }
+    if (scope.isEmpty() && !asked.scope().within().isEmpty()) {
+      options.add("--within");
+    }
+    if (scope.isEmpty() && !asked.scope().exclude().isEmpty()) {
+      options.add("--exclude");
+    }
+    return options;
+  }
+
+  private static void compare(
+      String what, String option, Points stated, Points own, List<String> faults) {
+    if (!stated.equals(own)) {
+      compare(what, option, singly(stated), singly(own), faults);
+    }
+  }
+
+  private static <T> void compare(
+      String what, String option, List<T> stated, List<T> own, List<String> faults) {
+    Set<T> statedSet = new HashSet<>(stated);
+    Set<T> ownSet = new HashSet<>(own);
+    long lacking = ownSet.stream().filter(item -> !statedSet.contains(item)).count();
+    long others = statedSet.stream().filter(item -> !ownSet.contains(item)).count();
+    if (lacking + others > 0) {
+      faults.add(
+          "the plan's %s lack %s of the %s given by %s, and include %s"
+              .formatted(what, lacking, ownSet.size(), option, Wording.count(others, "other")));
+    }
+  }
+
+  private static List<Points> singly(Points points) {
+    var list = new ArrayList<Points>(points.size());
+    for (int point = 0; point < points.size(); point++) {
+      list.add(points.select(point));
+    }
+    return list;
+  }
+}
