@@ -39,6 +39,9 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   private final Consumer<String> onDamage;
   private volatile @Nullable PartitionStore store;
 
+  /// Whether the store has proved damaged. It is not used again, and so is reported only once.
+  private volatile boolean damaged;
+
   /// The names of the files in the latest checkpoint, which replication scrubs.
   private volatile Set<String> checkpointed = Set.of();
 
@@ -64,6 +67,7 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   public void restore(Path checkpoint) throws IOException {
     close();
     try {
+      damaged = false;
       checkpointed = names(checkpoint);
       store = new PartitionStore(partition, space, checkpoint, scratch, tuning, clock);
     } catch (UnknownFormatException unknown) {
@@ -125,10 +129,11 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   <R> Optional<R> use(Use<R> use) throws IOException {
     PartitionStore current = store;
     try {
-      return current == null ? Optional.empty() : use.of(current);
+      return current == null || damaged ? Optional.empty() : use.of(current);
     } catch (DamagedSegmentException | InternalError damage) {
       // The error is how the JVM reports a mapped file that is cut short or cannot be read.
       if (current == store) {
+        damaged = true;
         onDamage.accept("partition %s: %s".formatted(partition, damage.getMessage()));
       }
       return Optional.empty();

@@ -63,6 +63,7 @@ final class Applier extends BaseStateMachine {
   private volatile @Nullable UnknownFormatException unknownEntry;
   private volatile RaftServer.@Nullable Division division;
   private volatile Membership members;
+  private Position marked;
 
   /// @param wake is run when the replica's own thread has something to do
   Applier(Home home, StateMachine machine, Checkpoint checkpoint, Runnable wake)
@@ -73,6 +74,7 @@ final class Applier extends BaseStateMachine {
     this.wake = wake;
     this.logNames = new LogNames(home.log());
     this.members = checkpoint.manifest().members();
+    this.marked = new RepairMarkers(home).mustReach();
     setLastAppliedTermIndex(checkpoint.position().toRatis());
   }
 
@@ -135,6 +137,19 @@ final class Applier extends BaseStateMachine {
       stopped = true;
     } finally {
       machineLock.unlock();
+    }
+  }
+
+  /// Notes on the disk how far the log is known to reach. Only the replica's own thread calls this.
+  void markApplied() {
+    Position applied = Position.of(getLastAppliedTermIndex());
+    try {
+      if (marked.precedes(applied)) {
+        new RepairMarkers(home).advanceMustReach(marked, applied);
+        marked = applied;
+      }
+    } catch (IOException e) {
+      LOG.debug("{}: the older marker stays", home.group(), e);
     }
   }
 

@@ -2,13 +2,10 @@ package depot.cluster.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -19,8 +16,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.protobuf.lite.ProtoLiteUtils;
 
 /// The gRPC calls between peers: Raft's three, and ours for replicas that are starting.
 ///
@@ -124,54 +119,20 @@ record Call<Q, R>(MethodDescriptor<Q, R> method) {
   }
 
   /// gRPC's own marshaller would keep a buffer of the largest message for each thread.
+  @SuppressWarnings("unchecked") // A message's parser makes messages of its type.
   private static <T extends MessageLite> MethodDescriptor.Marshaller<T> proto(T prototype) {
-    MethodDescriptor.Marshaller<T> standard = ProtoLiteUtils.marshaller(prototype);
-    return new MethodDescriptor.Marshaller<>() {
-      @Override
-      public InputStream stream(T value) {
-        return standard.stream(value);
-      }
-
-      @Override
-      @SuppressWarnings("unchecked") // A message's parser makes messages of its type.
-      public T parse(InputStream stream) {
-        try {
-          return (T) prototype.getParserForType().parseFrom(stream);
-        } catch (IOException e) {
-          throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
-        }
-      }
-    };
+    return new CheckedMarshaller<>(
+        value -> new CheckedMarshaller.Body(value.getSerializedSize(), value::writeTo),
+        stream -> (T) prototype.getParserForType().parseFrom(stream));
   }
 
   private static MethodDescriptor.Marshaller<byte[]> bytes() {
-    return marshaller(value -> value, InputStream::readAllBytes);
+    return new CheckedMarshaller<>(CheckedMarshaller.Body::of, InputStream::readAllBytes);
   }
 
   private static <T> MethodDescriptor.Marshaller<T> json(Class<T> type) {
-    return marshaller(Json::encode, stream -> Json.decode(stream.readAllBytes(), type));
-  }
-
-  private interface Parser<T> {
-    T parse(InputStream stream) throws IOException;
-  }
-
-  private static <T> MethodDescriptor.Marshaller<T> marshaller(
-      Function<T, byte[]> encoder, Parser<T> parser) {
-    return new MethodDescriptor.Marshaller<>() {
-      @Override
-      public InputStream stream(T value) {
-        return new ByteArrayInputStream(encoder.apply(value));
-      }
-
-      @Override
-      public T parse(InputStream stream) {
-        try {
-          return parser.parse(stream);
-        } catch (IOException e) {
-          throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
-        }
-      }
-    };
+    return new CheckedMarshaller<>(
+        value -> CheckedMarshaller.Body.of(Json.encode(value)),
+        stream -> Json.decode(stream.readAllBytes(), type));
   }
 }

@@ -161,11 +161,7 @@ final class CatchUp {
       throw new DonorException("the log of %s does not reach entry %s".formatted(donor, own));
     }
     copied.truncateFrom(stored.log().firstIndex());
-    for (LogFile file : LogFile.all(staging).reversed()) {
-      Path name = stored.home().log().resolve(Disk.name(file.path()));
-      Files.move(file.path(), name, StandardCopyOption.ATOMIC_MOVE);
-    }
-    Disk.sync(stored.home().log());
+    stored.prependLog(LogFile.all(staging));
   }
 
   /// The file is `DIGEST.partial` while it grows, and an interrupted attempt is resumed. It is

@@ -42,15 +42,16 @@ final class DiskCheck {
     checkLog(LogFile::last);
   }
 
-  /// Reads the log and the checkpoint against their checksums.
-  ///
   /// @param pace is told the size of each read, and may hold the check up
-  void checkContents(IntConsumer pace) throws IOException, InterruptedException {
+  void checkLogContents(IntConsumer pace) throws IOException, InterruptedException {
     checkLog(file -> {
       int entries = file.read().entries().size();
       pace.accept((int) file.path().toFile().length());
       return file.first() + entries - 1;
     });
+  }
+
+  void checkCheckpointContents(IntConsumer pace) throws IOException, InterruptedException {
     for (Manifest.Item item : retried(this::checkCheckpointNames).items()) {
       // A long check outlasts many checkpoints, which link the same large files.
       Checkpoint current = applier.checkpoint();

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -122,10 +123,12 @@ final class Donor {
     List<LogFile> files = LogFile.all(home.log());
     requireHeld(position, inLog, files);
     long next = position.index() + 1;
+    Optional<Path> corrupt = Optional.empty();
     for (LogFile file : files) {
       if (file.first() <= next && next <= file.last()) {
+        LogFile.Content content = file.read();
         List<LogEntryProto> entries =
-            file.read().entries().stream()
+            content.entries().stream()
                 .skip(next - file.first())
                 .takeWhile(entry -> inLog.test(Position.of(entry)))
                 .toList();
@@ -134,7 +137,14 @@ final class Donor {
           requireHeld(position, inLog, files);
           return entries;
         }
+        // The open file may only seem so, when it is read during a write.
+        if (content.corrupt() && !file.open() && Files.exists(file.path())) {
+          corrupt = Optional.of(file.path());
+        }
       }
+    }
+    if (corrupt.isPresent()) {
+      throw reported(new IOException(corrupt.get() + " is corrupt"));
     }
     return List.of();
   }

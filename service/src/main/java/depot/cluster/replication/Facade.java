@@ -70,7 +70,7 @@ final class Facade {
       own = Standing.withNothing(member ? Standing.Kind.BLANK : Standing.Kind.ELSEWHERE, hints);
     }
     members = own.members().everyone();
-    stopped = new Stopped(own, stored.log()::contains, stored.whole());
+    stopped = new Stopped(own, stored.log()::contains, stored.lendable());
     return own;
   }
 

@@ -197,6 +197,7 @@ final class HostedReplica implements Replica {
       while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
         watchdog.tend();
         peerCheck.tend();
+        applier.markApplied();
         trimmer.tend(checkpointRequested.getAndSet(false));
         // All the replicas of a node wake together, which costs little more than one.
         awaitNews(TICK.minusNanos(Math.floorMod(System.nanoTime(), TICK.toNanos())));
@@ -204,6 +205,7 @@ final class HostedReplica implements Replica {
     } finally {
       facade.conceal();
       ending = Optional.of(running.stop());
+      applier.markApplied();
     }
     if (applier.unknownEntry().isPresent()) {
       throw applier.unknownEntry().get();

@@ -11,14 +11,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/// The node's background checks of its running replicas. One thread looks for missing files, and
-/// another reads every byte at a limited rate.
+/// The node's background checks of its running replicas. One thread looks for missing files, one
+/// reads the logs, and one the checkpoints and working files, which can take days.
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final Duration NAMES_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CONTENTS_INTERVAL = Duration.ofSeconds(10);
 
-  /// A terabyte in a day and a half.
+  /// For each thread: a terabyte in a day and a half.
   private static final long BYTES_PER_SECOND = 8 << 20;
 
   private interface Check {
@@ -34,12 +34,15 @@ final class Scrubber implements AutoCloseable {
     this.threads =
         List.of(
             start("scrub-names", NAMES_INTERVAL, replica -> replica.diskCheck().checkNames()),
-            start("scrub", CONTENTS_INTERVAL, Scrubber::checkContents));
+            start(
+                "scrub-logs",
+                CONTENTS_INTERVAL,
+                it -> it.diskCheck().checkLogContents(Scrubber::pace)),
+            start("scrub-state", CONTENTS_INTERVAL, Scrubber::checkState));
   }
 
-  private static void checkContents(RunningReplica replica)
-      throws IOException, InterruptedException {
-    replica.diskCheck().checkContents(Scrubber::pace);
+  private static void checkState(RunningReplica replica) throws IOException, InterruptedException {
+    replica.diskCheck().checkCheckpointContents(Scrubber::pace);
     replica.applier().machine().scrub(Scrubber::pace);
   }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.store.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,6 +27,7 @@ final class StoredReplica {
   private Optional<Checkpoint> checkpoint;
   private Optional<Manifest> manifest = Optional.empty();
   private Optional<String> checkpointDamage = Optional.empty();
+  private boolean suspect;
   private volatile StoredLog log;
 
   /// No entry after this can have been acknowledged.
@@ -35,6 +38,7 @@ final class StoredReplica {
   StoredReplica(Home home) throws IOException {
     this.home = home;
     this.markers = new RepairMarkers(home);
+    suspect = markers.damaged();
     term = readTerm();
     checkpoint = Checkpoint.latest(home.directory());
     log = new StoredLog(home.log(), checkpointPosition());
@@ -47,7 +51,7 @@ final class StoredReplica {
       verifyCheckpoint(false);
     } else if (Files.exists(home.termFile()) || lostEntries()) {
       checkpointDamage = Optional.of("there is no checkpoint in " + home.directory());
-      if (log.written().equals(Position.NOWHERE) && markers.mustReach().equals(Position.NOWHERE)) {
+      if (Files.exists(home.termFile()) && log.written().equals(Position.NOWHERE)) {
         reached = Position.UNKNOWN;
       }
     }
@@ -76,12 +80,13 @@ final class StoredReplica {
 
   /// Reads the checkpoint's large files too, if damage has been reported since the last repair.
   void verifyIfSuspect(boolean damageReported) throws IOException {
-    if (whole() && (damageReported || markers.damaged())) {
+    if (whole() && (damageReported || suspect)) {
       verifyCheckpoint(true);
       if (!whole()) {
         markers.markDamaged();
       }
     }
+    suspect = false;
   }
 
   /// Takes this process's word for how far the log went. It is exact, whereas the files only hint.
@@ -130,6 +135,11 @@ final class StoredReplica {
     return checkpoint.isPresent() && checkpointDamage.isEmpty();
   }
 
+  /// Whether its checkpoint may be lent.
+  boolean lendable() {
+    return whole() && !suspect;
+  }
+
   /// Without a manifest it names no members, since it can't tell which list is committed.
   Standing standing() {
     Position last = log.last();
@@ -173,6 +183,24 @@ final class StoredReplica {
     install(new Manifest(Manifest.FORMAT, Position.GENESIS, Membership.of(members), List.of()));
   }
 
+  /// Moves in log files of committed entries that end just before this log's first.
+  void prependLog(List<LogFile> files) throws IOException {
+    for (LogFile file : files.reversed()) {
+      Path name = home.log().resolve(Disk.name(file.path()));
+      Files.move(file.path(), name, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Disk.sync(home.log());
+    log = rereadLog();
+  }
+
+  private StoredLog rereadLog() throws IOException {
+    var onDisk = new StoredLog(home.log(), checkpointPosition());
+    if (!onDisk.last().equals(log.last())) {
+      throw new IOException("the log now ends at %s, not %s".formatted(onDisk.last(), log.last()));
+    }
+    return onDisk;
+  }
+
   /// Recovery rule 1: makes the verified files in [Checkpoint#begin]'s directory the checkpoint,
   /// unless that would give up anything that may be committed. A later checkpoint holds all that is
   /// committed before it. An earlier one must be continued by the whole of this log.
@@ -204,10 +232,7 @@ final class StoredReplica {
       throw new IOException("the disk is full: %d bytes are free".formatted(room));
     }
     // The files may have been read long ago, and what was copied has not been read back.
-    Position onDisk = new StoredLog(home.log(), checkpointPosition()).last();
-    if (!onDisk.equals(log.last())) {
-      throw new IOException("the log now ends at %s, not at %s".formatted(onDisk, log.last()));
-    }
+    log = rereadLog();
     checkpoint.orElseThrow().verify(false);
     // A start that failed half way may still hold the lock on the old file.
     Files.deleteIfExists(home.ratis().resolve("in_use.lock"));
@@ -215,6 +240,6 @@ final class StoredReplica {
     Disk.replace(home.termFile(), vote.getBytes(UTF_8));
     Disk.replace(home.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
     Disk.sync(home.log());
-    markers.clear();
+    markers.clearDamaged();
   }
 }

@@ -92,6 +92,16 @@ class DamageTest {
     }
   }
 
+  @Test
+  void aBitThatFlipsInTheNetworkIsNotStored() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      trial.assertNothingLost();
+      trial.link(trial.leader(), trial.followers().getFirst()).damageNext("line2");
+      trial.write(2);
+      trial.assertNothingLost();
+    }
+  }
+
   enum Target {
     OPEN_LOG_FILE,
     TERM_FILE,
@@ -213,6 +223,20 @@ class DamageTest {
       Trial.eventually(() -> only.phase() != Phase.WAITING);
       assertThat(only.phase()).isEqualTo(Phase.FAILED);
       assertThat(only.replica().status().detail()).contains("corrupt");
+    }
+  }
+
+  @Test
+  void theOnlyCopyDoesNotGoOnWithoutItsOpenFile() throws Exception {
+    try (var trial = new Trial(root, 1, 1)) {
+      Node only = trial.node("a");
+      trial.write(5);
+      only.stop();
+      Files.delete(LogFile.all(only.home().log()).getLast().path());
+      only.start();
+      Trial.eventually(() -> only.phase() != Phase.WAITING);
+      assertThat(only.phase()).isEqualTo(Phase.FAILED);
+      assertThat(only.replica().status().detail()).contains("missing");
     }
   }
 

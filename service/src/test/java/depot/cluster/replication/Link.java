@@ -1,5 +1,7 @@
 package depot.cluster.replication;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -9,12 +11,15 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// A one-way TCP relay that can be cut, for the calls of one node to another.
 final class Link implements AutoCloseable {
   private final ServerSocket entrance = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
   private volatile boolean cut;
 
   Link(Supplier<InetSocketAddress> destination) throws IOException {
@@ -51,12 +56,30 @@ final class Link implements AutoCloseable {
     to.setTcpNoDelay(true);
     Thread.startVirtualThread(() -> {
       try {
-        from.getInputStream().transferTo(to.getOutputStream());
+        var buffer = new byte[16 << 10];
+        for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
+          damage(buffer, length);
+          to.getOutputStream().write(buffer, 0, length);
+        }
       } catch (IOException e) {
         hangUp(from);
       }
       hangUp(to);
     });
+  }
+
+  /// Flips a bit in this text, the next time that it passes.
+  void damageNext(String text) {
+    toDamage.set(text);
+  }
+
+  private void damage(byte[] buffer, int length) {
+    String text = toDamage.get();
+    int at = text == null ? -1 : new String(buffer, 0, length, ISO_8859_1).indexOf(text);
+    if (at >= 0) {
+      toDamage.set(null);
+      buffer[at] ^= 4;
+    }
   }
 
   private void hangUp(Socket socket) {
