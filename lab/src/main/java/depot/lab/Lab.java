@@ -13,6 +13,7 @@ import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
 import depot.lab.faults.LoadCommand;
+import depot.lab.faults.ProceduresCommand;
 import depot.lab.faults.SabotageCommand;
 import depot.lab.files.CertificateBench;
 import depot.lab.files.FilesBench;
@@ -55,6 +56,7 @@ import picocli.CommandLine.Command;
       Crowd.class,
       Fleet.class,
       FaultsCommand.class,
+      ProceduresCommand.class,
       SabotageCommand.class,
       LoadCommand.class,
       CheckHistoryCommand.class,

@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
     }
     Membership membership =
         open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
-    new ClusterRoutes(parts.cache(), membership, services::requireDispensable).addTo(router);
+    new ClusterRoutes(parts.cache(), membership).addTo(router);
     services.addTo(router, settings.maxSeconds());
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;

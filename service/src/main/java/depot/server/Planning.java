@@ -6,6 +6,7 @@ import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
+import depot.cluster.membership.Chore;
 import depot.cluster.partition.Partitions;
 import depot.cluster.planning.Capacity;
 import depot.cluster.planning.Clerk;
@@ -20,12 +21,11 @@ import depot.plan.survey.Drops;
 import depot.server.api.MapRoutes;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
-import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -38,17 +38,18 @@ import org.slf4j.LoggerFactory;
 /// Assembles a node's part in plans: the tree, the archive, the planner if it is one, and the API.
 final class Planning implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Planning.class);
-  private static final long TENDING_GAP_SECONDS = 5;
 
   /// Well inside the time for which the wire keeps an idle connection.
   private static final long WAKING_GAP_SECONDS = 10;
 
   private final ScheduledExecutorService tending =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("archive").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofVirtual().name("waking-the-tree").factory());
   private final ScheduledExecutorService nights =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("nightly").factory());
   private final Tree tree;
   private final Archive archive;
+  private final Chore planRepair;
   private final Clerk clerk;
   private final Requests requests;
   private @Nullable Desk desk;
@@ -87,9 +88,7 @@ final class Planning implements AutoCloseable {
     var _ =
         tending.scheduleWithFixedDelay(
             () -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
-    var _ =
-        tending.scheduleWithFixedDelay(
-            this::tend, TENDING_GAP_SECONDS, TENDING_GAP_SECONDS, TimeUnit.SECONDS);
+    planRepair = new Chore("repairing-plans", Duration.ofSeconds(1), archive::tendIfDue);
   }
 
   Drops drops() {
@@ -149,19 +148,8 @@ final class Planning implements AutoCloseable {
     }
   }
 
-  /// @throws ProblemException 503 if the archive cannot yet do without the node
-  void requireDispensable(String node) {
-    try {
-      List<Long> plans = archive.plansThatNeed(node);
-      if (!plans.isEmpty()) {
-        throw new ProblemException(
-            503,
-            "%s plans, such as %s, still need their copy on %s: drain it, and wait for them to move"
-                .formatted(plans.size(), plans.getFirst(), node));
-      }
-    } catch (ArchiveUnavailableException e) {
-      throw new ProblemException(503, String.valueOf(e.getMessage()));
-    }
+  Archive archive() {
+    return archive;
   }
 
   @Override
@@ -171,19 +159,12 @@ final class Planning implements AutoCloseable {
     }
     nights.shutdownNow();
     tending.shutdown();
+    planRepair.close();
   }
 
   private void wakeTree(Topology topology) {
     if (desk != null && topology.isFirstPlanner()) {
       tree.wake();
-    }
-  }
-
-  private void tend() {
-    try {
-      archive.tend();
-    } catch (IOException | RuntimeException e) {
-      log.warn("The archive is left untended for now: {}", e.toString());
     }
   }
 }

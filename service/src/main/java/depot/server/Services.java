@@ -4,6 +4,7 @@ import depot.cluster.archive.PlanChain;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Ledger;
 import depot.cluster.catalog.Topology;
+import depot.cluster.membership.PlanCopies;
 import depot.cluster.membership.Tenant;
 import depot.cluster.partition.Exports;
 import depot.cluster.partition.PartitionHost;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -60,9 +62,14 @@ final class Services implements Tenant, AutoCloseable {
     return schedule.map(planning::keep);
   }
 
-  /// @throws ProblemException if something besides its replicas would be lost with a node
-  void requireDispensable(String node) {
-    planning.requireDispensable(node);
+  @Override
+  public Optional<String> planProblem() {
+    return planning.archive().problem();
+  }
+
+  @Override
+  public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
+    return planning.archive().countCopies(nodes);
   }
 
   @Override

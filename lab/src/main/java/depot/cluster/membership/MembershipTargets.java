@@ -61,7 +61,11 @@ public final class MembershipTargets {
     calls.add(new Relocations.Notice(member, member));
     calls.add(
         new NodeReport(
-            Optional.of("full"), 1, 2, List.of(new NodeReport.Held(1, status, Optional.empty()))));
+            "m0",
+            Optional.of("full"),
+            1,
+            2,
+            List.of(new NodeReport.Held(1, status, Optional.empty()))));
     return calls;
   }
 }

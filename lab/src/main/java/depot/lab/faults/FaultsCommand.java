@@ -122,7 +122,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   /// Successive seeds take the named schedules in turn, so that none is left out.
   private static List<Schedule> mix(long seed, SplittableRandom random) {
-    var named = new ArrayList<>(List.of(Schedule.values()));
+    var named = new ArrayList<>(Schedule.faults());
     named.remove(Schedule.STORM);
     Collections.rotate(named, Math.floorMod(-seed * NAMED_SCHEDULES, named.size()));
     var mixed = new ArrayList<>(named.subList(0, NAMED_SCHEDULES));

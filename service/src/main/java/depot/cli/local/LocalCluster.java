@@ -134,8 +134,13 @@ public final class LocalCluster {
     return status.state().equals("healthy") && joined >= roster.nodes().size()
         ? Optional.empty()
         : Optional.of(
-            "%s of %s nodes are ready, and %s of %s partitions have a leader"
-                .formatted(ready, roster.nodes().size(), led, roster.partitions()));
+            "%s of %s nodes are ready, and %s of %s partitions have a leader%s"
+                .formatted(
+                    ready,
+                    roster.nodes().size(),
+                    led,
+                    roster.partitions(),
+                    status.problems().stream().findFirst().map(it -> "; " + it).orElse("")));
   }
 
   private static String lastWords(Roster.Entry node) throws IOException {

@@ -11,8 +11,8 @@ import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,7 +37,7 @@ public final class AdminCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "ACTION",
       description = {
-        "drain: moves its replicas to other nodes, and waits.",
+        "drain: moves its replicas and plans to other nodes, and waits.",
         "remove: drains it, then ends its membership.",
         "activate: undoes any of the others.",
         "lost: restarted replicas stop waiting for it. Risky."
@@ -51,15 +51,11 @@ public final class AdminCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-risk",
-      description = "For 'lost'. Without this, it only says what is at risk.")
+      description = "For 'lost'. Without this, it only lists the partitions at risk.")
   private boolean acceptRisk;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (action.equals("lost") && !acceptRisk) {
-      note(Administration.riskOfLosing(node) + "\nNothing was done. To go on, add --accept-risk.");
-      return Exit.FAILED;
-    }
     try (Connection connection = cluster.connect(Duration.ofSeconds(30))) {
       switch (action) {
         case "drain" -> drain(connection);
@@ -70,7 +66,14 @@ public final class AdminCommand implements Callable<Integer> {
           post(connection, "remove");
         }
         case "activate" -> post(connection, "activate");
-        case "lost" -> post(connection, "lost?acceptRisk=true");
+        case "lost" -> {
+          if (!acceptRisk) {
+            note(Administration.riskOfLosing(node, ClusterStatus.fetch(connection)));
+            note("Nothing was done. To go on, add --accept-risk.");
+            return Exit.FAILED;
+          }
+          post(connection, "lost?acceptRisk=true");
+        }
         default ->
             throw new IllegalArgumentException(
                 "unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
@@ -81,24 +84,18 @@ public final class AdminCommand implements Callable<Integer> {
 
   private void drain(Connection connection) throws IOException, InterruptedException {
     post(connection, "drain");
-    long noted = 0;
-    for (long held = held(connection); held > 0; held = held(connection)) {
-      if (held != noted) {
-        note(
-            "%s still holds %s replicas; the drain goes on even if this command is stopped"
-                .formatted(node, held));
-        noted = held;
+    String noted = "";
+    for (var wait = obstacle(connection); wait.isPresent(); wait = obstacle(connection)) {
+      if (!wait.get().equals(noted)) {
+        noted = wait.get();
+        note(noted + "; the drain goes on even if this command is stopped");
       }
       Thread.sleep(POLL);
     }
   }
 
-  private long held(Connection connection) throws IOException {
-    ClusterStatus status = ClusterStatus.fetch(connection);
-    return Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
-        .flatMap(group -> group.replicas().stream())
-        .filter(copy -> copy.node().equals(node))
-        .count();
+  private Optional<String> obstacle(Connection connection) throws IOException {
+    return Administration.obstacleToRemoving(node, ClusterStatus.fetch(connection));
   }
 
   private void post(Connection connection, String ruling) throws IOException {

@@ -64,6 +64,11 @@ public final class StatusCommand implements Callable<Integer> {
         status.nodes().size(),
         status.epoch());
     out.printf("cluster %s, format level %s%n", status.identity(), status.formatLevel());
+    status.problems().forEach(problem -> out.println("  " + problem));
+    status
+        .plans()
+        .ifPresent(plans ->
+            out.printf("%s plans, with %s copies missing%n", plans.count(), plans.missingCopies()));
     table(
         out,
         "NODE URL MACHINE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",

@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Topology;
+import depot.cluster.membership.PlanCopies;
 import depot.cluster.tree.Suspects;
 import depot.cluster.wire.Wire;
 import depot.plan.Plan;
@@ -10,9 +11,9 @@ import depot.plan.Question;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The published plans, from any node: their order is in the catalog, and their bodies are on the
@@ -24,12 +25,14 @@ public final class Archive {
   /// An earlier plan is only a hint, and is not worth waiting for.
   private static final Duration PATIENCE_FOR_A_HINT = Duration.ofMillis(500);
 
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
+
   private record Remembered(String key, Body front) {}
 
   private final Topology topology;
   private final Chain chain;
   private final Shelves shelves;
-  private final Keeper keeper;
+  private final PlanRepair repair;
   private final long unnamedLimitBytes;
 
   /// Nearly every read is of the latest plan.
@@ -42,13 +45,12 @@ public final class Archive {
       Catalog catalog,
       Suspects suspects,
       Path directory,
-      long unnamedLimitBytes)
-      throws IOException {
+      long unnamedLimitBytes) {
     var shelf = new Shelf(directory);
     this.topology = topology;
     this.chain = new Chain(catalog);
     this.shelves = new Shelves(shelf, topology, wire, suspects);
-    this.keeper = new Keeper(topology, chain, shelf, shelves);
+    this.repair = new PlanRepair(topology, chain, shelf, shelves, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
   }
 
@@ -135,16 +137,24 @@ public final class Archive {
     }
   }
 
-  /// The plans that would be on too few machines without a node. Others that are leaving too do not
-  /// count.
-  public List<Long> plansThatNeed(String node) throws ArchiveUnavailableException {
-    var others = new HashSet<>(keeper.usableNodes());
-    others.remove(node);
-    int needed = topology.map().copiesToSave();
-    return chain.submit(new Command.HeldBy(node), PATIENCE).listings().stream()
-        .filter(plan -> plan.holders().stream().filter(others::contains).count() < needed)
-        .map(Listing::id)
-        .toList();
+  /// Counts every published plan's copies on the disks of those of these nodes that hold it.
+  public PlanCopies countCopies(Set<String> nodes) throws ArchiveUnavailableException {
+    List<Listing> plans =
+        chain
+            .submit(new Command.Before(Long.MAX_VALUE, null, Integer.MAX_VALUE), COUNT_TIMEOUT)
+            .listings();
+    List<String> holders =
+        plans.stream()
+            .flatMap(plan -> plan.holders().stream())
+            .distinct()
+            .filter(nodes::contains)
+            .toList();
+    return shelves.locate(holders).summarize(plans);
+  }
+
+  /// Why this node is not ready: it is once it has a sound copy of each plan that is listed on it.
+  public Optional<String> problem() {
+    return repair.problem();
   }
 
   /// Takes a plan through the formats of publication, on a chain of its own that is thrown away.
@@ -163,9 +173,14 @@ public final class Archive {
         .orElseThrow();
   }
 
-  /// One round of scrubbing, repair and sweeping. Call it every few seconds, from one thread.
-  public void tend() throws IOException {
-    keeper.tend();
+  /// Scrubs, repairs and sweeps, if a round is due. Call it about once a second, from one thread.
+  public void tendIfDue() throws IOException {
+    repair.runIfDue();
+  }
+
+  /// One such round, now.
+  void tend() throws IOException {
+    repair.run();
   }
 
   private Body front(Listing listing) throws ArchiveUnavailableException {

@@ -3,12 +3,15 @@ package depot.cluster.archive;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.Codec;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Role;
 import depot.cluster.catalog.Topology;
+import depot.cluster.membership.Fanout;
 import depot.cluster.tree.Suspects;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,12 +20,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
 
 /// The [Shelf] of every node, over the wire.
 final class Shelves {
@@ -32,24 +40,63 @@ final class Shelves {
   private static final Logger log = LoggerFactory.getLogger(Shelves.class);
   private static final String PUT = "archive.put";
   private static final String GET = "archive.get";
+  private static final String COPY = "archive.copy";
   private static final String KEYS = "archive.keys";
   private static final int MOST_CANDIDATES = 12;
   private static final long SLOWEST_BYTES_PER_MILLISECOND = 20_000;
 
+  /// A node's word on the bodies that it has synced.
+  ///
+  /// @param machine where it really runs, which the caller's map may have wrong
+  record Stored(String machine, BodyLocations.Inventory inventory) {}
+
+  private final Shelf own;
   private final Topology topology;
   private final Wire wire;
   private final Suspects suspects;
 
+  /// One body is fetched at a time, however many nodes ask for it.
+  private final Lock fetching = new ReentrantLock(true);
+
   Shelves(Shelf own, Topology topology, Wire wire, Suspects suspects) {
+    this.own = own;
     this.topology = topology;
     this.wire = wire;
     this.suspects = suspects;
-    wire.handle(PUT, body -> own.put(new Body(body)).getBytes(US_ASCII));
-    wire.handle(KEYS, _ -> String.join("\n", own.keys()).getBytes(US_ASCII));
+    wire.handle(PUT, body -> stored(Set.of(own.put(new Body(body))), false));
+    wire.handle(
+        COPY, plan -> stored(fetch(JsonMapper.shared().readValue(plan, Listing.class)), false));
+    wire.handle(
+        KEYS,
+        _ -> {
+          boolean complete = own.scannedOnce();
+          return stored(own.soundKeys(), complete);
+        });
     for (Body.Extent extent : Body.Extent.values()) {
       wire.handle(
           getMethod(extent),
           key -> own.get(new String(key, US_ASCII), extent).map(Body::bytes).orElse(new byte[0]));
+    }
+  }
+
+  private byte[] stored(Set<String> keys, boolean complete) {
+    return Codec.encode(
+        new Stored(topology.self().machine(), new BodyLocations.Inventory(keys, complete)));
+  }
+
+  /// The plan's key once its body is on this disk; none if no holder can supply it.
+  private Set<String> fetch(Listing listing) throws IOException {
+    String key = listing.header().body();
+    fetching.lock();
+    try {
+      own.retain(key);
+      if (own.holds(key)) {
+        return Set.of(key);
+      }
+      Optional<Body> body = load(listing, Body.Extent.WHOLE);
+      return body.isPresent() ? Set.of(own.put(body.get())) : Set.of();
+    } finally {
+      fetching.unlock();
     }
   }
 
@@ -58,15 +105,16 @@ final class Shelves {
   Optional<List<String>> save(Body body, String key) throws InterruptedException {
     record Receipt(String node, boolean saved) {}
     int needed = topology.map().copiesToSave();
-    var candidates = new ArrayList<>(candidates(List.of()));
+    var candidates = new ArrayList<>(candidates(List.of(), _ -> true));
     var receipts = new LinkedBlockingQueue<Receipt>();
     var saved = new ArrayList<String>();
     var underWay = new ArrayList<String>();
     Runnable startNext =
         () -> {
-          String node = candidates.removeFirst().id();
-          underWay.add(node);
-          Thread.startVirtualThread(() -> receipts.add(new Receipt(node, put(node, body, key))));
+          Member node = candidates.removeFirst();
+          underWay.add(node.id());
+          Thread.startVirtualThread(
+              () -> receipts.add(new Receipt(node.id(), put(node, body, key))));
         };
     int wanted = needed;
     while (saved.size() < needed) {
@@ -114,26 +162,56 @@ final class Shelves {
   }
 
   /// Whether the node has synced the very bytes that were sent.
-  boolean put(String node, Body body, String key) {
-    return call(node, PUT, body.bytes(), longestMillis(body.bytes().length))
-        .filter(receipt -> new String(receipt, US_ASCII).equals(key))
+  private boolean put(Member node, Body body, String key) {
+    return ask(node, PUT, body.bytes(), longestMillis(body.bytes().length))
+        .filter(receipt -> receipt.keys().contains(key))
         .isPresent();
   }
 
-  /// Empty if the node does not answer.
-  Optional<Set<String>> keys(String node) {
-    return call(node, KEYS, new byte[0], longestMillis(0))
-        .map(keys -> new String(keys, US_ASCII).lines().collect(Collectors.toSet()));
+  /// Has a node fetch a plan's body from its holders, unless it has it. Returns whether it does
+  /// now.
+  boolean copyTo(String node, Listing listing) {
+    byte[] request = JsonMapper.shared().writeValueAsBytes(listing);
+    long millis = 2 * longestMillis(listing.header().bodyBytes());
+    return topology
+        .map()
+        .member(node)
+        .flatMap(member -> ask(member, COPY, request, millis))
+        .filter(receipt -> receipt.keys().contains(listing.header().body()))
+        .isPresent();
+  }
+
+  /// Asks these nodes what they hold.
+  BodyLocations locate(List<String> nodes) {
+    ClusterMap map = topology.map();
+    var inventories = new ConcurrentHashMap<String, BodyLocations.Inventory>();
+    Fanout.map(
+        nodes,
+        node ->
+            map.member(node)
+                .flatMap(member -> ask(member, KEYS, new byte[0], longestMillis(0)))
+                .map(inventory -> inventories.put(node, inventory)));
+    return new BodyLocations(map, inventories);
+  }
+
+  /// Copies are placed and counted by the map's machines, so a node that runs on another has none.
+  private Optional<BodyLocations.Inventory> ask(
+      Member node, String method, byte[] request, long millis) {
+    return call(node.id(), method, request, millis)
+        .map(reply -> Codec.decode(reply, Stored.class))
+        .filter(stored -> stored.machine().equals(node.machine()))
+        .map(Stored::inventory);
   }
 
   /// Nodes for further copies, on machines apart from each other and from the holders: this one,
   /// then the planners, which read plans most, then the data nodes; suspects come last.
-  List<Member> candidates(List<String> holders) {
+  List<Member> candidates(List<String> holders, Predicate<String> allowed) {
     ClusterMap map = topology.map();
     var dataNodes = new ArrayList<>(map.membersWith(Role.DATA));
     Collections.rotate(dataNodes, topology.self().id().hashCode());
     var nodes = new ArrayList<>(map.membersWith(Role.PLANNER));
     nodes.addAll(dataNodes);
+    nodes.removeIf(node -> !allowed.test(node.id()));
     nodes.sort(Comparator.comparing(node -> !isSelf(node.id())));
     var machines = new HashSet<String>();
     holders.forEach(node -> map.member(node).ifPresent(member -> machines.add(member.machine())));

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /// The whole [ClusterMap], as the catalog keeps it.
 ///
@@ -80,11 +81,41 @@ public final class Atlas implements ClusterMap {
   }
 
   /// The next epoch's map, with records that bear that epoch; or this one if there are none.
+  ///
+  /// @throws IllegalArgumentException if a group would have two replicas on one machine
   Atlas with(List<Enrolment> enrolled, List<Assignment> assigned) {
-    return enrolled.isEmpty() && assigned.isEmpty()
-        ? this
-        : updatedBy(
-            new Update(identity, charter, formatLevel, epoch, epoch + 1, enrolled, assigned));
+    if (enrolled.isEmpty() && assigned.isEmpty()) {
+      return this;
+    }
+    Atlas next =
+        updatedBy(new Update(identity, charter, formatLevel, epoch, epoch + 1, enrolled, assigned));
+    assigned.forEach(next::requireApart);
+    enrolled.forEach(record -> assignmentsOf(record.member().id()).forEach(next::requireApart));
+    return next;
+  }
+
+  private void requireApart(Assignment group) {
+    for (List<String> nodes : List.of(group.replicas(), group.target())) {
+      if (nodes.stream().map(node -> enrolled(node).member().machine()).distinct().count()
+          < nodes.size()) {
+        throw new IllegalArgumentException(
+            "two of %s, which hold group %s, would share a machine"
+                .formatted(nodes, group.group()));
+      }
+    }
+  }
+
+  /// Whether a group of these nodes cannot commit on one machine alone. Every list through which a
+  /// group passes as it moves must be such, unless the cluster keeps single copies.
+  public boolean majoritySpansMachines(List<String> nodes) {
+    return charter.replicas() == 1
+        || nodes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> member(node).map(Member::machine).orElse(""), Collectors.counting()))
+            .values()
+            .stream()
+            .allMatch(count -> 2 * count <= nodes.size());
   }
 
   /// The next epoch's map, at another format level.

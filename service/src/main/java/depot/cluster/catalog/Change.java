@@ -132,6 +132,18 @@ public sealed interface Change {
     }
   }
 
+  /// Changes nothing, and is refused unless the node stands declared lost.
+  @JsonTypeName("confirm-lost")
+  record ConfirmLost(String node) implements Change {
+    @Override
+    public Atlas applyTo(Atlas map) {
+      if (known(map, node).standing() != Standing.LOST) {
+        throw new IllegalArgumentException(node + " is not declared lost");
+      }
+      return map;
+    }
+  }
+
   /// A leader says that its group now consists of the target in the record seen.
   @JsonTypeName("group-moved")
   record Moved(int group, long seenEpoch) implements Change {

@@ -97,8 +97,7 @@ final class Moves {
     return group.replicas().reversed().stream()
         .filter(node ->
             !map.enrolled(node).usable()
-                || (group.group() != Assignment.CATALOG && !member(node).has(Role.DATA))
-                || loads.machinesOf(without(group, node)).contains(member(node).machine()))
+                || (group.group() != Assignment.CATALOG && !member(node).has(Role.DATA)))
         .min(Comparator.comparing(node -> !map.enrolled(node).away()));
   }
 

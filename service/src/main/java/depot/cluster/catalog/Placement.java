@@ -19,8 +19,10 @@ public final class Placement {
       return new Moves(map).plan();
     }
     List<Member> nodes = map.membersWith(Role.DATA);
+    // A node that has joined and died counts, or the cluster would wait for it for ever.
+    long joined = map.enrolments().stream().filter(it -> it.member().has(Role.DATA)).count();
     boolean enough =
-        nodes.size() >= map.charter().nodesToForm()
+        joined >= map.charter().nodesToForm()
             && nodes.stream().map(Member::machine).distinct().count() >= map.charter().replicas();
     return enough ? first(map) : List.of();
   }

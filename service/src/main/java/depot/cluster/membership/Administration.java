@@ -1,57 +1,66 @@
 package depot.cluster.membership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.catalog.Change;
-import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Standing;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.membership.ClusterStatus.Group;
 import java.time.Duration;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /// What an operator may decide about a node.
 public final class Administration {
-  private static final Logger log = LoggerFactory.getLogger(Administration.class);
-  private static final String METHOD = "node.lost";
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Duration PEER_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
-  private final Wire wire;
-  private final MapCache cache;
   private final CatalogClient catalog;
   private final Reports reports;
+  private final LostNodes lostNodes;
 
-  Administration(
-      Wire wire, MapCache cache, CatalogClient catalog, LocalReplicas replicas, Reports reports) {
-    this.wire = wire;
-    this.cache = cache;
+  Administration(CatalogClient catalog, Reports reports, LostNodes lostNodes) {
     this.catalog = catalog;
     this.reports = reports;
-    wire.handle(
-        METHOD,
-        name -> {
-          String node = new String(name, UTF_8);
-          log.warn("an operator has declared {} lost: no replica waits for it any longer", node);
-          replicas.stopWaitingFor(node);
-          return new byte[0];
-        });
+    this.lostNodes = lostNodes;
   }
 
-  /// What declaring a node lost puts at risk.
-  public static String riskOfLosing(String node) {
+  /// What declaring a node lost puts at risk, and in which groups.
+  public static String riskOfLosing(String node, ClusterStatus status) {
+    List<Group> held = status.groupsOf(node);
+    List<Group> atRisk =
+        held.stream()
+            .filter(group ->
+                group.replicas().stream().anyMatch(it -> !it.node().equals(node) && !it.caughtUp()))
+            .toList();
     return ("Replicas that restarted are waiting to hear from %1$s what they must hold, and will stop"
             + " waiting. A batch or plan that only %1$s and one other node held is lost without notice"
             + " if that other node's disk has since been emptied, damaged or restored from a copy. If"
             + " the other disks are intact, nothing is lost. If %1$s can be started again, do that"
-            + " instead.")
-        .formatted(node);
+            + " instead. It holds: %2$s. At risk, because another replica is waiting or down: %3$s.")
+        .formatted(node, names(held), names(atRisk));
+  }
+
+  private static String names(List<Group> groups) {
+    return groups.isEmpty()
+        ? "nothing"
+        : groups.stream().map(Group::name).collect(Collectors.joining(", "));
+  }
+
+  /// Why a node may not be removed yet. It may once every promised copy is on another node's disk.
+  public static Optional<String> obstacleToRemoving(String node, ClusterStatus status) {
+    int replicas = status.groupsOf(node).size();
+    if (replicas > 0) {
+      return Optional.of("%s still holds %s replicas".formatted(node, replicas));
+    }
+    long plans = status.plansListedOn(node);
+    if (plans > 0) {
+      return Optional.of("%s still holds %s plans".formatted(node, plans));
+    }
+    return status
+        .missingCopies()
+        .findFirst()
+        .map(missing -> "%s is kept until no copy is missing: %s".formatted(node, missing));
   }
 
   public Outcome rule(Member node, Standing standing) {
@@ -60,29 +69,8 @@ public final class Administration {
         return new Outcome.Refused(
             node.id() + " is answering, so it is not lost: drain it instead");
       }
-      tellPeers(node.id());
+      lostNodes.announce(node.id());
     }
-    return catalog.change(new Change.Rule(node.id(), standing), PATIENCE);
-  }
-
-  /// Directly, because the catalog itself may be among the groups that wait for the lost node. A
-  /// peer that misses this learns it from the map.
-  private void tellPeers(String lost) {
-    Atlas map = cache.map();
-    List<String> peers =
-        map.assignmentsOf(lost).stream()
-            .flatMap(group -> group.hosts().stream())
-            .distinct()
-            .toList();
-    Fanout.map(peers, peer -> !peer.equals(lost) && tell(map.enrolled(peer).member(), lost));
-  }
-
-  private boolean tell(Member peer, String lost) {
-    try {
-      wire.call(peer.endpoint(), METHOD, lost.getBytes(UTF_8), PEER_PATIENCE);
-      return true;
-    } catch (WireException silent) {
-      return false;
-    }
+    return catalog.change(new Change.Rule(node.id(), standing), CATALOG_TIMEOUT);
   }
 }

@@ -8,20 +8,20 @@ import org.slf4j.LoggerFactory;
 
 /// Work that is repeated on a thread of its own. A failure is logged, and the next round tries
 /// again.
-final class Chore implements AutoCloseable {
+public final class Chore implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Chore.class);
 
   /// However often it is woken, a chore rests this long, so a burst of changes costs few rounds.
   private static final Duration LEAST_REST = Duration.ofMillis(50);
 
-  interface Round {
+  public interface Round {
     void run() throws Exception;
   }
 
   private final Semaphore woken = new Semaphore(0);
   private volatile boolean closed;
 
-  Chore(String name, Duration period, Round round) {
+  public Chore(String name, Duration period, Round round) {
     Thread.ofVirtual().name(name).start(() -> repeat(name, period, round));
   }
 

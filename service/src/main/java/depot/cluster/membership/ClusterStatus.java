@@ -13,23 +13,28 @@ import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.wire.Endpoint;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The body of `GET /v1/status`: the map, beside what each node says of itself. For people and
-/// probes. Nothing in it went through a log, so no promise rests on it.
+/// The body of `GET /v1/status`: the map, beside what each node says of itself. It is `healthy`
+/// only if it lists no problem, and so only if every promised copy was found on a disk while it was
+/// made.
 ///
 /// @param state `forming`, `healthy`, `degraded` or, if any group has no leader, `unavailable`
+/// @param problems the first few reasons why it is not `healthy`
 /// @param identity drawn at random when the cluster was founded
 /// @param formatLevel the one that nodes write
 /// @param removed the nodes that were removed or declared lost
+/// @param plans absent while the catalog does not answer
+@JsonInclude(JsonInclude.Include.NON_ABSENT)
 public record ClusterStatus(
     String state,
+    List<String> problems,
     String identity,
     int formatLevel,
     long epoch,
@@ -39,7 +44,9 @@ public record ClusterStatus(
     List<Node> nodes,
     List<String> removed,
     Group catalog,
-    List<Group> partitions) {
+    List<Group> partitions,
+    Optional<PlanCopies> plans) {
+  private static final int MAX_PROBLEMS = 20;
   private static final String HEALTHY = "healthy";
   private static final String DEGRADED = "degraded";
   private static final String UNAVAILABLE = "unavailable";
@@ -64,6 +71,7 @@ public record ClusterStatus(
 
   /// @param partition absent for the catalog
   /// @param state `healthy`, `moving`, `degraded` or `unavailable`
+  /// @param missingCopies absent if none is
   @JsonInclude(JsonInclude.Include.NON_ABSENT)
   public record Group(
       Optional<Integer> partition,
@@ -71,10 +79,35 @@ public record ClusterStatus(
       Optional<String> leader,
       Optional<Long> version,
       Optional<Long> drops,
-      List<Copy> replicas) {}
+      Optional<Long> missingCopies,
+      List<Copy> replicas) {
+    public String name() {
+      return partition.map(number -> "partition " + number).orElse("the catalog");
+    }
+
+    private Optional<String> problem() {
+      if (!state.equals(DEGRADED) && !state.equals(UNAVAILABLE)) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          "%s %s: %s"
+              .formatted(
+                  name(),
+                  leader.isEmpty()
+                      ? "has no leader"
+                      : "lacks " + missingCopies.orElse(0L) + " of its copies",
+                  replicas.stream()
+                      .map(copy ->
+                          copy.node()
+                              + " is "
+                              + copy.phase()
+                              + copy.detail().map(it -> " (" + it + ")").orElse(""))
+                      .collect(Collectors.joining(", "))));
+    }
+  }
 
   /// @param phase a [Phase], `unreachable` or `absent`
-  /// @param caughtUp it has caught up since it started, and takes part in its group
+  /// @param caughtUp it takes part in its group, and holds all that its leader had committed
   /// @param lag the entries of the leader's log that it is not known to hold
   /// @param move `joining` or `leaving`
   @JsonInclude(JsonInclude.Include.NON_ABSENT)
@@ -91,17 +124,54 @@ public record ClusterStatus(
     return JsonMapper.shared().treeToValue(cluster.getJson("/v1/status"), ClusterStatus.class);
   }
 
+  /// The catalog's first.
+  public Stream<Group> groups() {
+    return Stream.concat(Stream.of(catalog), partitions.stream());
+  }
+
+  public List<Group> groupsOf(String node) {
+    return groups()
+        .filter(group -> group.replicas().stream().anyMatch(copy -> copy.node().equals(node)))
+        .toList();
+  }
+
+  public long plansListedOn(String node) {
+    return plans.map(it -> it.listedByNode().getOrDefault(node, 0L)).orElse(0L);
+  }
+
+  /// A sentence for each group that lacks a copy, and one for the plans if any does.
+  Stream<String> missingCopies() {
+    return missingCopies(groups().toList(), plans);
+  }
+
+  private static Stream<String> missingCopies(List<Group> groups, Optional<PlanCopies> plans) {
+    Optional<String> ofPlans =
+        plans.isEmpty()
+            ? Optional.of(
+                "the plans' copies cannot be counted, because the catalog does not answer")
+            : plans
+                .filter(it -> it.missingCopies() > 0)
+                .map(it ->
+                    "%s copies of plans are missing, such as one of plan %s"
+                        .formatted(it.missingCopies(), it.lacking().getFirst()));
+    return Stream.concat(ofPlans.stream(), groups.stream().flatMap(it -> it.problem().stream()));
+  }
+
   static ClusterStatus of(
-      Atlas map, Map<String, NodeReport> reports, Function<Endpoint, String> urls) {
-    List<Group> groups = map.assignments().stream().map(it -> group(it, reports)).toList();
+      Atlas map,
+      ReplicaCopies copies,
+      Optional<PlanCopies> plans,
+      Function<Endpoint, String> urls) {
+    List<Group> groups = map.assignments().stream().map(it -> group(it, copies)).toList();
     List<Node> nodes =
         map.enrolments().stream()
             .filter(record -> record.standing().member())
-            .map(record ->
-                node(record, Optional.ofNullable(reports.get(record.member().id())), urls))
+            .map(record -> node(record, copies.report(record.member().id()), urls))
             .toList();
+    List<String> problems = problems(nodes, groups, plans);
     return new ClusterStatus(
-        state(map, nodes, groups),
+        state(map, groups, problems),
+        problems,
         map.identity(),
         map.formatLevel(),
         map.epoch(),
@@ -114,20 +184,38 @@ public record ClusterStatus(
             .map(record -> record.member().id())
             .toList(),
         groups.getFirst(),
-        groups.subList(1, groups.size()));
+        groups.subList(1, groups.size()),
+        plans);
   }
 
-  private static String state(Atlas map, List<Node> nodes, List<Group> groups) {
+  private static List<String> problems(
+      List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+    Stream<String> ofNodes =
+        nodes.stream()
+            .filter(node -> !node.state().equals("ready"))
+            .map(node ->
+                node.id() + " is " + node.state() + node.problem().map(it -> ": " + it).orElse(""));
+    Stream<String> lostPlans =
+        plans.stream()
+            .map(PlanCopies::lost)
+            .filter(lost -> !lost.isEmpty())
+            .map(lost ->
+                "%s plans, such as plan %s, have no sound copy left"
+                    .formatted(lost.size(), lost.getFirst()));
+    return Stream.of(lostPlans, ofNodes.limit(MAX_PROBLEMS / 2), missingCopies(groups, plans))
+        .flatMap(Function.identity())
+        .limit(MAX_PROBLEMS)
+        .toList();
+  }
+
+  private static String state(Atlas map, List<Group> groups, List<String> problems) {
     if (!map.formed() || !map.assignments().stream().allMatch(Assignment::founded)) {
       return "forming";
     }
     if (groups.stream().anyMatch(group -> group.state().equals(UNAVAILABLE))) {
       return UNAVAILABLE;
     }
-    boolean sound =
-        groups.stream().noneMatch(group -> group.state().equals(DEGRADED))
-            && nodes.stream().allMatch(node -> node.state().equals("ready"));
-    return sound ? HEALTHY : DEGRADED;
+    return problems.isEmpty() ? HEALTHY : DEGRADED;
   }
 
   private static Node node(
@@ -159,37 +247,25 @@ public record ClusterStatus(
         report.map(NodeReport::diskTotalBytes));
   }
 
-  private static Group group(Assignment assignment, Map<String, NodeReport> reports) {
-    // A deposed leader may not know it yet.
-    Optional<String> leader =
-        assignment.hosts().stream()
-            .flatMap(node ->
-                held(assignment, node, reports).map(it -> Map.entry(node, it.status())).stream())
-            .filter(it -> it.getValue().phase() == Phase.LEADING)
-            .max(Comparator.comparingLong(it -> it.getValue().term()))
-            .map(Map.Entry::getKey);
-    Optional<Held> leaders = leader.flatMap(node -> held(assignment, node, reports));
-    List<Copy> copies =
-        assignment.hosts().stream().map(node -> copy(assignment, node, reports, leaders)).toList();
-    long caughtUp =
-        copies.stream().limit(assignment.replicas().size()).filter(Copy::caughtUp).count();
-    String state = assignment.moving() ? "moving" : HEALTHY;
-    if (caughtUp < assignment.replicas().size()) {
-      state = DEGRADED;
-    }
+  private static Group group(Assignment assignment, ReplicaCopies copies) {
+    Optional<String> leader = copies.leader(assignment.group());
+    Optional<Held> leaders = leader.flatMap(node -> copies.held(assignment.group(), node));
+    long missing = copies.missing(assignment);
+    String state = assignment.moving() || copies.strayMember(assignment) ? "moving" : HEALTHY;
     Optional<Contents> contents = leaders.flatMap(Held::contents);
     return new Group(
         Optional.of(assignment.group()).filter(group -> group != Assignment.CATALOG),
-        leader.isEmpty() ? UNAVAILABLE : state,
+        leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state,
         leader,
         contents.map(Contents::version),
         contents.map(Contents::drops),
-        copies);
+        Optional.of(missing).filter(count -> count > 0),
+        assignment.hosts().stream().map(node -> copy(assignment, node, copies, leaders)).toList());
   }
 
   private static Copy copy(
-      Assignment assignment, String node, Map<String, NodeReport> reports, Optional<Held> leaders) {
-    Optional<Held> held = held(assignment, node, reports);
+      Assignment assignment, String node, ReplicaCopies copies, Optional<Held> leaders) {
+    Optional<Held> held = copies.held(assignment.group(), node);
     Optional<ReplicaStatus> status = held.map(Held::status);
     Optional<Long> lag =
         leaders.stream()
@@ -205,17 +281,15 @@ public record ClusterStatus(
         node,
         status
             .map(it -> word(it.phase()))
-            .orElse(reports.containsKey(node) ? "absent" : "unreachable"),
-        status.map(ReplicaStatus::detail).filter(detail -> !detail.isEmpty()),
-        status.filter(it -> it.phase().running()).isPresent(),
+            .orElse(copies.report(node).isPresent() ? "absent" : "unreachable"),
+        status
+            .map(ReplicaStatus::detail)
+            .filter(detail -> !detail.isEmpty())
+            .or(() -> copies.whyNotCounted(assignment.group(), node)),
+        copies.caughtUp(assignment.group(), node),
         lag,
         held.flatMap(Held::contents).map(Contents::version),
         move);
-  }
-
-  private static Optional<Held> held(
-      Assignment assignment, String node, Map<String, NodeReport> reports) {
-    return Optional.ofNullable(reports.get(node)).flatMap(it -> it.replica(assignment.group()));
   }
 
   static String word(Enum<?> constant) {

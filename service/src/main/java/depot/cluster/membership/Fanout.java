@@ -5,13 +5,13 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /// Many blocking calls at once, but not without bound.
-final class Fanout {
+public final class Fanout {
   private static final int WIDTH = 128;
 
   private Fanout() {}
 
   /// The results, in the order of the items.
-  static <T, R> List<R> map(List<T> items, Function<T, R> call) {
+  public static <T, R> List<R> map(List<T> items, Function<T, R> call) {
     return items.stream().gather(Gatherers.mapConcurrent(WIDTH, call)).toList();
   }
 }

@@ -2,13 +2,15 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.Assignment;
 import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.Change;
 import depot.cluster.catalog.Enrolment;
 import depot.cluster.catalog.MapCache;
-import depot.cluster.catalog.Standing;
 import depot.cluster.replication.Peer;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,62 +22,79 @@ import org.slf4j.LoggerFactory;
 final class Hosting {
   private static final Logger log = LoggerFactory.getLogger(Hosting.class);
 
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+
   private final MapCache cache;
   private final LocalReplicas replicas;
-  private final CatalogState catalog;
+  private final CatalogState catalogState;
+  private final CatalogClient catalog;
+  private final Relocations relocations;
   private final Tenant tenant;
   private final Reports reports;
   private final String self;
   private final Map<String, Enrolment> knownPeers = new HashMap<>();
   private long hostedEpoch;
 
-  Hosting(
-      MapCache cache,
-      LocalReplicas replicas,
-      CatalogState catalog,
-      Tenant tenant,
-      Reports reports) {
-    this.cache = cache;
-    this.replicas = replicas;
-    this.catalog = catalog;
+  Hosting(Membership.Parts parts, Tenant tenant, Reports reports) {
+    this.cache = parts.cache();
+    this.replicas = parts.replicas();
+    this.catalogState = parts.state();
+    this.catalog = parts.catalog();
+    this.relocations = parts.relocations();
     this.tenant = tenant;
     this.reports = reports;
     this.self = cache.self().id();
   }
 
   /// A group on this disk runs even if the map has it elsewhere: its log may still count on it.
+  ///
+  /// A node that has changed machines runs nothing until the catalog has accepted that, since its
+  /// groups would otherwise count two copies on one machine.
   synchronized void hostAll() throws IOException {
     Atlas map = cache.map();
     if (map.epoch() == hostedEpoch) {
       return;
     }
     List<Integer> stored = replicas.stored();
+    boolean moved = reports.formerMachine().isPresent();
     for (Assignment group : map.assignments()) {
       if (group.hosts().contains(self) || stored.contains(group.group())) {
         group.hosts().forEach(node -> learnOf(map.enrolled(node)));
-        if (replicas.get(group.group()).isEmpty()) {
+        if (replicas.get(group.group()).isEmpty() && (!moved || isCatalogElsewhere(map, group))) {
           host(group.group(), LocalReplicas.peers(map, whomToAsk(group)));
         }
       }
     }
     // A node that has left the map's record of a group may still be in the group's own.
     List.copyOf(knownPeers.keySet()).forEach(node -> learnOf(map.enrolled(node)));
-    hostedEpoch = map.epoch();
+    hostedEpoch = moved ? 0 : map.epoch();
+  }
+
+  /// The catalog cannot accept a change of machine while its own members wait for that, as they do
+  /// when all have moved. So it runs once each other member says that it is on another machine.
+  private boolean isCatalogElsewhere(Atlas map, Assignment group) {
+    return group.group() == Assignment.CATALOG
+        && group.hosts().stream()
+            .map(map::enrolled)
+            .filter(peer -> peer.standing().member() && !peer.member().id().equals(self))
+            .map(peer -> reports.of(relocations.actual(peer.member())).map(NodeReport::machine))
+            .allMatch(
+                machine -> machine.isPresent() && !machine.get().equals(cache.self().machine()));
   }
 
   private void learnOf(Enrolment peer) {
     if (!peer.equals(knownPeers.put(peer.member().id(), peer))
         && !peer.member().id().equals(self)) {
       replicas.locate(peer.member());
-      if (peer.standing() == Standing.LOST) {
-        replicas.stopWaitingFor(peer.member().id());
+      if (peer.usable()) {
+        replicas.noteActive(peer.member().id());
       }
     }
   }
 
   private void host(int group, List<Peer> members) {
     if (group == Assignment.CATALOG) {
-      replicas.host(group, members, catalog);
+      replicas.host(group, members, catalogState);
     } else {
       tenant.host(group, machine -> replicas.host(group, members, machine));
     }
@@ -89,7 +108,8 @@ final class Hosting {
     return group.founded() && !others.isEmpty() ? others : group.replicas();
   }
 
-  /// Data is deleted only when both the map and the group's leader have no more use for it.
+  /// Data is deleted only when the group's leader and the catalog's log both have no more use for
+  /// it. The cached map may be old, and the leader deposed.
   void standDown() throws IOException {
     Atlas map = cache.map();
     List<Assignment> lost =
@@ -97,12 +117,18 @@ final class Hosting {
             .flatMap(group -> map.assignment(group).stream())
             .filter(group -> !group.hosts().contains(self))
             .toList();
-    List<Boolean> released = Fanout.map(lost, group -> releasedByLeader(map, group));
+    List<Boolean> released =
+        Fanout.map(lost, group -> releasedByLeader(map, group) && confirmed(group));
     for (int i = 0; i < lost.size(); i++) {
       if (released.get(i)) {
         discard(map, lost.get(i));
       }
     }
+  }
+
+  private boolean confirmed(Assignment group) {
+    return catalog.change(new Change.Confirm(group.group(), group.epoch()), CATALOG_TIMEOUT)
+        instanceof CatalogClient.Outcome.Accepted;
   }
 
   private boolean releasedByLeader(Atlas map, Assignment group) {
@@ -115,9 +141,12 @@ final class Hosting {
   }
 
   private synchronized void discard(Atlas map, Assignment group) throws IOException {
+    if (cache.map().assignment(group.group()).filter(it -> it.hosts().contains(self)).isPresent()) {
+      return;
+    }
     log.info(
         "{} now lives on {}: standing down", LocalReplicas.name(group.group()), group.replicas());
-    // A newer map may have given the group back meanwhile.
+    // A newer map may give the group back meanwhile.
     hostedEpoch = 0;
     try {
       replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));

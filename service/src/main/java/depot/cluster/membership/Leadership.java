@@ -152,7 +152,11 @@ final class Leadership {
       return;
     }
     List<Peer> target = LocalReplicas.peers(map, group.target());
-    if (led.replica().changeMembers(target, CHANGE_PATIENCE).join() instanceof Reply.Done) {
+    if (led.replica()
+            .changeMembers(
+                target, nodes -> cache.map().majoritySpansMachines(nodes), CHANGE_PATIENCE)
+            .join()
+        instanceof Reply.Done) {
       log.info("{} now lives on {}", LocalReplicas.name(group.group()), group.target());
       catalog.change(new Change.Moved(group.group(), group.epoch()), CATALOG_PATIENCE);
       Fanout.map(group.hosts(), node -> cache.exchange(map.enrolled(node).member().endpoint()));

@@ -68,12 +68,16 @@ public final class LocalReplicas {
     replication.locate(peer(member));
   }
 
-  void stopWaitingFor(String node) {
-    replication.declareLost(node);
+  void stopWaitingFor(String node, long lostAsOfNanos) {
+    replication.declareLost(node, lostAsOfNanos);
     declaredLost.add(node);
   }
 
-  /// The nodes that an operator has declared lost since this node started.
+  void noteActive(String node) {
+    declaredLost.remove(node);
+  }
+
+  /// The nodes that an operator has declared lost since this node started, and not activated again.
   List<String> declaredLost() {
     return List.copyOf(declaredLost);
   }

@@ -39,8 +39,10 @@ public final class Membership implements AutoCloseable {
     CatalogClient catalog = parts.catalog();
     LocalReplicas replicas = parts.replicas();
     reports = new Reports(parts.wire(), cache, replicas, tenant, directory);
-    administration = new Administration(parts.wire(), cache, catalog, replicas, reports);
-    var hosting = new Hosting(cache, replicas, parts.state(), tenant, reports);
+    var lostNodes = new LostNodes(parts.wire(), cache, catalog, replicas);
+    administration = new Administration(catalog, reports, lostNodes);
+    var hosting = new Hosting(parts, tenant, reports);
+    var steward = new Steward(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
     var attendance = new Attendance(cache, catalog, replicas, repairDelay, System::nanoTime);
     var leadership =
         new Leadership(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
@@ -50,7 +52,8 @@ public final class Membership implements AutoCloseable {
             new Chore("hosting", ROUND, hosting::hostAll),
             new Chore("standing-down", ROUND, hosting::standDown),
             new Chore("leading", ROUND.dividedBy(2), leadership::tend),
-            new Chore("placing", ROUND, new Steward(cache, catalog, replicas)::place));
+            new Chore("placing", ROUND, steward::place),
+            new Chore("confirming-losses", ROUND, lostNodes::confirmWithCatalog));
     List<Chore> steady =
         List.of(
             new Chore("joining", ROUND, attendance::check),

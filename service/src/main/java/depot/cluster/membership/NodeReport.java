@@ -6,9 +6,14 @@ import java.util.Optional;
 
 /// What a node says of itself when asked.
 ///
+/// @param machine where it runs, whatever the map says
 /// @param problem why it is not ready
 public record NodeReport(
-    Optional<String> problem, long diskFreeBytes, long diskTotalBytes, List<Held> replicas) {
+    String machine,
+    Optional<String> problem,
+    long diskFreeBytes,
+    long diskTotalBytes,
+    List<Held> replicas) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(int group, ReplicaStatus status, Optional<Tenant.Contents> contents) {}
 

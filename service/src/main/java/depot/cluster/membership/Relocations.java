@@ -44,8 +44,12 @@ public final class Relocations {
 
   /// Where to reach a member of the map.
   public Endpoint endpoint(Member recorded) {
+    return actual(recorded).endpoint();
+  }
+
+  Member actual(Member recorded) {
     Notice notice = notices.get(recorded.id());
-    return (notice != null && current(notice) ? notice.actual() : recorded).endpoint();
+    return notice != null && current(notice) ? notice.actual() : recorded;
   }
 
   void announce() {

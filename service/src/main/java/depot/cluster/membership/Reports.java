@@ -10,15 +10,22 @@ import depot.cluster.catalog.Role;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /// Nodes' reports on themselves. They are sent only when asked for.
 public final class Reports {
   private static final String ONE_REPLICA = "node.replica";
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final long FIRST_RECOUNT_MILLIS = 60;
+  private static final long LAST_RECOUNT_MILLIS = 960;
 
   record OneReplica(Optional<ReplicaStatus> status) {}
 
@@ -52,14 +59,19 @@ public final class Reports {
                 new NodeReport.Held(it.getKey(), it.getValue().status(), contents(it.getKey())))
             .toList();
     return new NodeReport(
-        problem(), directory.toFile().getUsableSpace(), directory.toFile().getTotalSpace(), held);
+        cache.self().machine(),
+        problem(),
+        directory.toFile().getUsableSpace(),
+        directory.toFile().getTotalSpace(),
+        held);
   }
 
   private Optional<Tenant.Contents> contents(int group) {
     return group == Assignment.CATALOG ? Optional.empty() : tenant.contents(group);
   }
 
-  /// Why this node is not ready: it is once it is a member and all its replicas have caught up.
+  /// Why this node is not ready: it is once it is a member, all its replicas have caught up, and it
+  /// has a sound copy of each of its plans.
   public Optional<String> problem() {
     Atlas map = cache.map();
     String self = cache.self().id();
@@ -74,18 +86,37 @@ public final class Reports {
     if (!enrolment.get().standing().member()) {
       return Optional.of("this node has been declared " + enrolment.get().standing());
     }
+    Optional<String> formerMachine = formerMachine();
+    if (formerMachine.isPresent()) {
+      return Optional.of(
+          ("this node has moved from machine %s to %s, and runs no partition until the catalog"
+                  + " accepts that. It will not while that puts two replicas of a group on one"
+                  + " machine: add a machine, or start this node on one of its own")
+              .formatted(formerMachine.get(), cache.self().machine()));
+    }
     if (!map.formed()) {
       return Optional.of(
           "the cluster is forming: %s of %s data nodes have joined, and they must span %s machines"
               .formatted(
-                  map.membersWith(Role.DATA).size(),
+                  map.enrolments().stream().filter(it -> it.member().has(Role.DATA)).count(),
                   map.charter().nodesToForm(),
                   map.charter().replicas()));
     }
     return map.assignmentsOf(self).stream()
         .filter(group -> group.replicas().contains(self) && group.target().contains(self))
         .flatMap(group -> problem(group.group()).stream())
-        .findFirst();
+        .findFirst()
+        .or(tenant::planProblem);
+  }
+
+  /// The machine on which the map has this node, if it runs on another.
+  Optional<String> formerMachine() {
+    Member self = cache.self();
+    return cache
+        .map()
+        .member(self.id())
+        .map(Member::machine)
+        .filter(it -> !it.equals(self.machine()));
   }
 
   private Optional<String> problem(int group) {
@@ -98,10 +129,35 @@ public final class Reports {
             .map(it -> "%s is %s: %s".formatted(name, ClusterStatus.word(it.phase()), it.detail()));
   }
 
-  /// Asks every member.
+  /// Asks every member, and counts the copies that they really have.
   public ClusterStatus cluster() {
     Atlas map = cache.map();
-    return ClusterStatus.of(map, census.of(map.members()), wire::url);
+    var copies = new ReplicaCopies(map, census.of(map.members()));
+    // Under traffic a follower is always a little behind, so it gets a moment to reach the point
+    // where its leader was.
+    for (long millis = FIRST_RECOUNT_MILLIS;
+        millis <= LAST_RECOUNT_MILLIS && !copies.behind().isEmpty();
+        millis *= 2) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+      copies.update(census.of(copies.behind()));
+    }
+    return ClusterStatus.of(map, copies, planCopies(copies), wire::url);
+  }
+
+  private Optional<PlanCopies> planCopies(ReplicaCopies copies) {
+    try {
+      return copies.leader(Assignment.CATALOG).isPresent()
+          ? Optional.of(tenant.countPlanCopies(copies.answering()))
+          : Optional.empty();
+    } catch (IOException catalogSilent) {
+      return Optional.empty();
+    }
+  }
+
+  /// Those of the nodes that do not answer.
+  List<Member> silent(List<Member> nodes) {
+    Set<String> answering = census.of(nodes).keySet();
+    return nodes.stream().filter(node -> !answering.contains(node.id())).toList();
   }
 
   Optional<NodeReport> of(Member node) {

@@ -7,11 +7,16 @@ import depot.cluster.catalog.Change;
 import depot.cluster.catalog.Change.Aim.Step;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Placement;
+import depot.cluster.catalog.Role;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.wire.Endpoint;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +33,29 @@ final class Steward {
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
+  private final Reports reports;
+  private final Watch watch;
+  private final LongSupplier nanoClock;
   private long settledEpoch;
 
-  Steward(MapCache cache, CatalogClient catalog, LocalReplicas replicas) {
+  /// Before the first placement: the data nodes that have not answered, and since when.
+  private @Nullable List<Member> unheard;
+
+  private long firstAskedNanos;
+
+  Steward(
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      Reports reports,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
+    this.reports = reports;
+    this.watch = new Watch(repairDelay, nanoClock);
+    this.nanoClock = nanoClock;
   }
 
   void place() {
@@ -57,6 +79,9 @@ final class Steward {
       settledEpoch = map.epoch();
       return;
     }
+    if (!map.formed() && !everyNodeIsHeardOrAway(map)) {
+      return;
+    }
     log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
     for (int from = 0; from < steps.size(); from += MOST_STEPS_IN_A_COMMAND) {
       int to = Math.min(from + MOST_STEPS_IN_A_COMMAND, steps.size());
@@ -67,6 +92,26 @@ final class Steward {
         .distinct()
         .limit(MOST_NODES_TOLD)
         .forEach(node -> tell(map.enrolled(node).member().endpoint()));
+  }
+
+  /// A partition is founded by all its first members together, and until then no leader is there to
+  /// report one of them silent. So a node that died after it joined is found here, and given none.
+  private boolean everyNodeIsHeardOrAway(Atlas map) {
+    List<Member> usable = map.membersWith(Role.DATA);
+    if (unheard == null) {
+      firstAskedNanos = nanoClock.getAsLong();
+    }
+    List<Member> silent =
+        reports.silent(
+            unheard == null ? usable : unheard.stream().filter(usable::contains).toList());
+    unheard = silent.isEmpty() ? null : silent;
+    var silence = Duration.ofNanos(nanoClock.getAsLong() - firstAskedNanos);
+    for (Change.Away report :
+        watch.review(map, silent.stream().collect(Collectors.toMap(Member::id, _ -> silence)))) {
+      log.warn("{} stays silent: forming the cluster without it", report.node());
+      catalog.change(report, PATIENCE);
+    }
+    return silent.isEmpty();
   }
 
   private void tell(Endpoint node) {

@@ -4,9 +4,10 @@ import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
-/// What lives in the partitions' groups on this node. [Hosting] says which those are.
+/// What this node stores: the partitions that [Hosting] gives it, and its copies of plans.
 public interface Tenant {
   /// What one replica holds, for an operator.
   record Contents(long version, long drops, long bytes) {}
@@ -21,4 +22,10 @@ public interface Tenant {
 
   /// Never blocks.
   Optional<Contents> contents(int partition);
+
+  /// Which of its plans this node may lack, if any. It uses no network.
+  Optional<String> planProblem();
+
+  /// Counts the copies of all the cluster's plans, on the disks of these nodes.
+  PlanCopies countPlanCopies(Set<String> nodes) throws IOException;
 }

@@ -35,6 +35,7 @@ final class Engine implements AutoCloseable {
   final ClientId client = ClientId.randomId();
   final Dialer dialer;
   final RollCall rollCall;
+  final DeclaredLosses losses = new DeclaredLosses();
   final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   final AtomicInteger hostedGroups = new AtomicInteger();

@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -204,7 +205,11 @@ final class HostedReplica implements Replica {
       }
     } finally {
       facade.conceal();
-      ending = Optional.of(running.stop());
+      try {
+        ending = Optional.of(running.stop());
+      } finally {
+        engine.losses.noteStopped(home.group());
+      }
       applier.markApplied();
     }
     if (applier.unknownEntry().isPresent()) {
@@ -276,11 +281,13 @@ final class HostedReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout) {
+  public CompletableFuture<Reply> changeMembers(
+      List<Peer> members, Predicate<List<String>> permitted, Duration timeout) {
     if (members.isEmpty() || Membership.of(members).everyone().size() != members.size()) {
       throw new IllegalArgumentException("members must be distinct, and not none: " + members);
     }
-    return whileRunning(running -> MemberChange.start(engine, running, members, timeout));
+    return whileRunning(
+        running -> MemberChange.start(engine, running, members, permitted, timeout));
   }
 
   private CompletableFuture<Reply> whileRunning(

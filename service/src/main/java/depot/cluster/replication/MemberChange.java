@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// Moves a group to a new list of members: one at a time, and additions first.
+/// Moves a group to a new list of members: one at a time, and additions first, unless the caller
+/// does not permit the list that would result.
 ///
 /// Ratis accepts a swap in one step, but a leader elected in the middle of it drops the old list at
 /// once, committed or not. `{A,B,C}` and `{A,B,D}` have the disjoint majorities `{B,C}` and
@@ -21,19 +23,26 @@ final class MemberChange {
   private final Engine engine;
   private final RunningReplica replica;
   private final Membership target;
+  private final Predicate<List<String>> permitted;
   private final CompletableFuture<Reply> outcome;
   private volatile String obstacle = "no step has ended";
 
-  private MemberChange(Engine engine, RunningReplica replica, List<Peer> target) {
+  private MemberChange(
+      Engine engine, RunningReplica replica, List<Peer> target, Predicate<List<String>> permitted) {
     this.engine = engine;
     this.replica = replica;
     this.target = Membership.of(target);
+    this.permitted = permitted;
     this.outcome = new CompletableFuture<>();
   }
 
   static CompletableFuture<Reply> start(
-      Engine engine, RunningReplica replica, List<Peer> target, Duration timeout) {
-    var change = new MemberChange(engine, replica, target);
+      Engine engine,
+      RunningReplica replica,
+      List<Peer> target,
+      Predicate<List<String>> permitted,
+      Duration timeout) {
+    var change = new MemberChange(engine, replica, target, permitted);
     engine.dialer.suggest(target);
     Thread.startVirtualThread(change::run);
     return change
@@ -67,19 +76,33 @@ final class MemberChange {
     }
     Membership now = replica.members();
     for (Peer wanted : target.current()) {
-      if (!now.includes(wanted.id())) {
+      if (!now.includes(wanted.id()) && permits(with(now.current(), wanted))) {
         return add(now.current(), wanted);
       }
     }
     // The quietest goes first, so that the remaining majority is the easiest to reach.
-    Optional<Peer> leaver =
-        followersByLiveliness().filter(peer -> !target.includes(peer.id())).reduce((_, b) -> b);
-    if (leaver.isPresent()) {
-      String id = leaver.get().id();
-      List<Peer> rest = now.current().stream().filter(peer -> !peer.id().equals(id)).toList();
-      return requests.setMembers(now.current(), rest).join();
+    Optional<List<Peer>> rest =
+        followersByLiveliness()
+            .filter(peer -> !target.includes(peer.id()))
+            .map(leaver -> without(now.current(), leaver))
+            .filter(this::permits)
+            .reduce((_, quieter) -> quieter);
+    if (rest.isPresent()) {
+      return requests.setMembers(now.current(), rest.get()).join();
     }
     return target.includes(engine.self.id()) ? confirm(now) : handOver();
+  }
+
+  private boolean permits(List<Peer> members) {
+    return permitted.test(members.stream().map(Peer::id).toList());
+  }
+
+  private static List<Peer> with(List<Peer> members, Peer newcomer) {
+    return Stream.concat(members.stream(), Stream.of(newcomer)).toList();
+  }
+
+  private static List<Peer> without(List<Peer> members, Peer leaver) {
+    return members.stream().filter(peer -> !peer.id().equals(leaver.id())).toList();
   }
 
   private Stream<Peer> followersByLiveliness() {
@@ -97,14 +120,14 @@ final class MemberChange {
     } catch (IOException e) {
       return new Reply.Unavailable(e.toString());
     }
-    List<Peer> grown = Stream.concat(members.stream(), Stream.of(newcomer)).toList();
-    return replica.requests().setMembers(members, grown).join();
+    return replica.requests().setMembers(members, with(members, newcomer)).join();
   }
 
   /// Ratis accepts a change to the same members only once they are committed. The command that
   /// follows shows that to starting replicas, which then stop waiting for those who left.
   private Reply confirm(Membership now) {
-    if (now.everyone().size() != target.current().size()) {
+    if (now.everyone().size() != target.current().size()
+        || !target.current().stream().allMatch(peer -> now.includes(peer.id()))) {
       return new Reply.Unavailable("the members are still " + now.everyone());
     }
     Reply reply = replica.requests().setMembers(now.current(), now.current()).join();

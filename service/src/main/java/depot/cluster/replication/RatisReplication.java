@@ -178,8 +178,8 @@ final class RatisReplication implements Replication {
   }
 
   @Override
-  public void declareLost(String peerId) {
-    engine.rollCall.declareLost(peerId);
+  public void declareLost(String peerId, long asOfNanos) {
+    engine.losses.declare(peerId, asOfNanos);
   }
 
   @Override

@@ -43,13 +43,17 @@ final class Recovery {
     this.self = engine.self.id();
   }
 
+  private boolean lost(String peer) {
+    return engine.losses.covers(stored.home().group(), peer);
+  }
+
   /// @param inviter the leader that is waiting to add this replica, if any
   /// @throws IOException if this replica's own disk fails
   Progress attempt(Optional<String> inviter) throws IOException, InterruptedException {
     Standing own = facade.publish(stored);
     List<Peer> known = Stream.concat(hints.stream(), own.referrals().stream()).toList();
     Map<String, Standing> answers = engine.rollCall.ask(stored.home().group(), known);
-    var gate = new RestartGate(self, hints, own, answers, engine.rollCall::lost);
+    var gate = new RestartGate(self, hints, own, answers, this::lost);
     if (gate.unfounded()) {
       stored.found(hints);
       return new Ready(new Floor(Position.GENESIS.term(), Position.GENESIS));

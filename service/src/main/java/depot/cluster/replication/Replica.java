@@ -3,6 +3,7 @@ package depot.cluster.replication;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /// This node's copy of one group. The futures always complete normally, within their timeout, and
 /// possibly on a shared timer thread: don't block in their callbacks.
@@ -35,7 +36,15 @@ public interface Replica {
   /// Each newcomer must already [host][Replication#host] the group. It copies the state first,
   /// which goes on after a timeout, so repeat the call until it is done. Only then may a replica
   /// that was left out be [discarded][Replication#discard].
-  CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout);
+  ///
+  /// @param permitted every list of ids that the group passes through must pass this
+  CompletableFuture<Reply> changeMembers(
+      List<Peer> members, Predicate<List<String>> permitted, Duration timeout);
+
+  /// The same, through any lists.
+  default CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout) {
+    return changeMembers(members, _ -> true, timeout);
+  }
 
   /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
   void requestCheckpoint();

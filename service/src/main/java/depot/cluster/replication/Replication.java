@@ -66,10 +66,18 @@ public interface Replication extends AutoCloseable {
   /// Reaches a peer at this address from now on, whatever its groups recorded.
   void locate(Peer peer);
 
-  /// Lets starting replicas go on without hearing from a peer, until it holds something again or
-  /// this process ends. **Acknowledged commands are lost** if that peer and a disk that has since
-  /// gone back were the only two to hold them, so only an operator may decide this.
-  void declareLost(String peerId);
+  /// Lets each replica that has not run since `asOfNanos` start, once, without hearing from a peer.
+  /// **Acknowledged commands are lost** if that peer and a disk that has since gone back were the
+  /// only two to hold them, so only an operator may decide this.
+  ///
+  /// @param asOfNanos a reading of [System#nanoTime] from before the operator's word was last known
+  ///   to stand
+  void declareLost(String peerId, long asOfNanos);
+
+  /// The same, as of now.
+  default void declareLost(String peerId) {
+    declareLost(peerId, System.nanoTime());
+  }
 
   @Override
   void close();

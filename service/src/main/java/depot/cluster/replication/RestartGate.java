@@ -30,11 +30,14 @@ record RestartGate(
     Map<String, Standing> answers,
     Predicate<String> lost) {
 
-  /// Whether this is a new group, and not an emptied disk: all its members say they have nothing.
+  /// Whether this is a new group, and not an emptied disk: all its members say they have nothing. A
+  /// minority may be silent, if declared lost.
   boolean unfounded() {
     return own.kind() == Standing.Kind.BLANK
         && holders().isEmpty()
-        && others(hints).map(answers::get).allMatch(this::agreesToFound);
+        && others(hints).allMatch(id -> agreesToFound(answers.get(id)) || lost.test(id))
+        && Membership.of(hints)
+            .majority(peer -> peer.id().equals(self) || agreesToFound(answers.get(peer.id())));
   }
 
   private boolean agreesToFound(@Nullable Standing answer) {

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /// Asks peers for their standing. The questions of all this node's groups for one peer travel
@@ -27,20 +26,11 @@ final class RollCall {
 
   private final Dialer dialer;
   private final String self;
-  private final Set<String> lost = ConcurrentHashMap.newKeySet();
   private final Map<String, Batch> gathering = new HashMap<>();
 
   RollCall(Dialer dialer, String self) {
     this.dialer = dialer;
     this.self = self;
-  }
-
-  void declareLost(String id) {
-    lost.add(id);
-  }
-
-  boolean lost(String id) {
-    return lost.contains(id);
   }
 
   /// The answers, by id, of these peers and of all that they name in turn.
@@ -86,11 +76,6 @@ final class RollCall {
     try {
       var question = new Call.Groups(List.copyOf(batch.groups));
       Map<String, Standing> answers = dialer.probe(id, Call.STANDINGS, question).byGroup();
-      // An emptied node has nothing to tell, so the operator's word about its disk still stands.
-      if (answers.values().stream().allMatch(answer -> answer.kind() == Standing.Kind.HOLDING)
-          && !answers.isEmpty()) {
-        lost.remove(id);
-      }
       batch.answers.complete(answers);
     } catch (IOException | RuntimeException silence) {
       batch.answers.complete(Map.of());

@@ -5,13 +5,13 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Standing;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.Administration;
+import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.Membership;
 import depot.server.http.Call;
 import depot.server.http.ProblemException;
 import depot.server.http.Reply;
 import depot.server.http.Router;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /// The cluster's status, and its administration.
 public final class ClusterRoutes {
@@ -19,14 +19,10 @@ public final class ClusterRoutes {
 
   private final Topology topology;
   private final Membership membership;
-  private final Consumer<String> requireDispensable;
 
-  /// @param requireDispensable throws if removing that node would lose something
-  public ClusterRoutes(
-      Topology topology, Membership membership, Consumer<String> requireDispensable) {
+  public ClusterRoutes(Topology topology, Membership membership) {
     this.topology = topology;
     this.membership = membership;
-    this.requireDispensable = requireDispensable;
   }
 
   public void addTo(Router router) {
@@ -47,10 +43,18 @@ public final class ClusterRoutes {
             .orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
     if (standing == Standing.LOST && !call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(
-          400, Administration.riskOfLosing(id) + " To go on, add ?acceptRisk=true.");
+          400,
+          Administration.riskOfLosing(id, membership.reports().cluster())
+              + " To go on, add ?acceptRisk=true.");
     }
     if (standing == Standing.REMOVED) {
-      requireDispensable.accept(id);
+      ClusterStatus status = membership.reports().cluster();
+      Optional<String> obstacle = Administration.obstacleToRemoving(id, status);
+      if (obstacle.isPresent()) {
+        throw new ProblemException(
+            status.groupsOf(id).isEmpty() ? 503 : 409,
+            obstacle.get() + ": drain it first, and wait for that to end");
+      }
     }
     return switch (membership.administration().rule(node, standing)) {
       case Outcome.Accepted _ -> Reply.json(200, new Ruling(id, standing.toString()));

@@ -10,6 +10,7 @@ class ArchiveFormatTest {
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkJson("archive entry", Command.class);
     FormatSamples.checkJson("archive reply", Findings.class);
+    FormatSamples.checkCodec("stored plans", Shelves.Stored.class);
     FormatSamples.checkJson("question kinds", Question.Kind[].class);
     FormatSamples.check(
         "archive checkpoint",

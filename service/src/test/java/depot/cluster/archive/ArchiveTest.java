@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -264,12 +265,16 @@ class ArchiveTest {
     publish(at("nightly", 1, 1));
     await().until(() -> copies(latest()).size() == 3);
     network.draining.addAll(List.of("n0", "n1", "n2"));
-    assertThat(archives.get(4).plansThatNeed("n1")).containsExactly(1L);
+    var everyNode = Set.of("n0", "n1", "n2", "n3", "n4");
+    assertThat(archives.get(4).countCopies(everyNode).listedByNode()).containsKey("n1");
 
     for (Archive archive : archives) {
       archive.tend();
     }
-    assertThat(archives.get(4).plansThatNeed("n0")).isEmpty();
+    // Only two other machines are left, so the third copy stays where it is, and keeps its node.
+    assertThat(archives.get(4).countCopies(everyNode).listedByNode())
+        .hasSize(3)
+        .containsKeys("n3", "n4");
     assertThat(latest().holders()).contains("n3", "n4").isSubsetOf(copies(latest()));
   }
 

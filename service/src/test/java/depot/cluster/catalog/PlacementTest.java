@@ -156,15 +156,37 @@ class PlacementTest {
       for (int event = 0; event < 15; event++) {
         Member node = node(random.nextInt(12), random.nextInt(8), random.nextInt(20));
         boolean leaves = random.nextBoolean() && map.enrolment(node.id()).isPresent();
-        map = settled(leaves ? away(map, node.id()) : new Change.Join(node).applyTo(map));
+        map = settled(leaves ? away(map, node.id()) : joined(map, node));
       }
       for (Member node : nodes(12)) {
-        map = new Change.Join(node).applyTo(map);
+        map = joined(map, node);
       }
       map = settled(map);
       assertApart(map);
       assertThat(spread(map, new Loads(map)::held)).as("seed %s", seed).isLessThanOrEqualTo(1);
     }
+  }
+
+  @Test
+  void aNodeMayNotMoveOntoAMachineThatHoldsAnotherReplicaOfItsGroups() {
+    Atlas map = formed(nodes(3), 2);
+
+    assertThatThrownBy(() -> new Change.Join(node(2, 0)).applyTo(map))
+        .hasMessageContaining("would share a machine");
+    assertApart(new Change.Join(node(2, 7)).applyTo(map));
+  }
+
+  /// A node that is refused stays silent, is replaced where it can be, and asks again.
+  private static Atlas joined(Atlas start, Member node) {
+    Atlas map = start;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try {
+        return new Change.Join(node).applyTo(map);
+      } catch (IllegalArgumentException refused) {
+        map = settled(away(map, node.id()));
+      }
+    }
+    return new Change.Join(map.enrolled(node.id()).member()).applyTo(map);
   }
 
   private static void assertApart(Atlas map) {

@@ -29,6 +29,7 @@ class CensusTest {
 
   private Census censusOn(Member node) {
     return new Census(
-        network.wireOf(node.id()), () -> new NodeReport(Optional.of(node.id()), 0, 0, List.of()));
+        network.wireOf(node.id()),
+        () -> new NodeReport(node.machine(), Optional.of(node.id()), 0, 0, List.of()));
   }
 }

@@ -81,7 +81,7 @@ class ComingBackIT {
     deliveries.assertNothingIsLost();
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     for (Path path : walk(from)) {
       Files.copy(path, to.resolve(from.relativize(path)));
     }

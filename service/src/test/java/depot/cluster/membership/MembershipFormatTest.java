@@ -10,6 +10,7 @@ class MembershipFormatTest {
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkCodec("hello", Hello.class);
     FormatSamples.checkCodec("node reports", Census.Returns.class);
+    FormatSamples.checkCodec("declared loss", LostNodes.Declaration.class);
     FormatSamples.checkCodec("replica report", Reports.OneReplica.class);
     FormatSamples.checkCodec("replica phases", ReplicaStatus.Phase[].class);
     FormatSamples.checkCodec("new address", Relocations.Notice.class);

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 
 /// A group that applies each command to all its machines at once, and whose leader the test picks.
 final class FakeGroup {
@@ -95,7 +96,8 @@ final class FakeGroup {
     }
 
     @Override
-    public CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout) {
+    public CompletableFuture<Reply> changeMembers(
+        List<Peer> members, Predicate<List<String>> permitted, Duration timeout) {
       throw new AssertionError("partitions leave membership alone");
     }
   }

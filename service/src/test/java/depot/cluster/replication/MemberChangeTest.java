@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Trial.Node;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -38,6 +42,39 @@ class MemberChangeTest {
       trial.assertNothingLost(List.of(b, c, d));
       Trial.eventually(() -> a.phase() == Phase.OUTSIDE);
     }
+  }
+
+  /// A move from c to d was called off half way, and the next is from c to e. All three share a
+  /// machine.
+  @Test
+  void aMoveAfterOneThatWasCalledOffNeverPutsAMajorityOnOneMachine() throws Exception {
+    try (var trial = new Trial(root, 3, 5)) {
+      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c"), d = trial.node("d");
+      d.start();
+      trial.node("e").start();
+      trial.changeMembers(a, b, c, d);
+      List<Node> target = List.of(a, b, trial.node("e"));
+      Predicate<List<String>> apart =
+          ids -> 2 * ids.stream().filter(id -> "cde".contains(id)).count() <= ids.size();
+
+      trial.request(
+          replica -> replica.changeMembers(Trial.peers(target), apart, Duration.ofSeconds(5)));
+
+      trial.assertNothingLost(target);
+      trial.stopAll();
+      assertThat(memberLists(a)).contains(List.of("a", "b", "c", "d")).allMatch(apart);
+    }
+  }
+
+  private static List<List<String>> memberLists(Node stopped) throws IOException {
+    var lists = new ArrayList<List<String>>();
+    for (LogFile file : LogFile.all(stopped.home().log())) {
+      file.read().entries().stream()
+          .filter(entry -> entry.hasConfigurationEntry())
+          .map(entry -> Membership.of(entry.getIndex(), entry.getConfigurationEntry()))
+          .forEach(members -> lists.add(members.current().stream().map(Peer::id).toList()));
+    }
+    return lists;
   }
 
   @Test

@@ -15,6 +15,8 @@ public enum Promise {
   /// A sound request is served, delayed or refused for now, and an unsound one never served. None
   /// meets an internal error, which is how a node reports a broken invariant of its own.
   NEVER_WRONG,
+  /// While the status says `healthy`, every group and every plan is on three disks.
+  REAL_COPIES,
   /// Within 60 s of the last fault, every group takes writes and every replica has caught up.
   RECOVERS;
 

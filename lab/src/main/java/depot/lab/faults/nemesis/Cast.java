@@ -29,6 +29,11 @@ record Cast(Scene scene, Group group, Machine leader, List<Machine> a, Machine b
     return cast(scene, group, scene.fragile());
   }
 
+  /// With A and C exchanged, if the machine is of C.
+  Cast withInA(Machine machine) {
+    return c.contains(machine) ? new Cast(scene, group, leader, c, b, a) : this;
+  }
+
   /// Has the group acknowledge something new: a batch or, for the catalog, a plan.
   void commit() throws InterruptedException {
     boolean done =

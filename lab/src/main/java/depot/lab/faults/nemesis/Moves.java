@@ -36,6 +36,23 @@ final class Moves {
     rule(scene, scene.fragile(), "lost?acceptRisk=true");
   }
 
+  /// A machine is declared lost while a peer waits for it, and then returns and is activated.
+  static void lostNodeReturns(Scene scene) throws IOException, InterruptedException {
+    Machine lost = scene.fragile();
+    scene.tally().inject("lost-node-returns", lost);
+    lost.kill();
+    Fault.KILL.strike(scene, Procedures.peerOf(scene, lost));
+    scene.waitSeconds(1, 5);
+    rule(scene, lost, "lost?acceptRisk=true");
+    if (scene.random().nextBoolean()) {
+      lost.disk().wipe();
+    }
+    scene.waitSeconds(0, 6);
+    lost.start();
+    scene.waitSeconds(0, 4);
+    rule(scene, lost, "activate");
+  }
+
   /// Disks go back while the members of their groups change.
   static void stormWhileMoving(Scene scene) throws IOException, InterruptedException {
     scene.fragile().disk().copy();
@@ -65,7 +82,7 @@ final class Moves {
   }
 
   /// Insists, as an operator would, until the order is taken or refused.
-  private static void rule(Scene scene, Machine machine, String ruling)
+  static void rule(Scene scene, Machine machine, String ruling)
       throws IOException, InterruptedException {
     String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), ruling);
     for (int attempt = 1; ; attempt++) {

@@ -46,6 +46,8 @@ public final class Nemesis {
       tally.note("round %d: %s".formatted(round + 1, rounds.get(round)));
       try {
         rounds.get(round).script.play(scene(healthy.get(), random.split()));
+      } catch (BrokenPromiseException broken) {
+        violations.add(broken.violation);
       } catch (ClusterException refusal) {
         violations.add(RECOVERS.broken("the operator was refused: %s", refusal));
       }
@@ -79,7 +81,7 @@ public final class Nemesis {
   private void recover() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     rig.restore();
-    var recovery = new Recovery(rig.operator(), load);
+    var recovery = new Recovery(rig, load);
     recovery.await().ifPresent(violations::add);
     healthy = recovery.healthy();
     for (Machine machine : rig.machines()) {

@@ -22,6 +22,28 @@ final class OldDisks {
     tempt(cast, List.of(cast.b()));
   }
 
+  /// The same, with a copy made while A stood declared lost. A has been activated since.
+  static void oldCopyFromALoss(Scene before) throws IOException, InterruptedException {
+    Machine lost = Procedures.peerOf(before, before.fragile());
+    before.tally().inject("old-copy-from-a-loss", lost);
+    var copies = CopyCount.take(before);
+    lost.kill();
+    Moves.rule(before, lost, "lost?acceptRisk=true");
+    // A node saves its map once a second.
+    before.waitSeconds(2, 3);
+    before.fragile().disk().copy();
+    lost.start();
+    Moves.rule(before, lost, "activate");
+    Scene scene = before.at(Procedures.awaitHealthy(before, copies));
+    if (!scene.groupsOf(scene.fragile()).isEmpty()) {
+      Cast cast = Cast.withFragileB(scene).withInA(lost);
+      scene.tally().note("  " + cast);
+      leaveOnlyB(cast);
+      cast.b().disk().rollBack();
+      tempt(cast, List.of(cast.b()));
+    }
+  }
+
   /// The same with an empty disk; and C restarts too, which hides from it what was committed.
   static void emptyDisk(Scene scene) throws IOException, InterruptedException {
     Cast cast = scene.announce("empty-disk", Cast.withFragileB(scene));

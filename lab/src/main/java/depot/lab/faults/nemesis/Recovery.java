@@ -9,6 +9,7 @@ import depot.cluster.membership.ClusterStatus.Group;
 import depot.lab.faults.history.Exchange;
 import depot.lab.faults.history.Violation;
 import depot.lab.faults.load.Load;
+import depot.lab.faults.rig.Rig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ public final class Recovery {
   private static final long MOST_CATALOG_LAG = 4;
 
   private final Connection operator;
+  private final Optional<CopyCount> copies;
   private final Load load;
   private final long endNanos = System.nanoTime() + LIMIT.toNanos();
 
@@ -39,11 +41,22 @@ public final class Recovery {
 
   private Optional<ClusterStatus> healthy = Optional.empty();
 
+  private Optional<Violation> miscount = Optional.empty();
   private String lastTrouble = "nothing";
 
   /// The time runs from now.
   public Recovery(Connection operator, Load load) {
+    this(operator, Optional.empty(), load);
+  }
+
+  /// Each status that says `healthy` is held against the rig's disks.
+  Recovery(Rig rig, Load load) throws IOException {
+    this(rig.operator(), Optional.of(new CopyCount(rig)), load);
+  }
+
+  private Recovery(Connection operator, Optional<CopyCount> copies, Load load) {
     this.operator = operator;
+    this.copies = copies;
     this.load = load;
   }
 
@@ -54,7 +67,8 @@ public final class Recovery {
       lack = awaitNo(this::refusal);
     }
     return lack.map(what -> RECOVERS.broken("%d s after the faults: %s", LIMIT.toSeconds(), what))
-        .or(() -> noWrite);
+        .or(() -> noWrite)
+        .or(() -> miscount);
   }
 
   /// What was the last to come right.
@@ -81,7 +95,13 @@ public final class Recovery {
 
   private Optional<String> laggards() {
     try {
+      if (copies.isPresent()) {
+        copies.get().notePlans();
+      }
       ClusterStatus status = ClusterStatus.fetch(operator);
+      if (copies.isPresent() && miscount.isEmpty()) {
+        miscount = copies.get().check(status);
+      }
       List<Group> groups =
           Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
               .filter(it -> !caughtUp(it))

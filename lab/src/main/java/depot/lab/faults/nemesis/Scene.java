@@ -51,6 +51,11 @@ record Scene(
     return new Scene(rig, load, tally, status, fragile, random.split());
   }
 
+  /// The same scene, after the groups have changed.
+  Scene at(ClusterStatus later) {
+    return new Scene(rig, load, tally, later, fragile, random);
+  }
+
   <T> T any(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }

@@ -1,7 +1,10 @@
 package depot.lab.faults.nemesis;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /// What a round does: a storm of random faults, or one of the orders of events that are known to
 /// break an unguarded Raft.
@@ -25,7 +28,21 @@ public enum Schedule {
   DURING_MEMBERSHIP_CHANGE(Ambushes::duringMembershipChange),
   REPLACED_NODE_RETURNS(Moves::replacedNodeReturns),
   MACHINE_DESTROYED(Moves::machineDestroyed),
-  STORM_WHILE_MOVING(Moves::stormWhileMoving);
+  STORM_WHILE_MOVING(Moves::stormWhileMoving),
+  LOST_NODE_RETURNS(Moves::lostNodeReturns),
+  OLD_COPY_FROM_A_LOSS(OldDisks::oldCopyFromALoss),
+
+  // From here on, an operator's procedures. They damage any disk, so they stay out of random
+  // trials.
+  ROLLING_RESTART(Procedures::rollingRestart),
+  DISK_REPLACEMENT(Procedures::diskReplacement),
+  MAJORITY_DOWN(Procedures::majorityDown),
+  TWO_DISKS_GONE(Procedures::twoDisksGone),
+  DISK_FILLS(Procedures::diskFills),
+  LOST_FOR_GOOD(Procedures::lostForGood),
+  MACHINE_REPLACEMENT(Procedures::machineReplacement),
+  DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),
+  BACKUP_AND_RESTORE(Procedures::backupAndRestore);
 
   interface Script {
     void play(Scene scene) throws IOException, InterruptedException;
@@ -36,6 +53,18 @@ public enum Schedule {
 
   Schedule(Script script) {
     this.script = script;
+  }
+
+  public static List<Schedule> faults() {
+    return List.copyOf(EnumSet.complementOf(EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE)));
+  }
+
+  /// With the two faults for which the operator's procedure is to start the nodes again.
+  public static List<Schedule> procedures() {
+    return Stream.concat(
+            Stream.of(BLACKOUT, REPLACED_NODE_RETURNS),
+            EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE).stream())
+        .toList();
   }
 
   @Override

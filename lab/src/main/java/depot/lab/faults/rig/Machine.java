@@ -45,6 +45,10 @@ public final class Machine {
     return URI.create(node.url());
   }
 
+  public Path directory() {
+    return Path.of(node.dir());
+  }
+
   Roster.Entry node() {
     return node;
   }

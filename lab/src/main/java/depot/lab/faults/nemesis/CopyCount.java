@@ -1,0 +1,167 @@
+package depot.lab.faults.nemesis;
+
+import static depot.lab.faults.history.Promise.REAL_COPIES;
+
+import depot.client.Connection;
+import depot.cluster.membership.ClusterStatus;
+import depot.cluster.replication.LogEnd;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.Rig;
+import depot.store.Digest;
+import depot.store.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Holds a status that says `healthy` against the files on the machines' disks.
+///
+/// It notes first what the cluster has: its plans, and how far each group's log reaches on a
+/// majority of disks. Any later `healthy` promises three copies of all that.
+final class CopyCount {
+  private static final int COPIES = 3;
+  private static final int MAX_READ_ATTEMPTS = 5;
+  private static final int KEY_HALF_BYTES = 16;
+
+  private final Rig rig;
+  private final Map<String, Long> dueIndexes = new TreeMap<>();
+  private final Map<Long, String> duePlans = new TreeMap<>();
+
+  /// Notes the logs. Then write to every partition and [#notePlans], so that they are committed.
+  CopyCount(Rig rig) throws IOException {
+    this.rig = rig;
+    var groups = new HashSet<String>();
+    for (Machine machine : rig.machines()) {
+      Disk.list(machine.directory().resolve("groups")).forEach(it -> groups.add(Disk.name(it)));
+    }
+    groups.removeIf(name -> !name.matches("catalog|partition-\\d+"));
+    for (String group : groups) {
+      var ends = new ArrayList<Long>();
+      for (Machine machine : rig.machines()) {
+        ends.add(logEnd(machine, group));
+      }
+      ends.sort(Comparator.reverseOrder());
+      boolean large = group.equals("catalog") && ends.size() > COPIES && ends.get(COPIES) >= 0;
+      dueIndexes.put(group, Math.max(0, ends.get(large ? 2 : 1)));
+    }
+  }
+
+  /// All three steps, on a cluster that serves.
+  static CopyCount take(Scene scene) throws IOException, InterruptedException {
+    var copies = new CopyCount(scene.rig());
+    Optional<Violation> noWrite = scene.load().probe(Recovery.LIMIT);
+    if (noWrite.isPresent()) {
+      throw new BrokenPromiseException(noWrite.get());
+    }
+    copies.notePlans();
+    return copies;
+  }
+
+  void notePlans() throws IOException {
+    Connection operator = rig.operator();
+    for (String page = "/v1/plans?limit=100"; !page.isEmpty(); ) {
+      JsonNode listed = operator.getJson(page);
+      listed.path("plans").forEach(plan -> duePlans.put(plan.path("id").asLong(), identity(plan)));
+      page = listed.path("next").asString("");
+    }
+  }
+
+  /// The first thing that is on too few disks, if the status says that nothing is.
+  Optional<Violation> check(ClusterStatus status) throws IOException {
+    List<Machine> members =
+        rig.machines().stream()
+            .filter(machine -> status.nodes().stream().anyMatch(it -> it.id().equals(machine.id())))
+            .toList();
+    return status.state().equals("healthy") ? check(members) : Optional.empty();
+  }
+
+  /// The first thing that is on too few of these machines' disks.
+  Optional<Violation> check(List<Machine> members) throws IOException {
+    var copies = new HashMap<String, Integer>();
+    for (Machine machine : members) {
+      soundPlans(machine).forEach(plan -> copies.merge(plan, 1, Integer::sum));
+    }
+    for (var plan : duePlans.entrySet()) {
+      int count = copies.getOrDefault(plan.getValue(), 0);
+      if (count < COPIES) {
+        return Optional.of(
+            REAL_COPIES.broken(
+                "no copy is said to be missing, but plan %d is on %d disks", plan.getKey(), count));
+      }
+    }
+    for (var group : dueIndexes.entrySet()) {
+      String name = group.getKey();
+      long due = group.getValue();
+      int count = 0;
+      for (Machine machine : members) {
+        count += logEnd(machine, name) >= due ? 1 : 0;
+      }
+      if (count < COPIES) {
+        return Optional.of(
+            REAL_COPIES.broken(
+                "no copy is said to be missing, but entry %d of %s is on %d disks",
+                due, name, count));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static long logEnd(Machine machine, String group) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return LogEnd.index(machine.directory().resolve("groups").resolve(group));
+      } catch (IOException renamedMeanwhile) {
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw renamedMeanwhile;
+        }
+      }
+    }
+  }
+
+  /// The plans whose file matches the checksums in its name. It shares no code with the archive.
+  private static Set<String> soundPlans(Machine machine) throws IOException {
+    var plans = new HashSet<String>();
+    for (Path file : Disk.list(machine.directory().resolve("plans"))) {
+      try {
+        byte[] bytes = Files.readAllBytes(file);
+        int start = 1 + Integer.BYTES;
+        int end = bytes.length < start ? -1 : start + ByteBuffer.wrap(bytes).getInt(1);
+        if (start <= end
+            && end <= bytes.length
+            && Disk.name(file).equals(digest(bytes, 0, end) + digest(bytes, end, bytes.length))) {
+          plans.add(identity(JsonMapper.shared().readTree(Arrays.copyOfRange(bytes, start, end))));
+        }
+      } catch (NoSuchFileException renamedMeanwhile) {
+        // A draft, which is no copy yet.
+      }
+    }
+    return plans;
+  }
+
+  /// A body has no id, so a plan is known by what both its body and its listing say.
+  private static String identity(JsonNode plan) {
+    return plan.required("issuedAt").asString() + " " + plan.required("radius").asDouble();
+  }
+
+  private static String digest(byte[] bytes, int from, int to) {
+    MessageDigest sha = Digest.sha256();
+    sha.update(bytes, from, to - from);
+    return HexFormat.of().formatHex(sha.digest(), 0, KEY_HALF_BYTES);
+  }
+}

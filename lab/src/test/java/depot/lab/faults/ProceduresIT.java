@@ -1,0 +1,33 @@
+package depot.lab.faults;
+
+import static depot.lab.faults.nemesis.Schedule.DISK_REPLACEMENT;
+import static depot.lab.faults.nemesis.Schedule.MACHINE_REPLACEMENT;
+import static depot.lab.faults.nemesis.Schedule.TWO_DISKS_GONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The procedures that take disks away. `lab/run procedures` follows them all.
+@EnabledOnOs(OS.LINUX)
+class ProceduresIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void replacingDisksAndMachinesAsDocumentedLosesNoDropAndNoPlan()
+      throws IOException, InterruptedException {
+    var rounds = List.of(DISK_REPLACEMENT, TWO_DISKS_GONE, MACHINE_REPLACEMENT);
+
+    Findings found = ProceduresCommand.trial(1, 3, rounds).run(directory);
+
+    assertThat(found.violations()).as("see %s", directory).isEmpty();
+    assertThat(found.plans()).isGreaterThan(rounds.size());
+  }
+}

@@ -1,0 +1,200 @@
+package depot.cluster.archive;
+
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.Role;
+import depot.cluster.catalog.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps three sound copies, on three machines, of each plan that the chain lists on this node, and
+/// frees the space of the rest.
+///
+/// A node fetches the bodies that it lacks. For each plan, the first holder with a sound copy also
+/// has the other holders fetch theirs, and replaces those that cannot. A node that holds no plan
+/// asks the catalog once, at its start, and then costs it nothing.
+final class PlanRepair {
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
+
+  /// Outlasts a restart, which should not move all of a node's plans.
+  private static final Duration SILENCE_BEFORE_REPLACING = Duration.ofSeconds(20);
+
+  private static final Comparator<Listing> NAMED_THEN_NEWEST =
+      Comparator.<Listing, Boolean>comparing(plan -> plan.header().name() == null)
+          .thenComparing(Listing::id, Comparator.reverseOrder());
+
+  private final Topology topology;
+  private final Chain chain;
+  private final Shelf shelf;
+  private final Shelves shelves;
+  private final LongSupplier nanoClock;
+  private final String self;
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private long nextRoundNanos;
+
+  /// The plans that this node should hold, but for those of which no copy is left anywhere. Null
+  /// until the catalog has answered this process.
+  private volatile @Nullable List<Listing> owed;
+
+  PlanRepair(Topology topology, Chain chain, Shelf shelf, Shelves shelves, LongSupplier nanoClock) {
+    this.topology = topology;
+    this.chain = chain;
+    this.shelf = shelf;
+    this.shelves = shelves;
+    this.nanoClock = nanoClock;
+    this.self = topology.self().id();
+    this.nextRoundNanos = nanoClock.getAsLong();
+  }
+
+  /// Why this node is not ready, as far as plans go.
+  Optional<String> problem() {
+    List<Listing> plans = owed;
+    if (plans == null) {
+      return Optional.of("checking its copies of plans against the catalog's list");
+    }
+    List<Listing> lacking =
+        plans.stream().filter(plan -> !shelf.holds(plan.header().body())).toList();
+    return lacking.stream()
+        .findFirst()
+        .map(first ->
+            "lacks a sound copy of %s plans, such as plan %s, and is fetching it from %s"
+                .formatted(
+                    lacking.size(),
+                    first.id(),
+                    first.holders().stream().filter(node -> !node.equals(self)).toList()));
+  }
+
+  /// A round that could not reach the catalog is due again at once.
+  void runIfDue() throws IOException {
+    if (nanoClock.getAsLong() - nextRoundNanos >= 0) {
+      run();
+      nextRoundNanos = nanoClock.getAsLong() + ROUND_INTERVAL.toNanos();
+    }
+  }
+
+  /// One round. Call it from one thread.
+  void run() throws IOException {
+    if (List.of().equals(owed) && shelf.unused()) {
+      return;
+    }
+    shelf.scrub();
+    Set<String> present = shelf.files();
+    Findings held = chain.submit(new Command.HeldBy(self), CATALOG_TIMEOUT);
+    List<Listing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
+    var round = new Round(plans);
+    owed = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
+    for (Listing plan : plans) {
+      round.repair(plan);
+    }
+    shelf.sweep(
+        present,
+        plans.stream().map(plan -> plan.header().body()).collect(Collectors.toSet()),
+        held.newestId());
+  }
+
+  private final class Round {
+    private final BodyLocations copies;
+
+    /// The nodes that are neither draining, removed nor known to be away.
+    private final Set<String> usable =
+        Arrays.stream(Role.values())
+            .flatMap(role -> topology.map().membersWith(role).stream())
+            .map(Member::id)
+            .collect(Collectors.toSet());
+
+    /// The nodes that have failed to store a body in this round. None is asked twice.
+    private final Set<String> refusing = new HashSet<>();
+
+    Round(List<Listing> plans) {
+      List<String> holders =
+          plans.stream().flatMap(plan -> plan.holders().stream()).distinct().toList();
+      copies = shelves.locate(holders);
+      List<String> silent = holders.stream().filter(node -> !copies.answered(node)).toList();
+      silentSinceNanos.keySet().retainAll(silent);
+      silent.forEach(node -> silentSinceNanos.putIfAbsent(node, nanoClock.getAsLong()));
+    }
+
+    void repair(Listing plan) throws ArchiveUnavailableException {
+      List<String> sound = copies.soundHolders(plan);
+      if (sound.isEmpty()) {
+        rereadOwnCopy(plan);
+      } else if (!sound.contains(self)) {
+        copyTo(self, plan);
+      } else if (sound.getFirst().equals(self)) {
+        coordinate(plan, sound);
+      }
+    }
+
+    /// With no sound copy in reach, one whose read or sync failed only once is the last hope.
+    private void rereadOwnCopy(Listing plan) {
+      if (shelf.get(plan.header().body(), Body.Extent.WHOLE).isPresent()) {
+        copyTo(self, plan);
+      }
+    }
+
+    private void coordinate(Listing plan, List<String> sound) throws ArchiveUnavailableException {
+      boolean atRisk = copies.count(plan) < topology.map().copiesToSave();
+      var holders = new ArrayList<String>();
+      var machines = new HashSet<String>();
+      for (String node : plan.holders()) {
+        String machine = topology.map().member(node).map(Member::machine).orElse(node);
+        if (!machines.contains(machine) && stays(node, plan, sound, atRisk)) {
+          machines.add(machine);
+          holders.add(node);
+        }
+      }
+      int staying = holders.size();
+      for (Member spare : staying < Shelves.COPIES ? spares(holders) : List.<Member>of()) {
+        if (holders.size() < Shelves.COPIES && copyTo(spare.id(), plan)) {
+          holders.add(spare.id());
+        }
+      }
+      if (holders.size() > staying) {
+        // A holder is struck off only in exchange for a new one, and one with a copy goes last.
+        plan.holders().stream()
+            .filter(node -> !holders.contains(node))
+            .sorted(Comparator.comparing(node -> !sound.contains(node)))
+            .limit(Shelves.COPIES - holders.size())
+            .toList()
+            .forEach(holders::add);
+        chain.submit(new Command.Move(plan.id(), plan.holders(), holders), CATALOG_TIMEOUT);
+      }
+    }
+
+    private boolean stays(String node, Listing plan, List<String> sound, boolean atRisk) {
+      Long silentSince = silentSinceNanos.get(node);
+      if (silentSince != null) {
+        long silenceNanos = nanoClock.getAsLong() - silentSince;
+        return usable.contains(node)
+            && !atRisk
+            && silenceNanos < SILENCE_BEFORE_REPLACING.toNanos();
+      }
+      return usable.contains(node) && (sound.contains(node) || copyTo(node, plan));
+    }
+
+    private List<Member> spares(List<String> holders) {
+      return shelves.candidates(
+          holders, node -> !refusing.contains(node) && !silentSinceNanos.containsKey(node));
+    }
+
+    private boolean copyTo(String node, Listing plan) {
+      boolean copied = !refusing.contains(node) && shelves.copyTo(node, plan);
+      if (!copied) {
+        refusing.add(node);
+      }
+      return copied;
+    }
+  }
+}

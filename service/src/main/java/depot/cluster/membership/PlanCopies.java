@@ -1,0 +1,17 @@
+package depot.cluster.membership;
+
+import java.util.List;
+import java.util.Map;
+
+/// A count of the published plans' copies on the nodes' disks.
+///
+/// @param missingCopies how many must be made before every plan that is not lost has all its own
+/// @param lacking the ids of the plans that lack a copy
+/// @param lost the ids of the plans of which no holder has a sound copy
+/// @param listedByNode for how many plans the catalog names each node as a holder
+public record PlanCopies(
+    long count,
+    long missingCopies,
+    List<Long> lacking,
+    List<Long> lost,
+    Map<String, Long> listedByNode) {}

@@ -1,0 +1,138 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.Assignment;
+import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.Member;
+import depot.cluster.membership.NodeReport.Held;
+import depot.cluster.replication.Peer;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/// Counts each group's real copies, from the nodes' reports.
+///
+/// A copy is a running replica that the group's leader has as a member, and that has applied all
+/// that any replica had when first asked. A replica applies only what it has synced. Copies are
+/// counted by the machines on which the nodes say that they run, so an old map can only make the
+/// count too low.
+final class ReplicaCopies {
+  private final Atlas map;
+  private final Map<String, NodeReport> reports;
+  private final Map<Integer, Long> dueIndexes = new HashMap<>();
+  private final Map<Integer, String> leaders = new HashMap<>();
+
+  ReplicaCopies(Atlas map, Map<String, NodeReport> firstReports) {
+    this.map = map;
+    this.reports = new HashMap<>();
+    update(firstReports);
+    for (NodeReport report : firstReports.values()) {
+      for (Held held : report.replicas()) {
+        dueIndexes.merge(held.group(), held.status().appliedIndex(), Math::max);
+      }
+    }
+  }
+
+  /// Takes newer reports of some nodes. What they must hold stays the same.
+  void update(Map<String, NodeReport> newer) {
+    reports.putAll(newer);
+    leaders.clear();
+    for (Assignment group : map.assignments()) {
+      // A deposed leader may not know it yet.
+      group.hosts().stream()
+          .flatMap(node -> status(group.group(), node).map(it -> Map.entry(node, it)).stream())
+          .filter(it -> it.getValue().phase() == Phase.LEADING)
+          .max(Comparator.comparingLong(it -> it.getValue().term()))
+          .ifPresent(leader -> leaders.put(group.group(), leader.getKey()));
+    }
+  }
+
+  Set<String> answering() {
+    return reports.keySet();
+  }
+
+  Optional<NodeReport> report(String node) {
+    return Optional.ofNullable(reports.get(node));
+  }
+
+  Optional<Held> held(int group, String node) {
+    return report(node).flatMap(it -> it.replica(group));
+  }
+
+  Optional<String> leader(int group) {
+    return Optional.ofNullable(leaders.get(group));
+  }
+
+  /// The nodes with a running replica that has not reached its group's due index, in order of name.
+  List<Member> behind() {
+    return map.assignments().stream()
+        .filter(group -> leader(group.group()).isPresent())
+        .flatMap(group -> group.target().stream().filter(node -> lags(group.group(), node)))
+        .distinct()
+        .sorted()
+        .map(node -> map.enrolled(node).member())
+        .toList();
+  }
+
+  boolean caughtUp(int group, String node) {
+    return running(group, node).isPresent() && !lags(group, node);
+  }
+
+  long missing(Assignment group) {
+    long machines =
+        group.hosts().stream()
+            .filter(node -> caughtUp(group.group(), node))
+            .filter(node -> whyNotCounted(group.group(), node).isEmpty())
+            .flatMap(node -> report(node).stream())
+            .map(NodeReport::machine)
+            .distinct()
+            .count();
+    return Math.max(0, Math.min(group.replicas().size(), group.target().size()) - machines);
+  }
+
+  /// Why a replica is no copy, where its phase does not say.
+  Optional<String> whyNotCounted(int group, String node) {
+    if (!map.enrolled(node).standing().member()) {
+      return Optional.of(
+          "declared %s: add a machine, or start and activate it"
+              .formatted(map.enrolled(node).standing()));
+    }
+    if (lags(group, node)) {
+      return Optional.of("it lacks entries that its group has committed");
+    }
+    return members(group)
+        .filter(members -> running(group, node).isPresent() && !members.contains(node))
+        .map(_ -> "its leader does not count it as a member");
+  }
+
+  /// Whether the leader has a member that the map does not, as after a move that was called off.
+  boolean strayMember(Assignment group) {
+    return members(group.group())
+        .filter(members -> !group.hosts().containsAll(members))
+        .isPresent();
+  }
+
+  private Optional<List<String>> members(int group) {
+    return leader(group)
+        .flatMap(leader -> status(group, leader))
+        .map(status -> status.members().stream().map(Peer::id).toList());
+  }
+
+  private boolean lags(int group, String node) {
+    return running(group, node)
+        .filter(it -> it.appliedIndex() < dueIndexes.getOrDefault(group, 0L))
+        .isPresent();
+  }
+
+  private Optional<ReplicaStatus> running(int group, String node) {
+    return status(group, node).filter(it -> it.phase().running());
+  }
+
+  private Optional<ReplicaStatus> status(int group, String node) {
+    return held(group, node).map(Held::status);
+  }
+}

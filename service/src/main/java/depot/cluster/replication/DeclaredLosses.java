@@ -1,0 +1,30 @@
+package depot.cluster.replication;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/// Which peers a starting replica need not wait for.
+///
+/// "X is lost" is a statement about one moment: X may return, and acknowledge entries together with
+/// this node. So it covers a replica only if the replica has not run since that moment. Nothing has
+/// to withdraw a declaration, and no disk or cache can bring an old one back.
+final class DeclaredLosses {
+  private final Map<String, Long> lostAsOfNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> stoppedAtNanos = new ConcurrentHashMap<>();
+
+  void declare(String peer, long asOfNanos) {
+    lostAsOfNanos.merge(peer, asOfNanos, (old, given) -> given - old > 0 ? given : old);
+  }
+
+  /// Call it whenever a group's replica has stopped running.
+  void noteStopped(String group) {
+    stoppedAtNanos.put(group, System.nanoTime());
+  }
+
+  /// Whether the group's replica, which is not running, may start without hearing from the peer.
+  boolean covers(String group, String peer) {
+    Long asOf = lostAsOfNanos.get(peer);
+    Long stoppedAt = stoppedAtNanos.get(group);
+    return asOf != null && (stoppedAt == null || asOf - stoppedAt > 0);
+  }
+}

@@ -1,0 +1,220 @@
+package depot.cluster.archive;
+
+import static depot.cluster.archive.SamplePlans.at;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import depot.cluster.membership.PlanCopies;
+import depot.cluster.tree.Suspects;
+import depot.plan.Publisher;
+import depot.search.Deadline;
+import depot.store.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// Plans return to three sound copies by themselves, and only real copies are counted.
+class PlanRepairTest {
+  private static final int PLANS = 12;
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(5, 2);
+  private final FakeCatalog catalog = new FakeCatalog();
+  private final Map<String, Archive> archives = new TreeMap<>();
+
+  enum Damage {
+    FLIPPED,
+    TRUNCATED,
+    DELETED,
+    UNREADABLE;
+
+    void applyTo(Path file) throws IOException {
+      byte[] bytes = Files.readAllBytes(file);
+      FileTime modified = Files.getLastModifiedTime(file);
+      switch (this) {
+        case FLIPPED -> {
+          bytes[bytes.length - 1] ^= 1;
+          Files.setLastModifiedTime(Files.write(file, bytes), modified);
+        }
+        case TRUNCATED -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+        case DELETED -> Files.delete(file);
+        case UNREADABLE -> {
+          // Opening a link to itself fails even for root.
+          Files.delete(file);
+          Files.createSymbolicLink(file, file);
+        }
+      }
+    }
+  }
+
+  @BeforeEach
+  void publishPlans() throws IOException {
+    for (Member member : network.members()) {
+      start(member.id());
+    }
+    for (int plan = 0; plan < PLANS; plan++) {
+      Deadline deadline = Deadline.after(60, System::nanoTime);
+      Publisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
+      try (Publisher.Turn turn = publisher.awaitTurn(deadline).orElseThrow()) {
+        assertThat(turn.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
+            .isPresent();
+      }
+    }
+    await().untilAsserted(this::assertThreeSoundCopies);
+    await().until(() -> network.underWay.get() == 0);
+    tendAll();
+  }
+
+  @AfterEach
+  void awaitCalls() {
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageOnARunningNodeIsRepairedThoughNobodyReads(Damage damage) throws IOException {
+    damageAll("n0", damage);
+
+    tendAll();
+
+    assertThreeSoundCopies();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageOnAStoppedNodeIsRepairedBeforeItIsReady(Damage damage) throws IOException {
+    damageAll("n1", damage);
+    start("n1");
+    assertThat(archive("n1").problem()).isPresent();
+    assertThat(count().missingCopies()).isEqualTo(PLANS);
+
+    archive("n1").tend();
+
+    assertThreeSoundCopies();
+    assertThat(archive("n1").problem()).isEmpty();
+    assertThat(count().missingCopies()).isZero();
+  }
+
+  @Test
+  void aDiskThatIsEmptiedInUseIsNotCountedAndIsFilledAgain() throws IOException {
+    Disk.deleteTree(directory.resolve("n2"));
+    assertThat(archive("n2").problem()).get().asString().contains(PLANS + " plans");
+    assertThat(count().missingCopies()).isEqualTo(PLANS);
+
+    tendAll();
+
+    assertThreeSoundCopies();
+  }
+
+  @Test
+  void aHolderThatRefusesWritesIsReplaced() throws IOException {
+    Disk.deleteTree(directory.resolve("n1"));
+    Files.createFile(directory.resolve("n1"));
+
+    archive("n0").tend();
+
+    assertThreeSoundCopies();
+    assertThat(listings()).noneMatch(plan -> plan.holders().contains("n1"));
+  }
+
+  @Test
+  void aDamagedCopyStaysUntilASoundOneReplacesIt() throws IOException {
+    damageAll("n0", Damage.FLIPPED);
+    network.dead.addAll(List.of("n1", "n2"));
+    Listing plan = listings().getFirst();
+
+    assertThatThrownBy(() -> archive("n0").read(plan))
+        .isInstanceOf(ArchiveUnavailableException.class);
+    archive("n0").tend();
+
+    assertThat(Disk.list(directory.resolve("n0"))).hasSize(PLANS);
+    assertThat(archive("n0").problem()).isPresent();
+  }
+
+  @Test
+  void aListedHolderWithoutTheBodyIsNoReasonToLetAnotherGo() throws IOException {
+    network.draining.add("n2");
+    tendAll();
+    assertThat(count().missingCopies()).isZero();
+    assertThat(count().listedByNode()).doesNotContainKey("n2");
+
+    damageAll("n1", Damage.DELETED);
+
+    assertThat(count().missingCopies()).isEqualTo(PLANS);
+  }
+
+  @Test
+  void aPlanWithNoCopyLeftIsReportedAndKeepsNoNodeFromBeingReady() throws IOException {
+    Listing plan = listings().getFirst();
+    for (String node : plan.holders()) {
+      Files.delete(file(node, plan));
+    }
+
+    tendAll();
+
+    assertThat(count().lost()).containsExactly(plan.id());
+    assertThat(archives.values()).allMatch(archive -> archive.problem().isEmpty());
+  }
+
+  private PlanCopies count() throws IOException {
+    return archive("n4").countCopies(archives.keySet());
+  }
+
+  private void start(String node) throws IOException {
+    var topology = network.topologyOf(node);
+    var wire = network.wireOf(node);
+    var suspects = new Suspects(topology, wire, System::nanoTime);
+    archives.put(
+        node, new Archive(topology, wire, catalog, suspects, directory.resolve(node), 1 << 20));
+  }
+
+  private Archive archive(String node) {
+    return Objects.requireNonNull(archives.get(node));
+  }
+
+  private void tendAll() throws IOException {
+    for (Archive archive : archives.values()) {
+      archive.tend();
+    }
+  }
+
+  private void damageAll(String node, Damage damage) throws IOException {
+    for (Listing plan : listings()) {
+      damage.applyTo(file(node, plan));
+    }
+  }
+
+  private List<Listing> listings() throws IOException {
+    return archive("n4").before(Long.MAX_VALUE, null, PLANS).listings();
+  }
+
+  private Path file(String node, Listing plan) {
+    return directory.resolve(node).resolve(plan.header().body());
+  }
+
+  private void assertThreeSoundCopies() throws IOException {
+    for (Listing plan : listings()) {
+      assertThat(plan.holders()).hasSize(3);
+      for (String node : plan.holders()) {
+        assertThat(file(node, plan)).isRegularFile();
+        assertThat(new Body(Files.readAllBytes(file(node, plan))).key())
+            .isEqualTo(plan.header().body());
+      }
+    }
+  }
+}
