@@ -1,5 +1,6 @@
 package depot.plan.planner;
 
+import depot.audit.Verdict;
 import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.plan.Coverage;
@@ -20,6 +21,10 @@ final class Fewest implements Approach {
   private final Stopwatch stopwatch;
   private final Consumer<Progress> progress;
   private @Nullable Bracket bracket;
+
+  /// The bracket's sites, and any that a final cut needed besides. The next attempt to publish asks
+  /// for their tally alone, which the nodes then compute only over the drops that are new.
+  private @Nullable Points assessedSites;
 
   /// The bracket's rows, and its sites if they must be drops, are drops of this.
   private Coverage source = Coverage.NONE;
@@ -60,11 +65,18 @@ final class Fewest implements Approach {
   @Override
   public Assessment assess(Cut cut) {
     Bracket last = bracketOn(cut);
-    Points added = new Reach(question, cut).completed(last.sites());
-    Points sites = question.fixedIn(added.space()).concat(added);
+    var reach = new Reach(question, cut);
+    Points fixed = question.fixedIn(cut.drops().space());
+    Points added = assessedSites == null ? last.sites() : assessedSites;
+    Verdict tally = cut.tally(fixed.concat(added));
+    if (!reach.isMetBy(tally.radius())) {
+      added = reach.completed(added);
+      tally = cut.tally(fixed.concat(added));
+    }
+    assessedSites = added;
+    Points sites = fixed.concat(added);
     Certificate proof = last.certificate();
-    return Assessment.exact(
-            cut, sites, new Certificate(proof.rows(), proof.weights(), 0), cut.tally(sites))
+    return Assessment.exact(cut, sites, new Certificate(proof.rows(), proof.weights(), 0), tally)
         .withLeastSites(last.leastSites());
   }
 
@@ -74,6 +86,7 @@ final class Fewest implements Approach {
       var reach = new Reach(question, cut);
       Points net = reach.net(nets(cut));
       Points sites = reach.completed(reach.covering(net));
+      assessedSites = null;
       bracket = new Bracket(sites, reach.witnesses(net, sites), counts -> report(cut, counts));
     }
     source = cut.coverage();

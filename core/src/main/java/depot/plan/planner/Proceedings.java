@@ -84,6 +84,9 @@ final class Proceedings {
 
   Outcome conclude() {
     for (int attempt = 1; ; attempt++) {
+      if (limit.deadline().cancelled().getAsBoolean()) {
+        return unpublished("the request was cancelled");
+      }
       Optional<Issue> first =
           searches() ? Optional.empty() : beginIssue(limit.allow(FIRST_CUT_CLOCK_TIMEOUT_SECONDS));
       Cut cut = attendance.await();

@@ -19,7 +19,8 @@ public record CensusSurvey(Space space) implements Survey<Coverage> {
     return Coverage.NONE;
   }
 
-  /// A large partition may be answered in parts.
+  /// A large partition may be answered in parts. The left one may be remembered from another
+  /// version, so the version and the digest are those of the right.
   @Override
   public Coverage combine(Coverage left, Coverage right) {
     Map<Integer, Coverage.Entry> sums =
@@ -30,8 +31,14 @@ public record CensusSurvey(Space space) implements Survey<Coverage> {
                     entry -> entry,
                     (a, b) ->
                         new Coverage.Entry(
-                            a.partition(), a.version(), a.drops() + b.drops(), a.digest())));
+                            b.partition(), b.version(), a.drops() + b.drops(), b.digest())));
     return new Coverage(sums.values().stream().toList());
+  }
+
+  /// It is part of every attempt to publish a plan of an area.
+  @Override
+  public boolean recurs() {
+    return true;
   }
 
   @Override

@@ -18,6 +18,7 @@ import depot.plan.Publisher;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.cut.NetMemory;
+import depot.plan.survey.AuditSurvey;
 import depot.plan.survey.Covered;
 import depot.plan.survey.Drops;
 import depot.plan.survey.Holding;
@@ -28,15 +29,18 @@ import depot.search.Siting;
 import depot.verify.Verifier;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +60,7 @@ class FailingDropsTest {
   private final SortedSet<Integer> unpinned = new TreeSet<>();
   private final SortedSet<Integer> silent = new TreeSet<>();
   private IntConsumer beforePin = _ -> {};
+  private Consumer<Survey<?>> beforeSurvey = _ -> {};
   private Publisher publisher = Publisher.ALONE;
   private final NetMemory memory = new NetMemory();
   private long summaryBytes;
@@ -154,6 +159,65 @@ class FailingDropsTest {
     Plan plan = issued(ask(false, null));
     assertExact(plan, all());
     assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(6));
+  }
+
+  /// An audit that the partitions have not seen before takes six seconds, and a batch arrives
+  /// before every pin. They remember the surveys that recur, as the nodes of a cluster do.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aPlanWhoseAuditIsSlowIsPublishedWhileBatchesArrive(int k) {
+    var remembered = new HashSet<ByteBuffer>();
+    beforePin = _ -> batches.add(batches.getFirst());
+    beforeSurvey =
+        survey -> {
+          boolean known = survey.recurs() && !remembered.add(ByteBuffer.wrap(survey.encode()));
+          nanos += survey instanceof AuditSurvey && !known ? 6_000_000_000L : 0;
+        };
+    double radius = k == 0 ? 12 : 0;
+    Plan plan =
+        issued(
+            ask(
+                new Question(
+                    k,
+                    seconds,
+                    1,
+                    1,
+                    Siting.AT_DROPS,
+                    false,
+                    false,
+                    false,
+                    2,
+                    null,
+                    null,
+                    radius,
+                    Scope.EVERYTHING),
+                null));
+
+    var verifier = new Verifier(plan);
+    IntStream.range(0, batches.size()).forEach(b -> verifier.accept(b % 3, batches.get(b)));
+    assertThat(verifier.finish(Set.of(0, 1, 2), 1).faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void thePublishersTimeIsTakenBeforeTheFinalCutIsPinned(double asked) {
+    seconds = asked;
+    publisher =
+        new Publisher() {
+          @Override
+          public Optional<Turn> awaitTurn(Deadline patience) {
+            return ALONE.awaitTurn(patience);
+          }
+
+          @Override
+          public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
+            batches.add(Points.of(SPACE, 1e6, pins));
+            return Optional.of(Instant.ofEpochSecond(batches.size()));
+          }
+        };
+    Plan plan = issued(ask(false, null));
+    assertExact(plan, all());
+    assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(4));
   }
 
   @Test
@@ -433,6 +497,7 @@ class FailingDropsTest {
 
     @Override
     public <R> Covered<R> ask(Coverage cut, Survey<R> survey, Deadline patience) {
+      beforeSurvey.accept(survey);
       Covered<R> merged = survey.none();
       for (Coverage.Entry entry : cut.entries()) {
         if (silent.contains(entry.partition())) {

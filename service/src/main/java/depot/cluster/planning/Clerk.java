@@ -70,11 +70,16 @@ public final class Clerk implements Desk.Work {
       Consumer<Progress> progress) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
     Publication publication = archive.publisherFor(request, requester);
+    Tree.Priority priority =
+        requester == Requester.USER ? Tree.Priority.NORMAL : Tree.Priority.SCHEDULED;
     var planner =
-        new Planner(tree.drops(), publication, nets, heapBytes, calendar, request.hashCode());
+        new Planner(
+            tree.drops(priority), publication, nets, heapBytes, calendar, request.hashCode());
     Outcome outcome = planner.answer(question, deadline, earlier, progress);
     if (outcome instanceof Outcome.Issued(Plan plan)) {
       log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
+    } else if (deadline.cancelled().getAsBoolean()) {
+      log.info("Stopped work on request {}", request);
     } else {
       log.warn("Refused {}: {}", question, outcome);
     }

@@ -8,9 +8,10 @@ import depot.plan.survey.Survey;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
@@ -23,20 +24,29 @@ import java.util.function.LongSupplier;
 /// holding.
 final class Recall {
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long MOST_BYTES = 32 << 20;
+  private static final long MAX_BYTES = 32 << 20;
+  private static final int MAX_SURVEYS = 64;
 
   /// A segment with a smaller part of the drops is quick to read, and likely to be merged soon.
   private static final int SMALL_PART = 64;
 
   /// @param segments only compared, since their files may have been unmapped
-  private record Memo(byte[] survey, List<Segment> segments, byte[] result) {
-    long bytes() {
-      return (long) survey.length + result.length;
-    }
+  private record Memo(List<Segment> segments, byte[] result) {}
+
+  /// What this node has done for one survey.
+  private static final class SurveyMemos {
+    final Map<Integer, Memo> byPartition = new HashMap<>();
+    long spentNanos;
+
+    /// Of the results.
+    long bytes;
   }
 
   private final LongSupplier nanoClock;
-  private final SequencedMap<Integer, Memo> byPartition = new LinkedHashMap<>();
+
+  /// By the encoded survey, the one that was used longest ago first.
+  private final SequencedMap<ByteBuffer, SurveyMemos> surveys =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   Recall(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -47,41 +57,72 @@ final class Recall {
     if (!survey.recurs()) {
       return survey.run(yielding(holding, yieldPoint));
     }
-    Optional<Memo> memo = find(encoded, holding);
+    SurveyMemos memos = memosOf(encoded);
+    Optional<Memo> memo = find(memos, holding);
     List<Segment> bulk = memo.map(Memo::segments).orElseGet(() -> largeSegments(holding));
     R ofBulk =
         memo.isPresent()
             ? survey.decodeResult(ByteBuffer.wrap(memo.get().result()))
-            : answerAndKeep(survey, encoded, partOf(holding, bulk), yieldPoint);
+            : answerAndKeep(survey, memos, partOf(holding, bulk), yieldPoint);
     var rest = new ArrayList<>(holding.segments());
     bulk.forEach(rest::remove);
+    // Even with no segments the rest is asked after a memo, which may name another version.
     R result =
-        rest.isEmpty()
+        rest.isEmpty() && memo.isEmpty()
             ? ofBulk
             : survey.combine(ofBulk, survey.answer(yielding(partOf(holding, rest), yieldPoint)));
     return new Covered<>(Coverage.of(holding.entry()), result);
   }
 
-  private <R> R answerAndKeep(Survey<R> survey, byte[] encoded, Holding bulk, Runnable yieldPoint) {
+  private <R> R answerAndKeep(
+      Survey<R> survey, SurveyMemos memos, Holding bulk, Runnable yieldPoint) {
     long startNanos = nanoClock.getAsLong();
     R result = survey.answer(yielding(bulk, yieldPoint));
-    if (nanoClock.getAsLong() - startNanos >= SLOW_NANOS) {
-      keep(bulk.partition(), new Memo(encoded, bulk.segments(), survey.encodeResult(result)));
+    if (isSlowAfter(memos, nanoClock.getAsLong() - startNanos)) {
+      keep(memos, bulk.partition(), new Memo(bulk.segments(), survey.encodeResult(result)));
     }
     return result;
   }
 
-  private synchronized Optional<Memo> find(byte[] encoded, Holding holding) {
-    return Optional.ofNullable(byPartition.get(holding.partition()))
-        .filter(memo -> Arrays.equals(memo.survey(), encoded))
+  private synchronized SurveyMemos memosOf(byte[] encoded) {
+    SurveyMemos memos = surveys.computeIfAbsent(ByteBuffer.wrap(encoded), _ -> new SurveyMemos());
+    evict();
+    return memos;
+  }
+
+  private synchronized Optional<Memo> find(SurveyMemos memos, Holding holding) {
+    return Optional.ofNullable(memos.byPartition.get(holding.partition()))
         .filter(memo -> holding.segments().containsAll(memo.segments()));
   }
 
-  private synchronized void keep(int partition, Memo memo) {
-    byPartition.putLast(partition, memo);
-    while (byPartition.values().stream().mapToLong(Memo::bytes).sum() > MOST_BYTES) {
-      byPartition.pollFirstEntry();
+  /// The time counts over all partitions, since a node may hold many that are each quick.
+  private synchronized boolean isSlowAfter(SurveyMemos memos, long nanos) {
+    memos.spentNanos += nanos;
+    return memos.spentNanos >= SLOW_NANOS;
+  }
+
+  /// A survey whose results do not all fit keeps the first ones.
+  private synchronized void keep(SurveyMemos memos, int partition, Memo memo) {
+    Memo replaced = memos.byPartition.remove(partition);
+    memos.bytes -= replaced == null ? 0 : replaced.result().length;
+    if (memos.bytes + memo.result().length <= MAX_BYTES) {
+      memos.byPartition.put(partition, memo);
+      memos.bytes += memo.result().length;
+      evict();
     }
+  }
+
+  /// The newest survey always stays.
+  private void evict() {
+    while (surveys.size() > 1 && (surveys.size() > MAX_SURVEYS || bytesHeld() > MAX_BYTES)) {
+      surveys.pollFirstEntry();
+    }
+  }
+
+  private long bytesHeld() {
+    return surveys.entrySet().stream()
+        .mapToLong(entry -> entry.getKey().capacity() + entry.getValue().bytes)
+        .sum();
   }
 
   private static List<Segment> largeSegments(Holding holding) {
@@ -94,6 +135,8 @@ final class Recall {
   }
 
   private static Holding partOf(Holding holding, List<Segment> segments) {
-    return Holding.of(holding.partition(), holding.version(), segments);
+    List<Holding.Layer> layers =
+        holding.layers().stream().filter(layer -> segments.contains(layer.segment())).toList();
+    return new Holding(holding.partition(), holding.version(), layers, holding.digests());
   }
 }

@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.audit.Audit;
 import depot.audit.Verdict;
+import depot.geometry.Area;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.survey.AreaSurvey;
 import depot.plan.survey.AuditSurvey;
+import depot.plan.survey.CensusSurvey;
 import depot.plan.survey.Covered;
 import depot.plan.survey.Holding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// On a clock by which every survey is slow.
@@ -54,6 +60,47 @@ class RecallTest {
     large.bytes().fill((byte) 0);
     assertThatThrownBy(() -> survey.run(later)).isInstanceOf(DamagedSegmentException.class);
     assertSame(survey, recall.run(survey, survey.encode(), later, () -> {}), expected);
+  }
+
+  /// No partition is slow by itself, but the node is slow over all of them. A second plan's tally
+  /// comes in between.
+  @Test
+  void manyQuickPartitionsAreNotReadAgainEither() {
+    var quick = new Recall(() -> nanos += 30_000_000);
+    List<AuditSurvey> tallies = List.of(tally(), tally());
+    List<Holding> holdings =
+        IntStream.range(0, 20).mapToObj(p -> Holding.of(p, 1, List.of(segment(300)))).toList();
+    Covered<Verdict> expected = tallies.getFirst().run(holdings.get(10));
+    for (AuditSurvey survey : tallies) {
+      holdings.forEach(holding -> quick.run(survey, survey.encode(), holding, () -> {}));
+    }
+
+    holdings.get(10).segments().getFirst().bytes().fill((byte) 0);
+    AuditSurvey first = tallies.getFirst();
+    assertSame(first, quick.run(first, first.encode(), holdings.get(10), () -> {}), expected);
+  }
+
+  @Test
+  void aCensusOfAnAreaIsNotRepeatedAndNamesTheVersionThatWasAskedFor() {
+    var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 0, 1, 0, 0)));
+    var census =
+        new AreaSurvey<>(
+            new Area(Space.EUCLIDEAN_2, List.of(triangle), List.of()),
+            new CensusSurvey(Space.EUCLIDEAN_2));
+    var large = new Holding.Layer(segment(3_000), 1);
+    var small = new Holding.Layer(segment(9), 3);
+    List<Holding> versions =
+        List.of(
+            new Holding(0, 2, List.of(large), version -> 100 + version),
+            new Holding(0, 3, List.of(large, small), version -> 100 + version),
+            new Holding(0, 1, List.of(large), version -> 100 + version));
+    List<Coverage> expected = versions.stream().map(census::answer).toList();
+
+    for (int i = 0; i < versions.size(); i++) {
+      assertThat(recall.run(census, census.encode(), versions.get(i), () -> {}).result())
+          .isEqualTo(expected.get(i));
+      large.segment().bytes().fill((byte) 0);
+    }
   }
 
   private static void assertSame(
