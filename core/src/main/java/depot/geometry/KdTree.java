@@ -7,19 +7,29 @@ import java.util.stream.IntStream;
 /// between threads.
 ///
 /// The tree is implicit: the node over slots `[from, to)` keeps its own vector in the middle one.
+///
+/// Large nodes also keep their bounding boxes. The splitting planes alone cannot tell a far query
+/// that a tight cluster has no nearer vector, and it would visit all of the cluster.
 public final class KdTree {
   private static final int LEAF_SIZE = 8;
+
+  /// The middles of nodes larger than this are over half of it apart, which gives each a box.
+  private static final int MAX_UNBOXED_SIZE = 64;
 
   private final int components;
   private final double[] values;
   private final int[] vectorAtSlot;
   private final byte[] componentAtSlot;
 
+  /// For each large node, the least value of each component, and then the greatest.
+  private final double[] boxes;
+
   public KdTree(Vectors vectors) {
     components = vectors.components();
     values = vectors.values().clone();
     vectorAtSlot = IntStream.range(0, vectors.size()).toArray();
     componentAtSlot = new byte[vectors.size()];
+    boxes = new double[boxOf(vectors.size()) + 2 * components];
     build(0, vectors.size());
   }
 
@@ -44,31 +54,63 @@ public final class KdTree {
 
   /// Reports the index of every vector in a closed ball, in no particular order.
   public void within(double[] centre, int offset, double chord, IntConsumer found) {
-    within(0, vectorAtSlot.length, centre, offset, chord, found);
+    within(centre, offset, chord, Integer.MAX_VALUE, found);
   }
 
-  private void within(
-      int from, int to, double[] centre, int offset, double chord, IntConsumer found) {
+  /// The same, but stops after `limit` of them.
+  public void within(double[] centre, int offset, double chord, int limit, IntConsumer found) {
+    within(0, vectorAtSlot.length, centre, offset, chord, limit, found);
+  }
+
+  /// Returns what is left of the limit.
+  private int within(
+      int from, int to, double[] centre, int offset, double chord, int limit, IntConsumer found) {
+    if (limit == 0 || squaredChordToBox(from, to, centre, offset) > chord * chord) {
+      return limit;
+    }
     if (to - from > LEAF_SIZE) {
       int middle = (from + to) >>> 1;
       double beyond = beyondSplit(middle, centre, offset);
       if (beyond <= chord) {
-        within(from, middle, centre, offset, chord, found);
+        limit = within(from, middle, centre, offset, chord, limit, found);
       }
       if (Math.abs(beyond) <= chord) {
-        within(middle, middle + 1, centre, offset, chord, found);
+        limit = within(middle, middle + 1, centre, offset, chord, limit, found);
       }
       if (-beyond <= chord) {
-        within(middle + 1, to, centre, offset, chord, found);
+        limit = within(middle + 1, to, centre, offset, chord, limit, found);
       }
-      return;
+      return limit;
     }
-    for (int slot = from; slot < to; slot++) {
+    for (int slot = from; slot < to && limit > 0; slot++) {
       if (Vectors.squaredChord(values, slot * components, centre, offset, components)
           <= chord * chord) {
         found.accept(vectorAtSlot[slot]);
+        limit--;
       }
     }
+    return limit;
+  }
+
+  /// Zero for a node without a box. Summed in the order of a squared chord, so that rounding cannot
+  /// take it above one.
+  private double squaredChordToBox(int from, int to, double[] query, int offset) {
+    if (to - from <= MAX_UNBOXED_SIZE) {
+      return 0;
+    }
+    int box = boxOf((from + to) >>> 1);
+    double sum = 0;
+    for (int component = 0; component < components; component++) {
+      double below = boxes[box + component] - query[offset + component];
+      double above = query[offset + component] - boxes[box + components + component];
+      double gap = below > 0 ? below : above > 0 ? above : 0;
+      sum += gap * gap;
+    }
+    return sum;
+  }
+
+  private int boxOf(int middle) {
+    return middle / (MAX_UNBOXED_SIZE / 2) * 2 * components;
   }
 
   private double beyondSplit(int slot, double[] query, int offset) {
@@ -87,6 +129,33 @@ public final class KdTree {
       componentAtSlot[middle] = (byte) component;
       build(from, middle);
       build(middle + 1, to);
+      if (to - from > MAX_UNBOXED_SIZE) {
+        int box = boxOf(middle);
+        System.arraycopy(values, middle * components, boxes, box, components);
+        System.arraycopy(values, middle * components, boxes, box + components, components);
+        widenOver(box, from, middle);
+        widenOver(box, middle + 1, to);
+      }
+    }
+  }
+
+  private void widenOver(int box, int from, int to) {
+    if (to - from > MAX_UNBOXED_SIZE) {
+      int child = boxOf((from + to) >>> 1);
+      widen(box, boxes, child);
+      widen(box, boxes, child + components);
+    } else {
+      for (int slot = from; slot < to; slot++) {
+        widen(box, values, slot * components);
+      }
+    }
+  }
+
+  private void widen(int box, double[] vector, int offset) {
+    for (int component = 0; component < components; component++) {
+      int low = box + component;
+      boxes[low] = Math.min(boxes[low], vector[offset + component]);
+      boxes[low + components] = Math.max(boxes[low + components], vector[offset + component]);
     }
   }
 
@@ -167,6 +236,9 @@ public final class KdTree {
         for (int slot = from; slot < to; slot++) {
           consider(slot);
         }
+        return;
+      }
+      if (nearest >= 0 && squaredChordToBox(from, to, query, offset) >= leastSquare) {
         return;
       }
       int middle = (from + to) >>> 1;

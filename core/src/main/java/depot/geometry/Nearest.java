@@ -3,6 +3,10 @@ package depot.geometry;
 /// Finds the nearest of some points by true distance, where a [KdTree] knows only rounded chords.
 /// Safe to share between threads.
 public final class Nearest {
+  /// Of targets whose chords round alike, only so many are measured, unless they are so near that
+  /// chords are blurred. The others are no nearer than [Rounding] allows for.
+  private static final int MAX_TIES = 64;
+
   private final Points targets;
   private final KdTree tree;
 
@@ -23,10 +27,12 @@ public final class Nearest {
     space.embed(points.coordinates(), points.offset(point), vector, 0);
     int[] nearest = {tree.nearest(vector, 0)};
     double[] least = {points.distance(point, targets, nearest[0])};
+    double chord = space.toChord(least[0]);
     tree.within(
         vector,
         0,
-        space.toChord(least[0]) * (1 + 1e-12) + 4 * space.embeddingError(),
+        chord * (1 + 1e-12) + 4 * space.embeddingError(),
+        space.isBlurred(chord * chord) ? Integer.MAX_VALUE : MAX_TIES,
         rival -> {
           double distance = rival == nearest[0] ? least[0] : points.distance(point, targets, rival);
           if (distance < least[0]) {
