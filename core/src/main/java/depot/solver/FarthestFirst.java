@@ -1,5 +1,7 @@
 package depot.solver;
 
+import depot.geometry.KdTree;
+import depot.geometry.Nearest;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 /// come nearer to. Any order of the points is right; Z-order is fast.
 public final class FarthestFirst {
   private static final int RUN = 32;
+  private static final int MAX_TAKEN_ONE_BY_ONE = 256;
 
   private final Points points;
   private final Space space;
@@ -56,10 +59,7 @@ public final class FarthestFirst {
     }
     var traversal = new FarthestFirst(points);
     var picks = new Points.Builder(points.space());
-    Vectors takenVectors = taken.embed();
-    for (int one = 0; one < taken.size(); one++) {
-      traversal.approach(1, taken, takenVectors, one);
-    }
+    traversal.approachAll(taken);
     // Rounded up, so that chords which pass it are truly that far apart.
     double floor = StrictMath.pow(points.space().toChord(apart) * (1 + 1e-7), 2);
     for (int next = taken.isEmpty() ? 0 : traversal.farthestUnder[1];
@@ -69,6 +69,34 @@ public final class FarthestFirst {
       traversal.approach(1, points, traversal.vectors, next);
     }
     return picks.build();
+  }
+
+  /// Points that are taken already may all lie close together, and then no box is ever skipped. So
+  /// where there are many, each point looks up its nearest instead.
+  private void approachAll(Points taken) {
+    Vectors takenVectors = taken.embed();
+    if (taken.size() <= MAX_TAKEN_ONE_BY_ONE) {
+      for (int one = 0; one < taken.size(); one++) {
+        approach(1, taken, takenVectors, one);
+      }
+      return;
+    }
+    var tree = new KdTree(takenVectors);
+    var exact = new Nearest(taken, tree);
+    for (int point = 0; point < squares.length; point++) {
+      int nearest = tree.nearest(vectors.values(), vectors.offset(point));
+      squares[point] =
+          vectors.squaredChord(point, takenVectors.values(), takenVectors.offset(nearest));
+      if (space.isBlurred(squares[point])) {
+        double distance = exact.distance(points, point);
+        squares[point] = distance * distance;
+      }
+      int leaf = runs + point / RUN;
+      farthestUnder[leaf] = point % RUN == 0 ? point : farther(farthestUnder[leaf], point);
+    }
+    for (int node = runs - 1; node > 0; node--) {
+      farthestUnder[node] = farther(farthestUnder[2 * node], farthestUnder[2 * node + 1]);
+    }
   }
 
   private void approach(int node, Points picks, Vectors pickVectors, int pick) {

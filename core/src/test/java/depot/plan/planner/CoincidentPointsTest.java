@@ -10,6 +10,7 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.search.Siting;
+import depot.solver.FarthestFirst;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,14 @@ class CoincidentPointsTest {
   void aPlanAmongManyCandidatesAtTwoPlaces(double spreadDegrees) {
     Plan plan = plan(100, new Siting.Among(clusters(Siting.Among.MOST, spreadDegrees)), null);
     assertThat(plan.radius()).isCloseTo(Shapes.radius(DROPS, TWO_PLACES), withinPercentage(0.001));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1e-7})
+  void farthestFirstAfterManyDepotsAtTwoPlaces(double spreadDegrees) {
+    Points depots = clusters(10 * Question.MOST_SITES, spreadDegrees);
+    assertThat(FarthestFirst.traverse(DROPS, depots, 10, 0))
+        .isEqualTo(FarthestFirst.traverse(DROPS, TWO_PLACES, 10, 0));
   }
 
   private static Points clusters(int count, double spreadDegrees) {
