@@ -6,7 +6,7 @@ COMMAND_DUTIES = {"ingest": "ingest", "restore": "ingest", "admin": "admin"}
 
 
 def duty_of(path):
-    return "admin" if path.startswith("/v1/admin") else "ingest" if "/batches" in path else "plan"
+    return "admin" if path.startswith("/v1/admin") else "ingest" if "/batches" in path or "/loads/" in path else "plan"
 
 
 class Access:

@@ -7,8 +7,10 @@ import time
 from collections import Counter
 
 from cluster import Cluster, kill
+from drops import csv
 from planners import read_drops
-from record import digest
+from record import digest, exchange
+from writers import path_of
 
 
 def read_file(path):
@@ -46,7 +48,7 @@ class Backups:
         done = cluster.client("restore", *arguments)
         self.record.expect("K2", f"{what} is refused", True, done["code"] in (1, 2), done["output"])
 
-    def restore(self, entries, space):
+    def restore(self, entries, space, writers):
         fresh = Cluster(self.cluster.depot, self.dir / "restored", None)
         try:
             fresh.found(3, len(entries), space)
@@ -57,11 +59,19 @@ class Backups:
             for turn in ("first", "second"):
                 done = self.resume(fresh)
                 self.record.expect("K2", f"the {turn} --resume, with a node dead", 0, done["code"], done["output"])
+            self.send_again(fresh, writers)
             self.record.expect("K2", "the restored drops", [entry["found"]["digest"] for entry in entries],
                                [digest(read_drops(fresh.nodes[1].url, entry["partition"])[1]) for entry in entries])
         finally:
             kill(*fresh.nodes)
         shutil.rmtree(fresh.dir)
+
+    def send_again(self, fresh, writers):
+        """The backup holds every one of these batches, or a rival with its id. The drops are compared afterwards."""
+        for batch, rows in writers.batches[::20] + writers.load_batches[::10]:
+            reply = exchange(fresh.nodes[1].url, "PUT", path_of(batch), csv(writers.drops.axes, rows), timeout=30)
+            self.record.expect("K3", f"{batch} is known after a restore", True,
+                               reply["status"] == 409 or reply["headers"].get("Idempotent-Replayed") == "true", str(reply))
 
     def resume(self, fresh):
         """It may refuse to begin while a partition has no leader, but must then exit with 1."""

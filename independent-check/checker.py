@@ -84,7 +84,7 @@ class Verdict:
         kinds, plans = self.history.kinds, self.history.plans.values()
         print(f"faults: {len(kinds['fault'])}, at loads of {min(w['load'] for w in kinds['whole']):.0f} to "
               f"{max(w['load'] for w in kinds['whole']):.0f}; whole within {max(w['seconds'] for w in kinds['whole']):.1f} s")
-        for kind in ("put", "malformed", "post", "follow", "withdraw", "latest", "get", "export", "marks", "stranger"):
+        for kind in ("put", "malformed", "post", "follow", "withdraw", "latest", "get", "export", "open", "loads", "stranger"):
             print(f"{kind}: {dict(sorted(Counter(reply['status'] for reply in kinds[kind]).items()))}")
         for kind in ("ingest", "backup"):
             print(f"{kind}, by exit code: {dict(Counter(command['code'] for command in kinds[kind]))}")

@@ -51,7 +51,7 @@ class Run:
         steps = [writers.small] * 6 + [writers.large, planners.ask, planners.ask, planners.ask, planners.ask_repeatedly,
                                        planners.ask_and_follow, planners.read_archive]
         steps += [partial(self.read_node, index) for index in range(len(self.cluster.nodes) + 1)]
-        steps += [what_ifs.ask, what_ifs.ask, what_ifs.ask_and_withdraw, writers.marked]
+        steps += [what_ifs.ask, what_ifs.ask, what_ifs.ask_and_withdraw, writers.load]
         if not self.options.no_commands:
             ingester = Ingester(self.cluster, self.record, writers, self.partitions - 1, self.options.dir / "files")
             steps += [ingester.step, self.backups.step]
@@ -82,7 +82,7 @@ class Run:
 
     def read_back(self):
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(partial(self.writers.resolve, random=self.random("resolve")), self.writers.batches))
+            list(pool.map(partial(self.writers.resolve, random=self.random("resolve")), self.writers.batches + self.writers.load_batches))
             last = self.planners.post(self.planners.question(k=12, seconds=0))
             self.record.expect("F2", "a plan once faults end", 201, last["status"], last["body"])
             for node in self.cluster.nodes:
@@ -120,7 +120,7 @@ class LocalRun(Run):
                 strangers.look_for_leaks()
             if not self.options.no_commands:
                 if backup := self.try_commands():
-                    self.backups.restore(backup, self.space)
+                    self.backups.restore(backup, self.space, self.writers)
                 self.commands.open_port_needs_a_secret()
                 self.commands.unavailable_partition(faults.settle("commands"))
             probes.partition_destroyed(self.cluster, self.record, faults.settle("the end"), self.drops,

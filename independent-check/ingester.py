@@ -23,17 +23,20 @@ class Ingester:
 
     def step(self, random):
         dice, rows = random.random(), random.choices(self.drops.addresses, k=300) + [self.drops.in_town(random)]
+        new_id = ["--load", f"day-{len(self.files)}"]
         if dice < 0.5 or not self.files:
-            self.save(rows, [], random)
+            self.save(rows, new_id if dice < 0.25 or not self.files else [], random)
         elif dice < 0.6:
-            self.save(random.choice(self.files), ["--label", f"day-{len(self.files)}"], random)
+            self.save(random.choice(self.files)[0], new_id, random)
         elif dice < 0.75:
-            self.run(random.choice(self.files), random.choice(FORMS))
+            old, options = random.choice(self.files)
+            if (done := self.run(old, random.choice(FORMS), options))["code"] == 0:
+                self.record.expect("C4", "a file sent again has no new row", True, "No row was new" in done["output"], done["output"])
         elif dice < 0.92:
-            old, far = random.choice(self.files), [self.drops.far(random)]
+            (old, options), far = random.choice([file for file in self.files if file[1]]), [self.drops.far(random)]
             edited = random.choice([old + far, old[:150] + far + old[151:], old[:200], sorted(old)])
-            done = self.run(edited, random.choice(FORMS))
-            self.record.expect("C4", "an edited file is refused", True, done["code"] in (1, 2), done["output"])
+            done = self.run(edited, random.choice(FORMS), options)
+            self.record.expect("C4", "an edited file is refused under its id", True, done["code"] in (1, 2), done["output"])
         else:
             done = self.run(rows + [("north", *rows[0][1:])], random.choice(["csv", "gzip", "piped"]))
             self.record.expect("C4", "a file with a bad row is refused", True, done["code"] in (1, 2), done["output"])
@@ -43,9 +46,12 @@ class Ingester:
         began, batch = time.time(), {"content": next(self.writers.numbers), "partition": self.partition,
                                      "id": f"file-{len(self.files)}"}
         self.record.note("batch", **batch, places=list(Counter(rows).items()))
-        for patience in [random.uniform(0.3, 3), *[200] * 10]:
+        for attempt, patience in enumerate([random.uniform(0.3, 3), *[200] * 10]):
             if (done := self.run(rows, random.choice(FORMS), options, patience))["code"] == 0:
-                self.files.append(rows)
+                self.files.append((rows, options))
+                if attempt == 0:
+                    self.record.expect("C4", "every row of a new file is new", True,
+                                       f"Saved {len(rows)} new rows" in done["output"], done["output"])
                 answer = {"partition": self.partition, "version": len(self.files), "drops": len(rows)}
                 return self.record.note("put", **batch, path=batch["id"], start=began, end=time.time(), status=200, body=answer)
         self.record.expect("C4", "a good file is saved in the end", 0, done["code"], done["output"])

@@ -1,19 +1,69 @@
-"""The promises about marks, backups, the nightly plan and tokens. Each rule yields (promise, complaint)."""
+"""The promises about replays, loads, backups, the nightly plan and tokens. Each rule yields (promise, complaint)."""
 from collections import defaultdict
 
 from record import digest
 
 
-def marks_find_the_first_batch(history):
-    carriers = defaultdict(list)
+def replays_are_marked(history):
+    """A request that took a second may have been retried by its node across a restart, which forgets whose batch it was."""
+    attempts = defaultdict(list)
+    for put in history.kinds["put"]:
+        attempts[put["partition"], put["id"]].append(put)
     for put in history.acknowledged:
-        for mark in put.get("marks", []):
-            carriers[put["partition"], mark].append(put)
-    for search in history.replies("marks", 200):
-        puts = [put for mark in search["marks"] for put in carriers[search["partition"], mark]]
-        found, first = search["body"]["version"], min((put["body"]["version"] for put in puts), default=0)
-        if found != first and history.kinds["archive"] if found else any(put["end"] < search["start"] for put in puts):
-            yield "B7", f"{search['url']}{search['path']} at {search['end']} found version {found}, not {first}"
+        if "headers" not in put:  # It stands for a file of `depot ingest`.
+            continue
+        others = [other for other in attempts[put["partition"], put["id"]] if other is not put]
+        marked = put["headers"].get("Idempotent-Replayed") == "true"
+        if not marked and any(other["status"] == 200 and other["end"] < put["start"] for other in others):
+            yield "B7", f"{put['path']} at {put['end']} is a replay, and is not marked"
+        if marked and put["end"] - put["start"] < 1 and not any(other["start"] < put["end"] for other in others):
+            yield "B7", f"{put['path']} at {put['end']} is marked as a replay, but was sent once"
+
+
+def a_load_has_one_content(history):
+    """A rival is sent only after the load was opened."""
+    for opening in history.kinds["open"]:
+        if opening["status"] == (200 if opening["rival"] else 409):
+            yield "L1", f"{opening['path']}, {'with other' if opening['rival'] else 'with its own'} rows, got {opening['status']}"
+
+
+def batches_by_load(history):
+    """For each load, the attempts at each of its batches."""
+    loads = defaultdict(lambda: defaultdict(list))
+    for put in history.kinds["put"]:
+        if "load" in put:
+            loads[put["partition"], put["load"]][put["content"]].append(put)
+    return loads
+
+
+def rows_where(history, batches, holds):
+    return sum(count for content, puts in batches.items() if any(map(holds, puts)) for _, count in history.batches[content])
+
+
+def loads_are_listed(history):
+    loads = batches_by_load(history)
+    for listing in history.replies("loads", 200):
+        batches, found = loads[listing["partition"], listing["load"]], listing["body"]["loads"]
+        least = rows_where(history, batches, lambda put: put["status"] == 200 and put["end"] < listing["start"])
+        most = rows_where(history, batches, lambda put: put["status"] != 429 and put["start"] < listing["end"])
+        if (len(found) != 1 or not least <= found[0]["savedRows"] <= most
+                or found[0]["state"] != ("complete" if found[0]["savedRows"] == found[0]["rows"] else "open")):
+            yield "L2", f"{listing['path']} gave {found}, when {least} to {most} rows were saved"
+
+
+def plans_name_their_open_loads(history):
+    """Needs the version of every batch, which is known once all have been sent again."""
+    loads = batches_by_load(history)
+    sizes = {(opening["partition"], opening["load"]): opening["rows"] for opening in history.kinds["open"] if not opening["rival"]}
+    for plan in history.plans.values() if history.kinds["archive"] else []:
+        versions, wanted = {entry["partition"]: entry["version"] for entry in plan["partitions"]}, []
+        for (partition, name), batches in sorted(loads.items()):
+            saved = rows_where(history, batches, lambda put: put["status"] == 200
+                               and put["body"]["version"] <= versions.get(partition, 0))
+            if 0 < saved < sizes[partition, name]:
+                wanted.append({"partition": partition, "id": name, "rows": sizes[partition, name], "savedRows": saved})
+        if plan.get("openLoads") != wanted:
+            yield "L3", f"plan {plan['id']} has the open loads {plan.get('openLoads')}, not {wanted}"
 
 
 def backups_are_cuts(history):
@@ -69,5 +119,5 @@ def nothing_meets_an_internal_error(history):
             yield "H3", f"{reply['url']}{reply.get('path', '')} at {reply['end']} got a 500: {reply.get('body')}"
 
 
-RULES = [marks_find_the_first_batch, backups_are_cuts, a_night_has_one_plan, strangers_are_refused,
+RULES = [replays_are_marked, a_load_has_one_content, loads_are_listed, plans_name_their_open_loads, backups_are_cuts, a_night_has_one_plan, strangers_are_refused,
          nothing_meets_an_internal_error]

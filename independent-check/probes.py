@@ -98,18 +98,29 @@ class Commands:
         rows = random.choices([drops.in_town(random) for _ in range(90_000)], k=800_000)
         file = self.dir / f"{partition}.csv"
         file.write_bytes(csv(drops.axes, rows))
-        first = subprocess.Popen(self.command("ingest", file, "--parallel", 1), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        first = subprocess.Popen(self.command("ingest", file, "--load", "big", "--parallel", 1),
+                                 stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while first.poll() is None and not self.saved(partition):
             time.sleep(0.01)
         first.kill()
         first.wait()
-        self.record.note("interrupted", saved=self.saved(partition), of=len(rows))
-        for turn in ("second", "third"):
-            self.run("C3", f"the {turn} ingest", 0, "ingest", file)
+        time.sleep(2)  # For the batch that was on its way.
+        saved = sum(read_drops(self.url, partition)[1].values())
+        self.record.note("interrupted", saved=saved, of=len(rows))
+        unfinished = [{"partition": partition, "id": "big", "rows": len(rows), "savedRows": saved}] * (saved < len(rows))
+        self.record.expect("C3", "the status's open loads", unfinished, self.open_loads(partition))
+        if unfinished:
+            file.write_bytes(csv(drops.axes, rows + [drops.far(random)]))
+            self.run("C3", "ingest of a file that grew after the interruption", 1, "ingest", file)
+            file.write_bytes(csv(drops.axes, rows))
+        for turn, new in (("second", len(rows) - saved), ("third", 0)):
+            done = self.run("C3", f"the {turn} ingest", 0, "ingest", file, "--load", "big")
+            self.record.expect("C3", f"the new rows of the {turn} ingest", [f"{new:,}"], re.findall(r"([\d,]+) new row", done.stdout))
+            self.record.expect("C3", f"the open loads after the {turn} ingest", [], self.open_loads(partition))
             self.record.expect("C3", f"the drops after the {turn} ingest", digest(Counter(rows)),
                                digest(read_drops(self.url, partition)[1]))
         file.write_bytes(csv(drops.axes, rows[:100] + [drops.far(random)] + rows[101:]))
-        done = subprocess.run(self.command("ingest", file), capture_output=True, text=True)
+        done = subprocess.run(self.command("ingest", file, "--load", "big"), capture_output=True, text=True)
         self.record.expect("C3", "ingest of an edited file fails", True, done.returncode in (1, 2), done.stderr)
         file.unlink()
 
@@ -119,6 +130,9 @@ class Commands:
         done = subprocess.run(["timeout", "30", *command], capture_output=True, text=True)
         self.record.expect("S4", "a node without a secret refuses to listen beyond loopback", [2, True],
                            [done.returncode, "secret" in done.stderr], done.stderr)
+
+    def open_loads(self, partition):
+        return [load for load in exchange(self.url, "GET", "/v1/status")["body"]["openLoads"] if load["partition"] == partition]
 
     def saved(self, partition):
         return exchange(self.url, "GET", "/v1/status")["body"]["partitions"][partition].get("drops", 0)

@@ -1,4 +1,4 @@
-"""Forgeries of the other questions, marks, backups, the nightly plan and tokens."""
+"""Forgeries of the other questions, replays, loads, backups, the nightly plan and tokens."""
 from forger import Forger
 from plan_rules import issued
 from questions import candidates_of, kind_of, reach_of
@@ -19,6 +19,7 @@ class SlyForger(Forger):
             ("some partitions", lambda plan, asked: "only" in asked, self.of_region),
             ("polygons", lambda plan, asked: plan.get("leftOut"), self.of_polygons),
             ("suspects", lambda plan, asked: plan["suspects"], self.of_suspects),
+            ("an open load", lambda plan, asked: plan["openLoads"], self.of_open_load),
             ("a warm start", lambda plan, asked: "movement" in plan and plan["k"] > 4, self.of_warm_start),
         ]:
             plans = [plan for _, plan in sorted(self.history.plans.items()) if plan["complete"] and plan["exact"]
@@ -26,7 +27,9 @@ class SlyForger(Forger):
             self.lacking += [what] * (not plans)
             for self.plan in plans[:1]:
                 yield from forge(self.history.question_of(self.plan))
-        for kind, wanted, forge in [("marks", lambda search: search["status"] == 200 and search["body"]["version"], self.of_marks),
+        for kind, wanted, forge in [("put", lambda put: put["status"] == 200 and "headers" in put, self.of_replay),
+                                    ("open", lambda opening: opening["status"] == 409, self.of_rival_load),
+                                    ("loads", lambda listing: listing["status"] == 200, self.of_listing),
                                     ("backup", lambda backup: backup["partitions"], self.of_backup),
                                     ("ingest", bool, self.of_ingest), ("schedule", bool, self.of_night),
                                     ("stranger", lambda attempt: attempt["refusals"] == [403], self.of_stranger)]:
@@ -104,9 +107,22 @@ class SlyForger(Forger):
     def of_warm_start(self, _):
         yield "Q6", "a start from another question's plan", self.edited(lambda plan: plan["movement"].update(fromPlan=self.first["id"]))
 
-    def of_marks(self, search):
-        yield "B7", "a mark forgotten", self.added(search, **self.late(), body={"version": 0})
-        yield "B7", "a mark's later batch", self.added(search, body={"version": search["body"]["version"] + 1})
+    def of_open_load(self, _):
+        yield "L3", "an open load left out of a plan", self.edited(lambda plan: plan["openLoads"].pop())
+        yield "L3", "an open load's rows miscounted", self.edited(lambda plan: plan["openLoads"][0].update(savedRows=1))
+
+    def of_replay(self, put):
+        yield "B7", "a replay unmarked", self.added(put, **self.late(), headers={})
+
+    def of_rival_load(self, opening):
+        yield "L1", "a load opened with other rows", self.added(opening, status=200)
+
+    def of_listing(self, listing):
+        load = listing["body"]["loads"][0]
+        yield "L2", "a load forgotten", self.added(listing, body={"loads": []})
+        yield "L2", "a load's rows counted twice", self.added(listing, body={"loads": [load | {"savedRows": 2 * load["rows"]}]})
+        yield "L2", "a load in the wrong state", self.added(
+            listing, body={"loads": [load | {"state": "open" if load["state"] == "complete" else "complete"}]})
 
     def of_backup(self, backup):
         first, *rest = backup["partitions"]

@@ -22,7 +22,9 @@ class Strangers:
         reads = ["/v1/plans", "/v1/plans/latest", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
                  "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv", "/v1/requests/a", "/v1/density"]
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
-                ("GET", "/v1/partitions/0/batches?marks=a", None, ["ingest", "plan"]),
+                ("PUT", "/v1/partitions/0/loads/stranger", b"{}", ["ingest"]),
+                ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),
+                ("GET", "/v1/partitions/0/receipts?version=0", None, ["ingest", "plan"]),
                 ("GET", "/v1/partitions/2/drops", None, ["plan"]),
                 ("POST", "/v1/plans", '{"k": 1, "seconds": 0}', ["plan", "admin"]),
                 ("DELETE", "/v1/requests/a", None, ["plan", "admin"]),
@@ -30,7 +32,7 @@ class Strangers:
                 *(("GET", path, None, ["read", "plan", "admin"]) for path in reads),
                 *(("POST", f"/v1/admin/nodes/{node}/{action}", b"", ["admin"])
                   for action in ("drain", "remove", "activate", "lost?acceptRisk=true")),
-                *(("GET", path, None, DUTIES) for path in ("/v1/status", "/v1/partitions", "/metrics", "/openapi.json")),
+                *(("GET", path, None, DUTIES) for path in ("/v1/status", "/v1/partitions", "/v1/loads", "/metrics", "/openapi.json")),
                 *(("GET", path, None, ANYONE) for path in ("/healthz", "/readyz", "/"))]
 
     def step(self, random):

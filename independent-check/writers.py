@@ -1,5 +1,8 @@
 """Clients that save batches: skewed, repeated, conflicting, malformed, and sometimes abandoned in doubt."""
+import hashlib
 import itertools
+import json
+import struct
 import threading
 import time
 from collections import Counter
@@ -10,16 +13,22 @@ from drops import FORMS, csv, encode
 ODD_IDS = ["", "", "", " é中", "?a=b#c", "+&", "x" * 200]
 
 
+def path_of(batch):
+    if "load" in batch:
+        return "/v1/partitions/{partition}/loads/{load}/batches/{index}".format(**batch)
+    return f"/v1/partitions/{batch['partition']}/batches/{quote(batch['id'], safe='')}"
+
+
 class Writers:
     def __init__(self, cluster, record, drops, partitions):
         self.cluster, self.record, self.drops, self.partitions = cluster, record, drops, partitions
         self.numbers = itertools.count()
-        self.batches = []
+        self.batches, self.load_batches = [], []
 
     def new_batch(self, partition, name, rows, **more):
         batch = {"content": next(self.numbers), "partition": partition, "id": name, **more}
         self.record.note("batch", **batch, places=list(Counter(rows).items()))
-        self.batches.append((batch, rows))
+        (self.load_batches if "load" in more else self.batches).append((batch, rows))
         return batch, rows
 
     def new_address(self, random):
@@ -28,9 +37,7 @@ class Writers:
         return partition, f"b{next(self.numbers)}{random.choice(ODD_IDS)}"
 
     def put(self, kind, address, media, body, timeout):
-        path = f"/v1/partitions/{address['partition']}/batches/{quote(address['id'], safe='')}"
-        path += f"?marks={','.join(address['marks'])}" if "marks" in address else ""
-        return self.record.call(kind, self.cluster.any_url(), "PUT", path, body, {"Content-Type": media}, timeout,
+        return self.record.call(kind, self.cluster.any_url(), "PUT", path_of(address), body, {"Content-Type": media}, timeout,
                                 **address)["status"]
 
     def send(self, batch, rows, random, attempts, timeouts=(0.02, 1, 3, 3, 20)):
@@ -78,15 +85,24 @@ class Writers:
         self.race(rivals * (2 // len(rivals)), random)
         time.sleep(5)
 
-    def marked(self, random):
-        """Marks are named after the time, so that each is looked for before and after its first batch."""
-        partition, marks = random.randrange(2), [f"m{int(time.time()) // 4}-{index}" for index in range(6)]
-        self.send(*self.new_batch(partition, f"b{next(self.numbers)}", self.drops.small_batch(random),
-                                  marks=random.sample(marks, 2)), random, 1)
-        for wanted in (random.sample(marks, 1), random.sample(marks, 3)):
-            self.record.call("marks", self.cluster.any_url(), "GET", f"/v1/partitions/{partition}/batches?marks={','.join(wanted)}",
-                             timeout=3, partition=partition, marks=wanted)
+    def load(self, random):
+        """Opens a load of four batches. Some are sent at once, some twice, and the rest by a later step or once faults end."""
+        partition, name, rows = random.randrange(2), f"load-{next(self.numbers)}", random.choices(self.drops.addresses, k=70)
+        address = {"partition": partition, "load": name}
+        if self.open_load(address, rows, rival=False) == 200:
+            batches = [self.new_batch(partition, f"{name}/{index}", rows[20 * index:20 * index + 20], load=name, index=index)
+                       for index in range(4)]
+            for batch in random.choices(batches, k=3) + random.choices(self.load_batches[-12:], k=5):
+                self.send(*batch, random, 1)
+            self.open_load(address, *random.choice([(rows, False), (rows[::-1], True), (rows + rows[:1], True)]))
+            self.record.call("loads", self.cluster.any_url(), "GET", f"/v1/loads?partition={partition}&id={name}", timeout=3, **address)
         time.sleep(0.5)
+
+    def open_load(self, address, rows, rival):
+        sha256 = hashlib.sha256(b"".join(struct.pack(">d", x + 0.0) for row in rows for x in row)).hexdigest()
+        return self.record.call("open", self.cluster.any_url(), "PUT", "/v1/partitions/{partition}/loads/{load}".format(**address),
+                                json.dumps({"rows": len(rows), "batchRows": 20, "sha256": sha256}), timeout=3,
+                                **address, rows=len(rows), rival=rival)["status"]
 
     def resolve(self, batch, random):
         """Once faults end, every batch is sent again. That ends all doubt, and tests 'the same answer for ever'."""

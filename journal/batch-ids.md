@@ -56,3 +56,5 @@ files are sorted, we reckon that stretches of four would refuse most honest file
 
 The hashing costs the client: 20 million drops into one node took 17.5 and 19.8 s of its processor, against 14.5 and 15.2 before, and
 4.9 and 5.3 s of waiting against 4.6 and 5.1 (two runs each, on 14 cores of an overloaded machine, with other changes between the builds).
+
+**This was withdrawn.** A review showed that the sample errs both ways. Marks are gone, and a file is now a [load with a manifest](loads.md).

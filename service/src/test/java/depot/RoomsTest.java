@@ -42,6 +42,7 @@ class RoomsTest {
           "audit",
           "summary",
           "index",
+          "load",
           "workload",
           "geometry");
 

@@ -1,20 +1,21 @@
 package depot.client;
 
-import depot.geometry.Points;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /// Saves many batches at once, in no order. A batch that the cluster turns away waits in its place,
-/// so pressure slows the whole load down. Safe for any number of threads.
+/// so pressure slows the whole backfill down. Safe for any number of threads.
 public final class Backfill implements AutoCloseable {
-  private final PartitionClient client;
+  /// Saves one batch, by [PartitionClient#save] or [LoadClient#save].
+  public interface Upload {
+    Saved send() throws IOException;
+  }
+
   private final int mostInFlight;
   private final Consumer<Saved> onSaved;
   private final Semaphore places;
@@ -22,11 +23,10 @@ public final class Backfill implements AutoCloseable {
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
 
   /// @param onSaved is called from many threads
-  public Backfill(PartitionClient client, int mostInFlight, Consumer<Saved> onSaved) {
+  public Backfill(int mostInFlight, Consumer<Saved> onSaved) {
     if (mostInFlight < 1) {
       throw new IllegalArgumentException("at least 1 batch must be in flight, not " + mostInFlight);
     }
-    this.client = client;
     this.mostInFlight = mostInFlight;
     this.onSaved = onSaved;
     this.places = new Semaphore(mostInFlight);
@@ -34,19 +34,13 @@ public final class Backfill implements AutoCloseable {
 
   /// Waits for a place, and returns once the batch is on its way.
   ///
-  /// @param drops is called on the thread that sends them
+  /// @param upload is called on a thread of its own
   /// @throws IOException if an earlier batch has failed for good
-  public void add(int partition, String id, Supplier<Points> drops) throws IOException {
-    add(partition, id, List.of(), drops);
-  }
-
-  /// @param marks as for [PartitionClient#save(int, String, List, Points)]
-  public void add(int partition, String id, List<String> marks, Supplier<Points> drops)
-      throws IOException {
+  public void add(Upload upload) throws IOException {
     acquire(1);
     senders.execute(() -> {
       try {
-        onSaved.accept(client.save(partition, id, marks, drops.get()));
+        onSaved.accept(upload.send());
       } catch (IOException | RuntimeException | Error failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {

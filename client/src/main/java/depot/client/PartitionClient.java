@@ -12,7 +12,6 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,15 +60,12 @@ public final class PartitionClient {
   /// @throws ClusterException with status 409 if it was
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public Saved save(int partition, String id, Points drops) throws IOException {
-    return save(partition, id, List.of(), drops);
+    return put(
+        partition, "/v1/partitions/%s/batches/%s".formatted(partition, pathSegment(id)), drops);
   }
 
-  /// @param marks up to 16 names without commas, for [#firstMarked]; batches may share them
-  public Saved save(int partition, String id, List<String> marks, Points drops) throws IOException {
+  Saved put(int partition, String path, Points drops) throws IOException {
     byte[] block = DropBlock.encode(drops);
-    String path =
-        "/v1/partitions/%s/batches/%s%s"
-            .formatted(partition, URLEncoder.encode(id, UTF_8).replace("+", "%20"), query(marks));
     Request request =
         Request.of("PUT", path, DropBlock.MEDIA_TYPE, block)
             .withTimeout(
@@ -85,16 +81,12 @@ public final class PartitionClient {
     return new Saved(partition, saved.path("version").asLong(), saved.path("drops").asLong());
   }
 
-  /// The first version of a partition whose batch carried any of up to 255 marks, or 0 if none did.
-  public long firstMarked(int partition, List<String> marks) throws IOException {
-    return connection
-        .getJson("/v1/partitions/%s/batches%s".formatted(partition, query(marks)))
-        .path("version")
-        .asLong();
+  static String pathSegment(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
-  private static String query(List<String> marks) {
-    return marks.isEmpty() ? "" : "?marks=" + URLEncoder.encode(String.join(",", marks), UTF_8);
+  static Optional<String> nextPage(HttpResponse<?> page) {
+    return page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
   }
 
   /// @throws ClusterException with status 404 if the partition has not reached the version
@@ -125,7 +117,7 @@ public final class PartitionClient {
       HttpResponse<byte[]> page =
           connection.send(Request.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
       pages.accept(Segment.open(MemorySegment.ofArray(page.body())));
-      next = page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
+      next = nextPage(page);
       version = page.headers().firstValueAsLong("Depot-Version").orElse(version);
     }
     return version;

@@ -1,2 +1,3 @@
-/// The Java client: a [Connection], and over it [PartitionClient], [Backfill] and [Plans].
+/// The Java client: a [Connection], and over it [PartitionClient], [LoadClient], [Backfill] and
+/// [Plans].
 package depot.client;

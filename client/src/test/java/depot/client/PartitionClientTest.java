@@ -93,10 +93,11 @@ class PartitionClientTest {
             reply(exchange, exchange.getRequestURI().getPath().endsWith("/9") ? 400 : 200, SAVED));
     var saved = new AtomicInteger();
     try (var connection = Connection.to(node);
-        var backfill =
-            new Backfill(new PartitionClient(connection), 4, _ -> saved.incrementAndGet())) {
+        var backfill = new Backfill(4, _ -> saved.incrementAndGet())) {
+      var client = new PartitionClient(connection);
       for (int batch = 0; batch < 10; batch++) {
-        backfill.add(0, "" + batch, () -> DROPS);
+        String id = "" + batch;
+        backfill.add(() -> client.save(0, id, DROPS));
       }
       assertThatThrownBy(backfill::finish).isInstanceOf(ClusterException.class);
     }

@@ -1,5 +1,6 @@
 package depot.plan;
 
+import depot.load.OpenLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,9 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /// The exact partition versions behind a result, in order of partition.
-public record Coverage(List<Entry> entries) {
+///
+/// @param openLoads the unfinished loads of which these versions hold a part. Only a pin reports
+///   them: the coverage of a survey has none
+public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
   public static final Coverage NONE = new Coverage(List.of());
 
   /// One partition at one version, and how many drops it then held.
@@ -30,9 +35,17 @@ public record Coverage(List<Entry> entries) {
     }
   }
 
+  public Coverage(List<Entry> entries) {
+    this(entries, List.of());
+  }
+
   /// Even a repeat at the same version is refused: its drops would count twice.
   public Coverage {
     entries = entries.stream().sorted(Comparator.comparingInt(Entry::partition)).toList();
+    openLoads =
+        openLoads.stream()
+            .sorted(Comparator.comparingInt(OpenLoad::partition).thenComparing(OpenLoad::id))
+            .toList();
     for (int i = 1; i < entries.size(); i++) {
       if (entries.get(i - 1).partition() == entries.get(i).partition()) {
         throw new IllegalArgumentException(
@@ -52,7 +65,12 @@ public record Coverage(List<Entry> entries) {
   public Coverage disjointUnion(Coverage other) {
     var union = new ArrayList<>(entries);
     union.addAll(other.entries);
-    return new Coverage(union);
+    return new Coverage(
+        union, Stream.concat(openLoads.stream(), other.openLoads.stream()).toList());
+  }
+
+  public Coverage withOpenLoads(List<OpenLoad> loads) {
+    return new Coverage(entries, loads);
   }
 
   public long drops() {
@@ -67,7 +85,8 @@ public record Coverage(List<Entry> entries) {
 
   public Coverage restrictedTo(Set<Integer> partitions) {
     return new Coverage(
-        entries.stream().filter(entry -> partitions.contains(entry.partition())).toList());
+        entries.stream().filter(entry -> partitions.contains(entry.partition())).toList(),
+        openLoads.stream().filter(load -> partitions.contains(load.partition())).toList());
   }
 
   /// Whether no version of `earlier` is above its partition's here. Only the partitions can tell

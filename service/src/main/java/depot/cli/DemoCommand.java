@@ -56,7 +56,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Workload workload = Workload.named("courier", points, PARTITIONS, SEED);
     Question question = Question.of(SITES, seconds);
-    Delivery.requireRoom(out);
+    Delivery.requireRoom(spec, out);
     Path directory = Files.createTempDirectory("depot-demo-");
     try (Terminal terminal = Terminal.of(spec);
         var _ = new OnInterrupt(() -> remove(directory))) {

@@ -6,6 +6,7 @@ import depot.cli.common.Exit;
 import depot.cli.drops.BackupCommand;
 import depot.cli.drops.GenerateCommand;
 import depot.cli.drops.IngestCommand;
+import depot.cli.drops.LoadsCommand;
 import depot.cli.drops.RestoreCommand;
 import depot.cli.nodes.AdminCommand;
 import depot.cli.nodes.CertsCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
       VerifyCommand.class,
       GenerateCommand.class,
       IngestCommand.class,
+      LoadsCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,

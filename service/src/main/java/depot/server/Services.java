@@ -14,6 +14,7 @@ import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import depot.cluster.wire.Wire;
 import depot.server.api.ApiDescription;
+import depot.server.api.LoadRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class Services implements Tenant, AutoCloseable {
 
   private final PartitionHost partitions;
   private final PartitionRoutes partitionRoutes;
+  private final LoadRoutes loadRoutes;
   private final Planning planning;
   private final WarmUp warmUp;
 
@@ -44,6 +46,7 @@ final class Services implements Tenant, AutoCloseable {
     partitionRoutes =
         new PartitionRoutes(
             topology, partitions, new Exports(topology, wire, partitions), wire::url);
+    loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
     planning =
         new Planning(
             topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
@@ -52,6 +55,7 @@ final class Services implements Tenant, AutoCloseable {
 
   void addTo(Router router, int maxSeconds) {
     partitionRoutes.addTo(router);
+    loadRoutes.addTo(router);
     planning.addTo(router, maxSeconds);
     ApiDescription.addTo(router);
   }
@@ -86,7 +90,9 @@ final class Services implements Tenant, AutoCloseable {
   public Optional<Contents> contents(int partition) {
     return partitions
         .statistics(partition)
-        .map(it -> new Contents(it.version(), it.drops(), it.liveBytes() + it.retainedBytes()));
+        .map(it ->
+            new Contents(
+                it.version(), it.drops(), it.liveBytes() + it.retainedBytes(), it.openLoads()));
   }
 
   @Override

@@ -4,21 +4,28 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
+import depot.load.Load;
+import depot.load.LoadManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// The batches of one partition, wherever they are: runs, the tail, and parts that wait for the
 /// rest. Not safe for threads; [PartitionStore] guards it.
 final class Contents {
+  /// No UTF-8 text begins so, and neither does the id of a [LoadBatch].
+  private static final byte[] RESTORE_ID_PREFIX = {(byte) 0xFE};
+
   final Runs runs = new Runs();
   final Pins pins;
+  final LoadTable loads;
 
   private final Uploads uploads = new Uploads();
   private final int partition;
@@ -36,6 +43,7 @@ final class Contents {
     this.directory = directory;
     this.tuning = tuning;
     this.pins = new Pins(tuning.mostPins(), manifest.pins());
+    this.loads = new LoadTable(partition, manifest.loads());
     this.tail = new Tail(space, manifest.version());
     this.digest = manifest.digest();
     try {
@@ -63,7 +71,6 @@ final class Contents {
     return tail.receipts();
   }
 
-  /// Of a batch or of a mark.
   Optional<Receipt> find(Digest id) {
     return tail.find(id).or(() -> runs.find(id));
   }
@@ -79,14 +86,72 @@ final class Contents {
     return files;
   }
 
-  Saving save(Part part, List<Digest> marks, Points drops) throws IOException {
+  Saving save(Part part, Optional<LoadBatch> inLoad, Points drops) throws IOException {
     BatchKey batch = part.batch();
     Optional<Receipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
       uploads.forget(batch.id());
       return earlier.get().answer(batch);
     }
-    return part.count() == 1 ? append(batch, marks, drops) : upload(part, marks, drops);
+    loads.admit(inLoad);
+    Saving saving = part.count() == 1 ? append(batch, drops) : upload(part, drops);
+    if (saving instanceof Saving.Saved) {
+      inLoad.ifPresent(loads::count);
+    }
+    return saving;
+  }
+
+  /// The first page of the receipts of the batches up to a version, in order of id.
+  List<BackupReceipt> receipts(long version, Optional<Digest> after) {
+    Digest from = after.orElse(new Digest(Long.MIN_VALUE, Long.MIN_VALUE));
+    var page = new TreeMap<Digest, BackupReceipt>();
+    var tables = new ArrayList<Stream<Receipt>>();
+    runs.live().forEach(run -> tables.add(run.receipts().from(from)));
+    tables.add(tail.receipts().filter(receipt -> receipt.id().compareTo(from) >= 0));
+    for (Stream<Receipt> table : tables) {
+      table
+          .takeWhile(it ->
+              page.size() < BackupReceipt.MAX_PER_PAGE || it.id().compareTo(page.lastKey()) < 0)
+          .filter(it -> it.version() <= version && it.drops() > 0)
+          .filter(it -> !after.equals(Optional.of(it.id())))
+          .forEachOrdered(it -> {
+            page.put(it.id(), new BackupReceipt(it.batch(), it.drops()));
+            if (page.size() > BackupReceipt.MAX_PER_PAGE) {
+              page.pollLastEntry();
+            }
+          });
+    }
+    return List.copyOf(page.values());
+  }
+
+  /// Takes in the receipts whose ids are new, as one version that has no drops.
+  void restoreReceipts(List<BackupReceipt> page) throws IOException {
+    long version = version() + 1;
+    var receipts = new TreeMap<Digest, Receipt>();
+    page.stream()
+        .filter(old -> find(old.batch().id()).isEmpty())
+        .map(old -> new Receipt(old.batch(), version, old.drops(), true))
+        .forEach(receipt -> receipts.put(receipt.id(), receipt));
+    if (receipts.isEmpty()) {
+      return;
+    }
+    Digest hash = Digest.of(List.of(RESTORE_ID_PREFIX, BackupReceipt.encode(page)));
+    var own = new Receipt(new BatchKey(hash, hash), version, 0);
+    receipts.put(own.id(), own);
+    tail.add(Points.of(space), List.copyOf(receipts.values()));
+    digest += own.shareOfDigest();
+    flush();
+  }
+
+  /// Takes in a load whose receipts have been restored.
+  void restoreLoad(Load load) {
+    LoadManifest manifest = load.manifest();
+    long savedRows =
+        IntStream.range(0, manifest.batches())
+            .filter(index -> find(LoadBatch.batchId(manifest.id(), index)).isPresent())
+            .mapToLong(manifest::rowsOfBatch)
+            .sum();
+    loads.restore(load, savedRows);
   }
 
   void checkpoint(Path checkpoint) throws IOException {
@@ -97,7 +162,14 @@ final class Contents {
     List<String> names = runs.all().stream().map(Run::fileName).toList();
     var manifest =
         new Manifest(
-            partition, version(), drops(), digest, names, uploads.parts(), pins.usedAtMillis());
+            partition,
+            version(),
+            drops(),
+            digest,
+            names,
+            uploads.parts(),
+            pins.usedAtMillis(),
+            List.copyOf(loads.all()));
     Files.write(checkpoint.resolve(Manifest.FILE_NAME), manifest.encode());
   }
 
@@ -114,13 +186,13 @@ final class Contents {
     }
   }
 
-  private Saving append(BatchKey batch, List<Digest> marks, Points drops) throws IOException {
+  private Saving append(BatchKey batch, Points drops) throws IOException {
     // A large batch gets a run of its own, so that no pin makes us keep it twice, as arrivals.
     if (drops.size() >= tuning.tailDrops()) {
       flush();
     }
     var receipt = new Receipt(batch, version() + 1, drops.size());
-    tail.add(drops, withNewMarks(receipt, marks));
+    tail.add(drops, List.of(receipt));
     digest += receipt.shareOfDigest();
     if (tail.drops() >= tuning.tailDrops() || tail.span().batches() >= tuning.tailBatches()) {
       flush();
@@ -128,7 +200,7 @@ final class Contents {
     return receipt.answer(batch);
   }
 
-  private Saving upload(Part part, List<Digest> marks, Points drops) throws IOException {
+  private Saving upload(Part part, Points drops) throws IOException {
     if (uploads.isCutOtherwise(part)) {
       uploads.forget(part.batch().id());
     }
@@ -148,24 +220,12 @@ final class Contents {
     var receipt = new Receipt(part.batch(), span.to(), total);
     try (RunWriter writer = writer(span + ".flushed")) {
       Segment.merge(space, parts, writer);
-      withNewMarks(receipt, marks).forEach(writer::add);
+      writer.add(receipt);
       extend(writer.finish(span));
     }
     digest += receipt.shareOfDigest();
     uploads.forget(receipt.id());
     return receipt.answer(part.batch());
-  }
-
-  /// In order of id.
-  private List<Receipt> withNewMarks(Receipt receipt, List<Digest> marks) {
-    Stream<Receipt> unseen =
-        marks.stream()
-            .distinct()
-            .filter(mark -> !mark.equals(receipt.id()) && find(mark).isEmpty())
-            .map(mark -> Receipt.ofMark(mark, receipt.version()));
-    return Stream.concat(Stream.of(receipt), unseen)
-        .sorted(Comparator.comparing(Receipt::id))
-        .toList();
   }
 
   private void flush() throws IOException {

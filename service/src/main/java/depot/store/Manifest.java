@@ -1,6 +1,7 @@
 package depot.store;
 
 import depot.index.DamagedSegmentException;
+import depot.load.Load;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -15,10 +16,11 @@ import java.util.TreeMap;
 /// What a checkpoint holds. Big-endian:
 ///
 /// ```
-/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins seal:4
+/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads seal:4
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
+/// loads    = see LoadFormat
 /// ```
 record Manifest(
     int partition,
@@ -27,11 +29,12 @@ record Manifest(
     long digest,
     List<String> runs,
     List<Part> parts,
-    SortedMap<Long, Long> pins) {
+    SortedMap<Long, Long> pins,
+    List<Load> loads) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
-  private static final byte FORMAT = 2;
+  private static final byte FORMAT = 3;
   private static final int FIXED_BYTES = 45 + Seal.BYTES;
 
   Manifest {
@@ -46,7 +49,7 @@ record Manifest(
   static Manifest read(int partition, Path checkpoint) throws IOException {
     try (var files = Files.list(checkpoint)) {
       if (files.findAny().isEmpty()) {
-        return new Manifest(partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>());
+        return new Manifest(partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of());
       }
     }
     Manifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -92,14 +95,20 @@ record Manifest(
     for (int left = bytes.getInt(); left > 0; left--) {
       pins.put(bytes.getLong(), bytes.getLong());
     }
-    return new Manifest(partition, version, drops, digest, runs, parts, pins);
+    return new Manifest(
+        partition, version, drops, digest, runs, parts, pins, LoadFormat.readLoads(bytes));
   }
 
   byte[] encode() {
+    byte[] encodedLoads = LoadFormat.encode(loads);
     int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
     var bytes =
         ByteBuffer.allocate(
-            FIXED_BYTES + runsBytes + parts.size() * Part.BYTES + pins.size() * 2 * Long.BYTES);
+            FIXED_BYTES
+                + runsBytes
+                + parts.size() * Part.BYTES
+                + pins.size() * 2 * Long.BYTES
+                + encodedLoads.length);
     bytes.putInt(MAGIC).put(FORMAT).putInt(partition).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());
     runs.forEach(
@@ -108,6 +117,6 @@ record Manifest(
     parts.forEach(part -> part.write(bytes));
     bytes.putInt(pins.size());
     pins.forEach((pinned, usedAtMillis) -> bytes.putLong(pinned).putLong(usedAtMillis));
-    return Seal.close(bytes, 0);
+    return Seal.close(bytes.put(encodedLoads), 0);
   }
 }

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.load.OpenLoad;
 import depot.plan.Coverage;
 import depot.plan.survey.Holding;
 import java.io.IOException;
@@ -33,7 +36,12 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionStore implements AutoCloseable {
   /// @param runs the live ones, which every read and every new batch must consult
   public record Statistics(
-      long version, long drops, int runs, long liveBytes, long retainedBytes) {}
+      long version,
+      long drops,
+      int runs,
+      long liveBytes,
+      long retainedBytes,
+      List<OpenLoad> openLoads) {}
 
   /// The drops of a span that no run holds by itself, sorted for a reader.
   private record Young(Span span, Segment segment) {}
@@ -69,24 +77,62 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Saves a batch once all its parts have come, unless its id was used before.
   public Saving save(Part part, Points drops) throws IOException {
-    return save(part, List.of(), drops);
+    return save(part, Optional.empty(), drops);
   }
 
-  /// @param marks more names for the batch, which any number of batches may share
-  public synchronized Saving save(Part part, List<Digest> marks, Points drops) throws IOException {
+  /// @throws RefusedException if the load does not take the batch, or a restore is under way
+  public synchronized Saving save(Part part, Optional<LoadBatch> inLoad, Points drops)
+      throws IOException {
     requireOpen();
     notifyAll();
-    return contents.save(part, marks, drops);
+    return contents.save(part, inLoad, drops);
   }
 
-  /// The first version whose batch carried any of the marks, or 0.
-  public synchronized long firstMarked(List<Digest> marks) throws IOException {
+  /// Begins a load, or resumes the one with its id. This makes no new version.
+  ///
+  /// @throws RefusedException if the id belongs to other rows
+  public synchronized Load openLoad(LoadManifest manifest) {
+    return contents.loads.open(manifest, contents.version());
+  }
+
+  /// Ends a load as it stands. This makes no new version.
+  ///
+  /// @throws RefusedException if there is no such load
+  public synchronized Load closeLoad(String id) {
+    return contents.loads.close(id);
+  }
+
+  /// One page, in order of id.
+  public synchronized List<Load> loads(LoadQuery query) {
+    return contents.loads.list(query);
+  }
+
+  public synchronized List<Load> openLoads() {
+    return contents.loads.openLoads();
+  }
+
+  /// One page of the receipts of the batches up to a version, in order of id. Empty if the version
+  /// has not been reached.
+  public synchronized Optional<List<BackupReceipt>> receipts(long version, Optional<Digest> after) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(contents.receipts(version, after));
+  }
+
+  /// Takes in receipts and then loads from a backup. Those with known ids are skipped.
+  ///
+  /// @throws RefusedException unless the load `restoreId` has saved all of the backup's drops
+  public synchronized void restore(String restoreId, List<BackupReceipt> receipts, List<Load> loads)
+      throws IOException {
     requireOpen();
-    return marks.stream()
-        .flatMap(mark -> contents.find(mark).stream())
-        .mapToLong(Receipt::version)
-        .min()
-        .orElse(0);
+    notifyAll();
+    contents.loads.requireDropsRestored(restoreId);
+    contents.restoreReceipts(receipts);
+    loads.forEach(contents::restoreLoad);
+  }
+
+  public synchronized long version() {
+    return contents.version();
   }
 
   /// The current version, which stays readable from now on, within the limits of [Tuning].
@@ -229,7 +275,8 @@ public final class PartitionStore implements AutoCloseable {
         contents.drops(),
         runs.live().size(),
         runs.liveBytes(),
-        runs.retainedBytes());
+        runs.retainedBytes(),
+        openLoads().stream().map(Load::asOpenLoad).toList());
   }
 
   /// Deletes the working directory. Leases and checkpoints stay good.

@@ -3,27 +3,26 @@ package depot.store;
 import java.nio.ByteBuffer;
 
 /// All that is remembered of a saved batch, for ever, apart from its drops.
-record Receipt(BatchKey batch, long version, int drops) {
+///
+/// @param restored whether it came from a backup. It then made no version of its own, and has that
+///   of the change that brought it. Stored as the sign of the drops
+record Receipt(BatchKey batch, long version, int drops, boolean restored) {
   static final int BYTES = BatchKey.BYTES + Long.BYTES + Integer.BYTES;
 
-  private static final Digest NO_CONTENT = new Digest(0, 0);
-
-  /// A mark is a name that the batch of a version was the first to carry. It has no drops.
-  static Receipt ofMark(Digest mark, long version) {
-    return new Receipt(new BatchKey(mark, NO_CONTENT), version, 0);
+  Receipt(BatchKey batch, long version, int drops) {
+    this(batch, version, drops, false);
   }
 
   static Receipt read(ByteBuffer bytes) {
-    return new Receipt(BatchKey.read(bytes), bytes.getLong(), bytes.getInt());
+    BatchKey batch = BatchKey.read(bytes);
+    long version = bytes.getLong();
+    int drops = bytes.getInt();
+    return new Receipt(batch, version, Math.abs(drops), drops < 0);
   }
 
   void write(ByteBuffer bytes) {
     batch.write(bytes);
-    bytes.putLong(version).putInt(drops);
-  }
-
-  boolean isMark() {
-    return batch.content().equals(NO_CONTENT);
+    bytes.putLong(version).putInt(restored ? -drops : drops);
   }
 
   Digest id() {
@@ -33,7 +32,7 @@ record Receipt(BatchKey batch, long version, int drops) {
   /// A version's digest is the sum of this over its batches, so that of an earlier version is found
   /// by subtraction.
   long shareOfDigest() {
-    return batch.content().high();
+    return restored ? 0 : batch.content().high();
   }
 
   /// The answer to a batch with this receipt's id.

@@ -37,25 +37,33 @@ record ReceiptTable(MemorySegment bytes) {
   }
 
   Optional<Receipt> find(Digest id) {
+    long row = firstRowFrom(id);
+    return row < rows()
+        ? Optional.of(read(row)).filter(it -> it.id().equals(id))
+        : Optional.empty();
+  }
+
+  /// Those with this id or a later one.
+  Stream<Receipt> from(Digest id) {
+    return LongStream.range(firstRowFrom(id), rows()).mapToObj(this::read);
+  }
+
+  Stream<Receipt> stream() {
+    return LongStream.range(0, rows()).mapToObj(this::read);
+  }
+
+  private long firstRowFrom(Digest id) {
     long low = 0;
     long high = rows();
     while (low < high) {
       long middle = (low + high) >>> 1;
-      Receipt receipt = read(middle);
-      int order = receipt.id().compareTo(id);
-      if (order == 0) {
-        return Optional.of(receipt);
-      } else if (order < 0) {
+      if (read(middle).id().compareTo(id) < 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return Optional.empty();
-  }
-
-  Stream<Receipt> stream() {
-    return LongStream.range(0, rows()).mapToObj(this::read);
+    return low;
   }
 
   private void offer(long row, PriorityQueue<Head> heads) {

@@ -32,7 +32,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   private long bodyBytes;
   private long unsyncedBytes;
   private long receipts;
-  private long marks;
+  private long restoredReceipts;
   private boolean finished;
 
   /// Once `abandoned`, writing throws [CancellationException].
@@ -56,7 +56,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   }
 
   void add(Receipt receipt) {
-    marks += receipt.isMark() ? 1 : 0;
+    restoredReceipts += receipt.restored() ? 1 : 0;
     append(ReceiptTable.encodeRow(receipt, receipts++), ReceiptTable.ROW_BYTES);
   }
 
@@ -65,9 +65,9 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   }
 
   Run finish(Span span, byte[] arrivals) throws IOException {
-    if (receipts - marks != span.batches()) {
+    if (receipts - restoredReceipts != span.batches()) {
       throw new IllegalStateException(
-          "%s receipts for versions %s".formatted(receipts - marks, span));
+          "%s receipts for versions %s".formatted(receipts - restoredReceipts, span));
     }
     long receiptsBytes = receipts * ReceiptTable.ROW_BYTES;
     long segmentBytes = bodyBytes - receiptsBytes;

@@ -39,7 +39,7 @@ final class Tail {
     return Optional.ofNullable(receipts.get(id));
   }
 
-  /// @param batchReceipts its own, and those of its marks
+  /// @param batchReceipts its own, and any that it restores from a backup
   void add(Points batch, List<Receipt> batchReceipts) {
     batches.add(batch);
     drops += batch.size();

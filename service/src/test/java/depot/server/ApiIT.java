@@ -55,6 +55,7 @@ class ApiIT {
     callArchive();
     callRequests();
     callOtherQuestions();
+    callLoads();
     callOperations();
     assertThat(uncalled).isEmpty();
   }
@@ -68,15 +69,40 @@ class ApiIT {
 
   private void callDrops() throws IOException {
     get(200, "/v1/partitions");
-    call(200, "PUT", "/v1/partitions/0/batches/a?marks=x,y", DROPS, "Content-Type", "text/csv");
+    var first = call(200, "PUT", "/v1/partitions/0/batches/a", DROPS, "Content-Type", "text/csv");
+    var replay = call(200, "PUT", "/v1/partitions/0/batches/a", DROPS);
+    assertThat(first.headers().firstValue("Idempotent-Replayed")).isEmpty();
+    assertThat(replay.headers().firstValue("Idempotent-Replayed")).hasValue("true");
+    assertThat(replay.body()).isEqualTo(first.body());
     call(409, "PUT", "/v1/partitions/0/batches/a", "[[1, 2]]");
     call(400, "PUT", "/v1/partitions/0/batches/b", DROPS + "91,0\n");
     call(404, "PUT", "/v1/partitions/2/batches/a", DROPS);
-    assertThat(get(200, "/v1/partitions/0/batches?marks=a,y").body()).contains("1");
-    assertThat(get(200, "/v1/partitions/0/batches?marks=a").body()).contains("0");
     get(200, "/v1/partitions/0/drops");
     get(200, "/v1/partitions/0/versions/1");
     get(404, "/v1/partitions/0/versions/99");
+  }
+
+  private void callLoads() throws IOException {
+    String load = "/v1/partitions/1/loads/monday";
+    String manifest = "{\"rows\": 8, \"batchRows\": 4, \"sha256\": \"%s\"}";
+    call(200, "PUT", load, manifest.formatted("a".repeat(64)));
+    call(409, "PUT", load, manifest.formatted("b".repeat(64)));
+    for (String absurd : Set.of("", "[", "{}", "null", "{\"rows\": {}}", manifest)) {
+      call(400, "PUT", load, absurd);
+    }
+    call(200, "PUT", load + "/batches/0?sender=me", DROPS);
+    call(409, "PUT", load + "/batches/1", "[[1, 2]]");
+    call(400, "PUT", load + "/batches/x", DROPS);
+    assertThat(get(200, "/v1/loads?state=open").body()).contains("monday");
+    get(400, "/v1/loads?state=ajar");
+    assertThat(json(get(200, "/v1/status")).get("openLoads")).hasSize(1);
+    assertThat(json(ask(201, "{\"k\": 1, \"seconds\": 0}")).get("openLoads")).hasSize(1);
+    call(409, "POST", load + "/receipts", "");
+    call(409, "POST", load + "/manifests", "[]");
+    call(200, "POST", load + "/close", "");
+    call(404, "POST", "/v1/partitions/0/loads/monday/close", "");
+    assertThat(json(get(200, "/v1/loads")).findValuesAsString("state")).containsExactly("complete");
+    get(200, "/v1/partitions/1/receipts?version=1");
   }
 
   private void callPlans() throws IOException {

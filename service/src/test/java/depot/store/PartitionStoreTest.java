@@ -18,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -250,12 +249,11 @@ class PartitionStoreTest {
   }
 
   @Test
-  void everyVersionsDigestAndEveryMarkOutliveMergesAndARestart() throws IOException {
+  void everyVersionsDigestOutlivesMergesAndARestart() throws IOException {
     try (var rig = new StoreRig(Space.EUCLIDEAN_2, StoreRig.TINY)) {
       for (int batch = 1; batch <= 50; batch++) {
         Points drops = Points.of(rig.space, batch, 0);
-        var marks = List.of(StoreRig.digest("decade " + batch / 10), StoreRig.digest("all"));
-        rig.store.save(new Part(StoreRig.key("" + batch, drops), 0, 1), marks, drops);
+        rig.store.save(new Part(StoreRig.key("" + batch, drops), 0, 1), drops);
         rig.batches.add(drops);
         if (batch == 45) {
           rig.compactFully();
@@ -268,10 +266,6 @@ class PartitionStoreTest {
               .isEqualTo(rig.digestAt(version));
         }
       }
-      assertThat(Stream.of("all", "decade 2", "decade 5", "decade 6"))
-          .map(mark ->
-              rig.store.firstMarked(List.of(StoreRig.digest("none"), StoreRig.digest(mark))))
-          .containsExactly(1L, 20L, 50L, 0L);
     }
   }
 }

@@ -42,6 +42,7 @@ final class CsvFeed implements Feed {
 
   private Table parse(Block block) {
     Table table = Rows.parse(header(), block, manner.setsAside());
+    table.warnings().forEach(manner.warnings());
     Truncation.check(header(), block, manner.warnings());
     return table;
   }

@@ -18,7 +18,10 @@ import java.util.stream.Stream;
 
 /// Files of drops: CSV as in [DropCsv], gzipped or not, Parquet or GeoParquet. Each is a partition,
 /// unless a column says otherwise.
-public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns columns) {
+///
+/// @param inOrder whether a reader gets each file's chunks one at a time, in the file's order
+public record DropFiles(
+    SortedMap<Integer, DropFile> byPartition, Columns columns, boolean inOrder) {
   /// Consecutive rows of one file, with at least one drop. The same file always gives the same
   /// chunks.
   ///
@@ -31,6 +34,10 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
       Points drops,
       SortedMap<Integer, Points> byPartition,
       long bytes) {}
+
+  public DropFiles(SortedMap<Integer, DropFile> byPartition, Columns columns) {
+    this(byPartition, columns, false);
+  }
 
   public DropFiles {
     if (byPartition.isEmpty()) {
@@ -66,11 +73,12 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
 
   /// Reads every file once, and returns the space that they share.
   ///
-  /// @param sink is called from many threads, in no order; if it throws, so does this method
+  /// @param sink is called from many threads; if it throws, so does this method
   /// @param warnings hears of what is suspect but allowed
   /// @throws BadInputException naming the file, the line and the value of a bad row
   public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
-    return new ParallelRead(byPartition, new Feed.Manner(columns, false, warnings), sink, _ -> {})
+    return new ParallelRead(
+            byPartition, new Feed.Manner(columns, false, warnings), inOrder, sink, _ -> {})
         .run(threads);
   }
 
@@ -81,7 +89,8 @@ public record DropFiles(SortedMap<Integer, DropFile> byPartition, Columns column
       Consumer<Chunk> sink,
       Consumer<String> warnings,
       Consumer<List<Reject>> rejects) {
-    return new ParallelRead(byPartition, new Feed.Manner(columns, true, warnings), sink, rejects)
+    return new ParallelRead(
+            byPartition, new Feed.Manner(columns, true, warnings), inOrder, sink, rejects)
         .run(threads);
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -20,7 +21,30 @@ import java.util.function.Consumer;
 /// helps with those still open, so one huge file is parsed by them all. A thread holds one piece at
 /// a time.
 final class ParallelRead {
-  private record OpenFile(int partition, DropFile file, Feed feed) {}
+  private static final class OpenFile {
+    final int partition;
+    final DropFile file;
+    final Feed feed;
+
+    /// Completes when the piece that was taken last has been handed over, or has failed.
+    private CompletableFuture<?> lastPiece = CompletableFuture.completedFuture(true);
+
+    OpenFile(int partition, DropFile file, Feed feed) {
+      this.partition = partition;
+      this.file = file;
+      this.feed = feed;
+    }
+
+    /// @param done must be completed once the piece has been handed over
+    synchronized Optional<TakenPiece> next(byte[] buffer, CompletableFuture<?> done)
+        throws IOException {
+      Optional<TakenPiece> taken = feed.next(buffer).map(piece -> new TakenPiece(piece, lastPiece));
+      taken.ifPresent(_ -> lastPiece = done);
+      return taken;
+    }
+  }
+
+  private record TakenPiece(Feed.Piece piece, CompletableFuture<?> previous) {}
 
   private record Failure(int partition, long piece, Throwable cause) {}
 
@@ -30,14 +54,18 @@ final class ParallelRead {
   private final Consumer<List<Reject>> rejects;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
+  private final boolean inOrder;
   private final OpenFile first;
   private boolean firstTaken;
 
+  /// @param inOrder whether the sink gets each file's chunks one at a time, in order
   ParallelRead(
       SortedMap<Integer, DropFile> files,
       Feed.Manner manner,
+      boolean inOrder,
       Consumer<Chunk> sink,
       Consumer<List<Reject>> rejects) {
+    this.inOrder = inOrder;
     this.sink = sink;
     this.manner = manner;
     this.rejects = rejects;
@@ -105,21 +133,27 @@ final class ParallelRead {
   }
 
   private void drain(OpenFile file, byte[] buffer) {
-    try {
-      while (failures.isEmpty()) {
-        Optional<Feed.Piece> piece = file.feed.next(buffer);
-        if (piece.isEmpty()) {
+    while (failures.isEmpty()) {
+      var done = new CompletableFuture<Boolean>();
+      try {
+        Optional<TakenPiece> taken = file.next(buffer, done);
+        if (taken.isEmpty()) {
           open.remove(file);
           return;
         }
-        parse(file, piece.get());
+        parse(file, taken.get().piece(), taken.get().previous());
+      } catch (IOException e) {
+        throw BadInputException.unreadable(file.feed.header().source(), e);
+      } catch (RuntimeException | Error e) {
+        // Recorded before the next piece's turn, which must not reach the sink after a gap.
+        failures.add(new Failure(Integer.MAX_VALUE, 0, e));
+      } finally {
+        done.complete(true);
       }
-    } catch (IOException e) {
-      throw BadInputException.unreadable(file.feed.header().source(), e);
     }
   }
 
-  private void parse(OpenFile file, Feed.Piece piece) {
+  private void parse(OpenFile file, Feed.Piece piece, CompletableFuture<?> previous) {
     Table table;
     try {
       table = piece.parse().get();
@@ -129,14 +163,12 @@ final class ParallelRead {
     }
     rejects.accept(table.rejects());
     Points drops = table.drops();
-    if (!drops.isEmpty()) {
-      sink.accept(
-          new Chunk(
-              file.file,
-              piece.number(),
-              drops,
-              table.byPartition(drops, file.partition),
-              piece.bytes()));
+    SortedMap<Integer, Points> byPartition = table.byPartition(drops, file.partition);
+    if (inOrder) {
+      previous.join();
+    }
+    if (!drops.isEmpty() && failures.isEmpty()) {
+      sink.accept(new Chunk(file.file, piece.number(), drops, byPartition, piece.bytes()));
     }
   }
 }

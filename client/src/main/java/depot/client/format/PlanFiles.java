@@ -25,6 +25,9 @@ public final class PlanFiles {
   public static final String SITES = "sites.csv";
   public static final String GEOJSON = "sites.geojson";
 
+  /// Every file that writing a plan may replace or delete.
+  public static final List<String> NAMES = List.of(PLAN, CERTIFICATE, CANDIDATES, SITES, GEOJSON);
+
   private PlanFiles() {}
 
   /// Replaces any plan in the directory. `plan.json` goes away before the other files change and

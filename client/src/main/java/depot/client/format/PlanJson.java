@@ -112,6 +112,7 @@ public final class PlanJson {
     }
     tree.put("complete", plan.complete());
     plan.missing().forEach(tree.putArray("missing")::add);
+    tree.set("openLoads", Fields.JSON.valueToTree(plan.coverage().openLoads()));
     tree.put("exact", plan.service() != null).put("drops", plan.coverage().drops());
     if (scope.hasArea()) {
       tree.put("leftOut", plan.dropsLeftOut());

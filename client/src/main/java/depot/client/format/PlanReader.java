@@ -3,6 +3,7 @@ package depot.client.format;
 import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.OpenLoad;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -141,7 +142,20 @@ record PlanReader(Fields json) {
                     entry.get("version").count(),
                     entry.get("drops").count(),
                     digest(entry)))
-            .toList());
+            .toList(),
+        openLoads());
+  }
+
+  private List<OpenLoad> openLoads() {
+    return (json.has("openLoads") ? json.get("openLoads").list() : List.<Fields>of())
+        .stream()
+            .map(load ->
+                new OpenLoad(
+                    load.get("partition").integer(),
+                    load.get("id").text(),
+                    load.get("rows").count(),
+                    load.get("savedRows").count()))
+            .toList();
   }
 
   private static long digest(Fields entry) {

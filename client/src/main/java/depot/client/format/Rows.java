@@ -12,17 +12,20 @@ import depot.geometry.Points;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
 /// Turns the rows of a block into points. It reads each field where it lies in the CSV parser's
 /// buffer, so a row makes no garbage.
 final class Rows extends CsvCallbackHandler<Rows> {
+  /// More line breaks than an address or a note is likely to have.
+  private static final int MANY_LINES = 10;
+
   private final Header header;
   private final Block block;
   private final int extraColumn;
   private final Consumer<String> extras;
-  private final boolean setsAside;
   private final Table table;
   private final double[] slots;
   private boolean inHeader;
@@ -42,7 +45,6 @@ final class Rows extends CsvCallbackHandler<Rows> {
     this.block = block;
     this.extraColumn = extraColumn;
     this.extras = extras;
-    this.setsAside = setsAside;
     table = new Table(header, block.length() / (10 * header.names().size()), setsAside);
     slots = new double[header.slots()];
     inHeader = block.firstLine() == 1;
@@ -90,7 +92,7 @@ final class Rows extends CsvCallbackHandler<Rows> {
   @Override
   protected void addField(char[] text, int offset, int length, boolean quoted) {
     int column = fields++;
-    if (quoted && setsAside) {
+    if (quoted) {
       lineBreaks += lineBreaks(text, offset, length);
     }
     if (inHeader || column >= header.slotByColumn().length) {
@@ -124,6 +126,7 @@ final class Rows extends CsvCallbackHandler<Rows> {
       table.reject(line, reason, text());
     } else if (!inHeader) {
       table.add(slots);
+      warnOfSwallowedRows();
     }
     inHeader = false;
     return this;
@@ -145,6 +148,27 @@ final class Rows extends CsvCallbackHandler<Rows> {
   @Override
   protected void setComment(char[] text, int offset, int length) {
     throw new IllegalStateException("comments are not enabled");
+  }
+
+  /// A stray quote, closed by an inch mark further down, makes one legal field of all the rows
+  /// between.
+  private void warnOfSwallowedRows() {
+    if (lineBreaks >= MANY_LINES
+        || (lineBreaks > 0 && text().lines().filter(this::looksLikeRow).count() > 1)) {
+      table.warn(
+          "%s:%s: a quoted field runs on to line %s, so these %s lines count as one row; if they are rows, remove the stray quote"
+              .formatted(header.source(), line, line + lineBreaks, lineBreaks + 1));
+    }
+  }
+
+  private boolean looksLikeRow(String text) {
+    String[] values = text.split(",", -1);
+    int[] slotByColumn = header.slotByColumn();
+    return values.length == slotByColumn.length
+        && IntStream.range(0, values.length)
+            .filter(column -> slotByColumn[column] >= 0)
+            .allMatch(column ->
+                !Double.isNaN(decimal(values[column].toCharArray(), 0, values[column].length())));
   }
 
   private String text() {

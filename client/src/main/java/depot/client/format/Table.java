@@ -16,6 +16,7 @@ final class Table {
   private final Points.Builder drops;
   private final IntStream.Builder partitions = IntStream.builder();
   private final List<Reject> rejects = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private final boolean partitioned;
 
   /// @param setsAside whether a bad row is kept apart, or is an error
@@ -39,6 +40,14 @@ final class Table {
       throw new BadInputException(header.source(), line, reason);
     }
     rejects.add(new Reject(header.source(), line, reason, row));
+  }
+
+  void warn(String warning) {
+    warnings.add(warning);
+  }
+
+  List<String> warnings() {
+    return warnings;
   }
 
   List<Reject> rejects() {

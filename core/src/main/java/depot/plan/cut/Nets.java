@@ -107,7 +107,7 @@ public final class Nets implements Sampler {
       net = net.merge(growth.fetch(net.points(), net.size()), NetSurvey.MOST_CELLS);
       coverage = cut.coverage();
     }
-    if (source.net().level() != level || !coverage.equals(source.coverage())) {
+    if (source.net().level() != level || !coverage.entries().equals(source.coverage().entries())) {
       keep(new Known(net, coverage, 0));
     }
     return net;

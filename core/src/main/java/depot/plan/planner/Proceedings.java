@@ -207,7 +207,7 @@ final class Proceedings {
 
   /// A cut that has not moved since the last attempt needs no second audit.
   private Assessment assess(Cut cut) {
-    if (assessment == null || !assessment.coverage().equals(cut.coverage())) {
+    if (assessment == null || !assessment.coverage().entries().equals(cut.coverage().entries())) {
       assessment = approach.assess(cut);
     }
     return assessment;
@@ -219,7 +219,7 @@ final class Proceedings {
             0,
             issuedAt,
             question,
-            assessed.inArea(),
+            assessed.inArea().withOpenLoads(cut.coverage().openLoads()),
             cut.missing(),
             assessed.sites(),
             assessed.radius(),

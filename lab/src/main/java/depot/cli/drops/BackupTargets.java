@@ -9,7 +9,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// Fuzzing of the description of a backup.
 public final class BackupTargets {
-  private static final Backup SEED = new Backup("geo", List.of(new Backup.Part(0, 2, 40, "00")));
+  private static final Backup SEED =
+      new Backup("geo", List.of(new Backup.Part(0, 2, 40, "00", "00", "00")));
 
   private BackupTargets() {}
 

@@ -6,8 +6,10 @@ import depot.geometry.Space;
 import depot.lab.fuzz.Samples;
 import depot.lab.fuzz.Scratch;
 import depot.lab.fuzz.Target;
+import depot.load.LoadManifest;
 import depot.store.BatchKey;
 import depot.store.Digest;
+import depot.store.LoadQuery;
 import depot.store.Part;
 import depot.store.Tuning;
 import java.io.ByteArrayInputStream;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /// Fuzzing of a partition's commands and their answers.
 public final class PartitionTargets {
@@ -68,7 +71,10 @@ public final class PartitionTargets {
     return List.of(
         log(save(1, 0, 1), pin, save(2, 0, 1), save(1, 0, 1)),
         log(
-            new Command.Find(0, List.of(new Digest(7, 3))),
+            new Command.OpenLoad(0, new LoadManifest("a", 3, 2, "0".repeat(64), false)),
+            new Command.ListLoads(0, new LoadQuery("open", "", "", "")),
+            new Command.CloseLoad(0, "a"),
+            new Command.Restore(0, "a", List.of(), List.of()),
             save(3, 0, 2),
             save(3, 1, 2),
             save(4, 2, 3)));
@@ -80,7 +86,8 @@ public final class PartitionTargets {
     return new Command.Save(
         0,
         new Part(key, index, count),
-        List.of(new Digest(7, batch)),
+        batch,
+        Optional.empty(),
         ByteBuffer.wrap(DropBlock.encode(drops)));
   }
 

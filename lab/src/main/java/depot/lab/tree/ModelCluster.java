@@ -63,8 +63,8 @@ final class ModelCluster implements ClusterMap, Partitions {
   }
 
   @Override
-  public Optional<Coverage.Entry> pin(int partition, Duration patience) {
-    return Optional.of(holdings.get(partition).entry());
+  public Optional<Coverage> pin(int partition, Duration patience) {
+    return Optional.of(Coverage.of(holdings.get(partition).entry()));
   }
 
   @Override

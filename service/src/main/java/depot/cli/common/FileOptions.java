@@ -14,10 +14,15 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /// How to read files of drops, the same for every command that does.
 public final class FileOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
   @Option(
       names = "--columns",
       paramLabel = "AXIS=NAME,...",
@@ -51,6 +56,9 @@ public final class FileOptions {
             rejects.toString(), "it is among the files of drops, so bad rows cannot go there");
       }
     }
+    if (rejects != null) {
+      InputPaths.requireNotAnInput(command, "--rejects", rejects);
+    }
     return files;
   }
 
@@ -66,16 +74,25 @@ public final class FileOptions {
       DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
       throws IOException {
     LongConsumer meter = terminal.meter(work, files.bytes(), "bytes");
-    Consumer<DropFiles.Chunk> metered = sink.andThen(chunk -> meter.accept(chunk.bytes()));
+    var degrees = new DegreeCheck();
+    Consumer<DropFiles.Chunk> metered =
+        sink.andThen(chunk -> {
+          degrees.add(chunk.drops());
+          meter.accept(chunk.bytes());
+        });
+    Space space;
     if (rejects == null) {
-      return files.read(threads, metered, terminal::warn);
+      space = files.read(threads, metered, terminal::warn);
+    } else {
+      try (var aside = new RejectsFile(rejects)) {
+        space = files.read(threads, metered, terminal::warn, aside::add);
+        terminal.result(
+            "Set %s aside in %s".formatted(Wording.count(aside.count(), "bad row"), rejects));
+      }
     }
-    try (var aside = new RejectsFile(rejects)) {
-      Space space = files.read(threads, metered, terminal::warn, aside::add);
-      terminal.result(
-          "Set %s aside in %s".formatted(Wording.count(aside.count(), "bad row"), rejects));
-      return space;
-    }
+    // Columns that were named as x and y are meant so.
+    degrees.warning().filter(_ -> coordinates.isEmpty()).ifPresent(terminal::warn);
+    return space;
   }
 
   /// Reads the same drops again, without a word.

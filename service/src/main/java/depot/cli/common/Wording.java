@@ -1,6 +1,7 @@
 package depot.cli.common;
 
 import depot.geometry.Space;
+import depot.load.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Progress;
 import depot.plan.Question;
@@ -18,6 +19,7 @@ import java.util.Locale;
 /// Plans in words. Shortening a figure never flatters it: radii and factors round up, bounds down.
 public final class Wording {
   private static final int DIGITS = 5;
+  private static final int MAX_LOADS_SHOWN = 5;
 
   private Wording() {}
 
@@ -26,6 +28,7 @@ public final class Wording {
     if (!plan.complete()) {
       lines.add("PARTIAL: this plan leaves out the partitions " + plan.missing());
     }
+    lines.addAll(openLoads(plan.coverage().openLoads()));
     lines.addAll(scope(plan));
     lines.add(
         "%s for %s in %s"
@@ -52,6 +55,24 @@ public final class Wording {
     }
     lines.addAll(suspects(plan));
     return lines;
+  }
+
+  /// A line for each of the first few loads, and a count of the rest.
+  public static List<String> openLoads(List<OpenLoad> loads) {
+    var lines = new ArrayList<String>();
+    for (OpenLoad load : loads.subList(0, Math.min(loads.size(), MAX_LOADS_SHOWN))) {
+      lines.add(
+          "OPEN LOAD '%s' in partition %s: %s saved"
+              .formatted(load.id(), load.partition(), progress(load)));
+    }
+    if (loads.size() > MAX_LOADS_SHOWN) {
+      lines.add("and %s more; see 'depot loads'".formatted(loads.size() - MAX_LOADS_SHOWN));
+    }
+    return lines;
+  }
+
+  public static String progress(OpenLoad load) {
+    return String.format(Locale.ROOT, "%,d of %s", load.savedRows(), count(load.rows(), "row"));
   }
 
   /// What the question left out, if anything.

@@ -22,14 +22,24 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
-/// row. It is written last, so a directory that has it is whole.
+/// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. It is
+/// written last, so a directory that has it is whole.
 record Backup(String space, List<Part> partitions) {
-  private static final String NAME = "backup.json";
+  static final String NAME = "backup.json";
 
   /// @param version in the cluster that it came from
-  record Part(int partition, long version, long drops, String sha256) {
+  /// @param sha256 of the file of drops
+  record Part(
+      int partition,
+      long version,
+      long drops,
+      String sha256,
+      String receiptsSha256,
+      String loadsSha256) {
     Part {
       Objects.requireNonNull(sha256, "sha256");
+      Objects.requireNonNull(receiptsSha256, "receiptsSha256");
+      Objects.requireNonNull(loadsSha256, "loadsSha256");
     }
   }
 
@@ -44,6 +54,14 @@ record Backup(String space, List<Part> partitions) {
 
   static Path fileOf(Path directory, int partition) {
     return directory.resolve(partition + ".csv");
+  }
+
+  static Path receiptsOf(Path directory, int partition) {
+    return directory.resolve(partition + ".receipts");
+  }
+
+  static Path loadsOf(Path directory, int partition) {
+    return directory.resolve(partition + ".loads");
   }
 
   static Backup read(Path directory) throws IOException {
@@ -61,6 +79,8 @@ record Backup(String space, List<Part> partitions) {
   void write(Path directory) throws IOException {
     for (Part part : partitions) {
       Disk.sync(fileOf(directory, part.partition()));
+      Disk.sync(receiptsOf(directory, part.partition()));
+      Disk.sync(loadsOf(directory, part.partition()));
     }
     String json = JsonMapper.shared().valueToTree(this).toPrettyString();
     Disk.replace(directory.resolve(NAME), json.getBytes(US_ASCII));

@@ -5,16 +5,23 @@ import depot.cli.common.Exit;
 import depot.cli.common.Parallel;
 import depot.cli.common.Terminal;
 import depot.client.Connection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.format.LoadJson;
 import depot.geometry.Space;
 import depot.index.Places;
 import depot.index.Segment;
+import depot.store.BackupReceipt;
+import depot.store.Digest;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
@@ -57,7 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
           IntStream.range(0, shape.partitions()).boxed().toList(),
           PARTITIONS_AT_ONCE,
           partition -> {
-            parts.add(copy(client, shape.space(), partition));
+            parts.add(copy(client, new LoadClient(connection), shape.space(), partition));
             terminal.progress(
                 "Copied %s of %s partitions".formatted(parts.size(), shape.partitions()));
           });
@@ -68,7 +75,14 @@ public final class BackupCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  private Backup.Part copy(PartitionClient client, Space space, int partition) throws IOException {
+  private Backup.Part copy(PartitionClient client, LoadClient loads, Space space, int partition)
+      throws IOException {
+    if (loads.listOpen(OptionalInt.of(partition)).stream()
+        .anyMatch(it -> it.manifest().restore())) {
+      throw new IOException(
+          "partition %s is being restored; finish that with 'depot restore --resume' first"
+              .formatted(partition));
+    }
     Path file = Backup.fileOf(directory, partition);
     var drops = new LongAdder();
     long version;
@@ -82,7 +96,37 @@ public final class BackupCommand implements Callable<Integer> {
                 drops.add(page.drops());
               });
     }
-    return new Backup.Part(partition, version, drops.sum(), Backup.sha256(file));
+    return new Backup.Part(
+        partition,
+        version,
+        drops.sum(),
+        Backup.sha256(file),
+        Backup.sha256(copyReceipts(loads, partition, version)),
+        Backup.sha256(copyLoads(loads, partition)));
+  }
+
+  private Path copyReceipts(LoadClient client, int partition, long version) throws IOException {
+    Path file = Backup.receiptsOf(directory, partition);
+    try (OutputStream out = Files.newOutputStream(file)) {
+      byte[] page = client.receipts(partition, version, "");
+      while (page.length > 0) {
+        out.write(page);
+        Digest last = BackupReceipt.decode(ByteBuffer.wrap(page)).getLast().batch().id();
+        page = client.receipts(partition, version, last.toString());
+      }
+    }
+    return file;
+  }
+
+  /// Read after the drops, so the list has every load of which they hold a part. A restore counts
+  /// each load's saved rows again, from the receipts.
+  private Path copyLoads(LoadClient client, int partition) throws IOException {
+    List<String> lines =
+        client.listAll(OptionalInt.of(partition)).stream()
+            .filter(load -> !load.manifest().restore())
+            .map(load -> LoadJson.write(load).without("rowsBySender").toString())
+            .toList();
+    return Files.write(Backup.loadsOf(directory, partition), lines);
   }
 
   /// With as many digits as give back the very same doubles.

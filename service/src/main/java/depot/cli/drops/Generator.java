@@ -73,12 +73,13 @@ public record Generator(
     }
     LongConsumer meter = terminal.meter("Ingesting", drops(), "drops");
     int inFlight = Math.min(2 * threads, MOST_BATCHES_IN_FLIGHT);
-    try (var backfill = new Backfill(client, inFlight, saved -> meter.accept(saved.drops()))) {
+    try (var backfill = new Backfill(inFlight, saved -> meter.accept(saved.drops()))) {
       for (Turn turn : (Iterable<Turn>) turns()::iterator) {
-        backfill.add(
-            turn.partition,
-            workload + "-" + turn.chunk,
-            () -> workload.chunk(turn.partition, turn.chunk));
+        backfill.add(() ->
+            client.save(
+                turn.partition,
+                workload + "-" + turn.chunk,
+                workload.chunk(turn.partition, turn.chunk)));
       }
       backfill.finish();
     }

@@ -5,26 +5,26 @@ import depot.cli.common.Exit;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.Wording;
-import depot.client.Backfill;
 import depot.client.Connection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.format.BadInputException;
 import depot.client.format.DropFile;
 import depot.client.format.DropFiles;
 import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,15 +39,10 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Saves the drops of files in a cluster.",
-      "If it is interrupted, run it again. A file is known by its drops, not by its name: the same"
-          + " one counts once, and an edited or lengthened one is refused."
+      "Each file is a load, which counts once: if the command is interrupted, run it again. The same"
+          + " id with other rows is refused, and under a new id every row counts."
     })
 public final class IngestCommand implements Callable<Integer> {
-  /// Batch ids depend on this. Changing it would double the drops of a file that is sent again.
-  private static final int BATCH_DROPS = 65_536;
-
-  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
-
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
@@ -71,11 +66,11 @@ public final class IngestCommand implements Callable<Integer> {
   private int parallel;
 
   @Option(
-      names = "--label",
-      paramLabel = "NAME",
+      names = "--load",
+      paramLabel = "ID",
       description =
-          "Compare these files only with those sent under the same label, such as a date, so that rows that equal earlier ones count again.")
-  private String label = "";
+          "The id of each file's load in its partition, such as the day that the files cover (default: a hash of the file's rows).")
+  private @Nullable String loadId;
 
   @Mixin private FileOptions reading;
 
@@ -85,116 +80,89 @@ public final class IngestCommand implements Callable<Integer> {
     if (onlyPartition != null && given.columns().partition().isPresent()) {
       throw new IllegalArgumentException("give either --partition or --partition-column");
     }
+    Optional<String> givenId = Optional.ofNullable(loadId).map(LoadManifest::requireValidId);
+    if (parallel < 1) {
+      throw new IllegalArgumentException("--parallel must be at least 1, not " + parallel);
+    }
+    if (givenId.isEmpty()) {
+      given.byPartition().values().forEach(IngestCommand::requireNotFromBackup);
+    }
     try (Terminal terminal = Terminal.of(spec);
         Connection connection = cluster.connect();
         var spool = new Spool()) {
-      var client = new PartitionClient(connection);
-      PartitionClient.Shape shape = client.shape();
+      PartitionClient.Shape shape = new PartitionClient(connection).shape();
       if (given.columns().partition().isEmpty()) {
         given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
       }
-      DropFiles files = spool.withoutPipes(given);
-      var consignments = new ConcurrentHashMap<DropFile, Consignment>();
-      long drops = check(files, shape, consignments, terminal);
-      int sentBefore =
-          Repeats.check(
-              files.byPartition().values().stream()
-                  .filter(consignments::containsKey)
-                  .map(consignments::get)
-                  .toList(),
-              client);
-      sendAll(files, consignments, client, terminal.meter("Ingesting", drops, "drops"));
-      terminal.result(
-          "Saved %s from %s"
-              .formatted(
-                  Wording.count(drops, "drop"), Wording.count(files.byPartition().size(), "file")));
-      if (sentBefore > 0) {
-        terminal.result(
-            "%s had been sent before, in whole or in part, and no drop counts twice. If these are new deliveries, give --label NAME"
-                .formatted(Wording.count(sentBefore, "file")));
-      }
+      DropFiles files =
+          spool.withoutPipes(new DropFiles(given.byPartition(), given.columns(), true));
+      var ingestion =
+          new Ingestion(
+              files,
+              reading,
+              chunk -> route(files, chunk, shape),
+              givenId,
+              new LoadClient(connection),
+              terminal);
+      return report(ingestion.run(parallel), terminal);
     } catch (UncheckedIOException failure) {
       throw Objects.requireNonNull(failure.getCause());
     }
-    return Exit.DONE;
   }
 
-  private void sendAll(
-      DropFiles files,
-      Map<DropFile, Consignment> consignments,
-      PartitionClient client,
-      LongConsumer meter)
-      throws IOException {
-    try (var backfill = new Backfill(client, parallel, batch -> meter.accept(batch.drops()))) {
-      reading.readAgain(
-          files,
-          THREADS,
-          chunk -> {
-            SortedMap<Integer, Points> dealt = dealt(files, chunk);
-            Consignment file = consignmentOf(chunk, consignments);
-            String id = file.idOf(chunk, dealt);
-            List<String> marks = file.marksLeft();
-            dealt.forEach((partition, drops) -> send(partition, drops, id, marks, backfill));
-          });
-      backfill.finish();
+  private int report(Ingestion.Result result, Terminal terminal) {
+    String files = Wording.count(result.files(), "file");
+    if (result.newRows() == 0 && result.rows() > 0) {
+      terminal.result(
+          "No row was new: 0 new rows, and %,d saved before, in %s"
+              .formatted(result.rows(), files));
+    } else if (result.files() > 0) {
+      long old = result.rows() - result.newRows();
+      terminal.result(
+          "Saved %s from %s%s"
+              .formatted(
+                  Wording.count(result.newRows(), "new row"),
+                  files,
+                  old == 0 ? "" : "; the other %,d were saved before".formatted(old)));
     }
-  }
-
-  private Consignment consignmentOf(
-      DropFiles.Chunk chunk, Map<DropFile, Consignment> consignments) {
-    return consignments.computeIfAbsent(chunk.file(), file -> new Consignment(file, label));
-  }
-
-  /// Counts the drops. Correcting a bad row makes a different file, so no batch may be saved before
-  /// it is found.
-  private long check(
-      DropFiles files,
-      PartitionClient.Shape shape,
-      Map<DropFile, Consignment> consignments,
-      Terminal terminal)
-      throws IOException {
-    var drops = new LongAdder();
-    reading.read(
-        files,
-        THREADS,
-        "Checking",
-        terminal,
-        chunk -> {
-          if (chunk.drops().space() != shape.space()) {
-            throw new BadInputException(
-                chunk.file().toString(),
-                "it is of space %s, but the cluster is of %s"
-                    .formatted(chunk.drops().space(), shape.space()));
-          }
-          SortedMap<Integer, Points> dealt = dealt(files, chunk);
-          requireKnown(chunk.file(), dealt.lastKey(), shape);
-          consignmentOf(chunk, consignments).note(chunk, dealt);
-          drops.add(chunk.drops().size());
-        });
-    return drops.sum();
-  }
-
-  private SortedMap<Integer, Points> dealt(DropFiles files, DropFiles.Chunk chunk) {
-    return files.columns().partition().isPresent()
-        ? chunk.byPartition()
-        : new TreeMap<>(Map.of(partitionOf(chunk.file()), chunk.drops()));
-  }
-
-  private static void send(
-      int partition, Points all, String id, List<String> marks, Backfill backfill) {
-    for (int first = 0; first < all.size(); first += BATCH_DROPS) {
-      Points drops = slice(all, first, BATCH_DROPS);
-      try {
-        backfill.add(partition, id + "-" + first / BATCH_DROPS, marks, () -> drops);
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
+    if (result.repeatedFiles() > 0 && loadId == null) {
+      terminal.result(
+          "%s had exactly the rows of an earlier file. If they are new deliveries to the same places, give them an id with --load"
+              .formatted(Wording.count(result.repeatedFiles(), "file")));
     }
+    result.refusals().forEach(reason -> terminal.note("depot: not saved: " + reason));
+    return result.refusals().isEmpty() ? Exit.DONE : Exit.FAILED;
   }
 
-  private static Points slice(Points all, int first, int most) {
-    int end = all.offset(Math.min(first + most, all.size()));
-    return new Points(all.space(), Arrays.copyOfRange(all.coordinates(), all.offset(first), end));
+  private SortedMap<Integer, Points> route(
+      DropFiles files, DropFiles.Chunk chunk, PartitionClient.Shape shape) {
+    if (chunk.drops().space() != shape.space()) {
+      throw new BadInputException(
+          chunk.file().toString(),
+          "it is of space %s, but the cluster is of %s%s"
+              .formatted(
+                  chunk.drops().space(),
+                  shape.space(),
+                  shape.space() == Space.GEO
+                      ? "; if x,y are longitude and latitude, give --columns lon=x,lat=y"
+                      : ""));
+    }
+    SortedMap<Integer, Points> byPartition =
+        files.columns().partition().isPresent()
+            ? chunk.byPartition()
+            : new TreeMap<>(Map.of(partitionOf(chunk.file()), chunk.drops()));
+    requireKnown(chunk.file(), byPartition.lastKey(), shape);
+    return byPartition;
+  }
+
+  /// A backup's file holds the rows of many loads, so as one new load it would repeat them all.
+  private static void requireNotFromBackup(DropFile file) {
+    if (file.partitionNamed().isPresent()
+        && Files.exists(file.path().resolveSibling(Backup.NAME))) {
+      throw new BadInputException(
+          file.toString(),
+          "it is part of a backup; use 'depot restore'. To add its rows as new drops all the same, give --load");
+    }
   }
 
   private int partitionOf(DropFile file) {

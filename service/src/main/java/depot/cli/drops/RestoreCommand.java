@@ -1,22 +1,35 @@
 package depot.cli.drops;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.Exit;
 import depot.cli.common.Parallel;
 import depot.cli.common.Terminal;
 import depot.client.Connection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.format.LoadJson;
 import depot.cluster.membership.ClusterStatus;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.store.BackupReceipt;
+import depot.store.Digest;
+import depot.store.LoadQuery;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -25,20 +38,18 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
 
 /// `depot restore`.
 @Command(
     name = "restore",
     description = {
-      "Loads a backup's drops into a new cluster.",
-      "Versions, batch ids and plans are not carried over."
+      "Brings a backup's drops, loads and batch ids into a new cluster.",
+      "Whatever is sent again afterwards counts once. Versions and plans are not carried over."
     },
     mixinStandardHelpOptions = true)
 public final class RestoreCommand implements Callable<Integer> {
   private static final int PARTITIONS_AT_ONCE = 8;
-
-  /// A batch's id stands for its rows only while this stays the same.
-  private static final int BATCH_DROPS = 65_536;
 
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
@@ -54,19 +65,27 @@ public final class RestoreCommand implements Callable<Integer> {
     Backup backup = Backup.read(directory);
     try (Connection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
-      var client = new PartitionClient(connection);
-      PartitionClient.Shape shape = client.shape();
+      var client = new LoadClient(connection);
+      PartitionClient.Shape shape = new PartitionClient(connection).shape();
       requireRoom(shape, backup);
       Parallel.forEach(backup.partitions(), PARTITIONS_AT_ONCE, this::requireIntact);
       Parallel.forEach(
           ClusterStatus.fetch(connection).partitions(),
           PARTITIONS_AT_ONCE,
           group -> requireNoOtherDrops(client, group, backup));
+      // All are opened first: from then on a partition holds other batches back until it is
+      // restored.
+      List<Backup.Part> parts = backup.partitions().stream().filter(it -> it.drops() > 0).toList();
+      var loads = new ConcurrentHashMap<Backup.Part, Load>();
+      Parallel.forEach(
+          parts,
+          PARTITIONS_AT_ONCE,
+          part -> loads.put(part, client.open(part.partition(), manifestOf(part))));
       LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
       Parallel.forEach(
-          backup.partitions(),
+          parts,
           PARTITIONS_AT_ONCE,
-          part -> load(client, shape.space(), part, meter));
+          part -> restore(client, shape.space(), Objects.requireNonNull(loads.get(part)), meter));
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
     return Exit.DONE;
@@ -82,14 +101,20 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void requireIntact(Backup.Part part) throws IOException {
-    Path file = Backup.fileOf(directory, part.partition());
-    if (!Backup.sha256(file).equals(part.sha256())) {
+    requireIntact(Backup.fileOf(directory, part.partition()), part.sha256());
+    requireIntact(Backup.receiptsOf(directory, part.partition()), part.receiptsSha256());
+    requireIntact(Backup.loadsOf(directory, part.partition()), part.loadsSha256());
+  }
+
+  private static void requireIntact(Path file, String sha256) throws IOException {
+    if (!Backup.sha256(file).equals(sha256)) {
       throw new IllegalArgumentException(file + " has changed since the backup; nothing was sent");
     }
   }
 
-  /// Drops that came any other way may be the very ones that the backup holds.
-  private void requireNoOtherDrops(PartitionClient client, ClusterStatus.Group group, Backup backup)
+  /// Drops that came any other way may be the very ones that the backup holds. The partition checks
+  /// this too, but only this check stops the whole restore before it begins.
+  private void requireNoOtherDrops(LoadClient client, ClusterStatus.Group group, Backup backup)
       throws IOException {
     int partition = group.partition().orElseThrow();
     if (group.version().isEmpty()) {
@@ -106,35 +131,72 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     Optional<Backup.Part> part =
         backup.partitions().stream().skip(partition).findFirst().filter(held -> held.drops() > 0);
-    if (part.isPresent() && client.firstMarked(partition, List.of(markOf(part.get()))) != 1) {
+    if (part.isPresent() && client.find(partition, manifestOf(part.get()).id()).isEmpty()) {
       throw new IllegalArgumentException(
           "partition %s has drops that no restore of this backup put there, so there is nothing to resume; nothing was sent"
               .formatted(partition));
     }
   }
 
-  private static String markOf(Backup.Part part) {
-    return "restore-" + part.sha256();
+  /// The id covers the receipts too: two backups may hold the same drops under other batch ids.
+  private static LoadManifest manifestOf(Backup.Part part) {
+    String id =
+        "restore-" + Digest.of(List.of((part.sha256() + part.receiptsSha256()).getBytes(US_ASCII)));
+    return new LoadManifest(id, part.drops(), LoadManifest.MAX_BATCH_ROWS, part.sha256(), true);
   }
 
-  private void load(PartitionClient client, Space space, Backup.Part part, LongConsumer meter)
+  /// Every step is safe to repeat.
+  private void restore(LoadClient client, Space space, Load load, LongConsumer meter)
+      throws IOException {
+    if (load.hasAllRows()) {
+      meter.accept(load.savedRows());
+    } else {
+      sendDrops(client, space, load, meter);
+    }
+    try (InputStream in = Files.newInputStream(Backup.receiptsOf(directory, load.partition()))) {
+      int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
+      for (byte[] page = in.readNBytes(pageBytes);
+          page.length > 0;
+          page = in.readNBytes(pageBytes)) {
+        client.restoreReceipts(load.partition(), load.id(), page);
+      }
+    }
+    sendLoads(client, load);
+    client.close(load.partition(), load.id());
+  }
+
+  private void sendDrops(LoadClient client, Space space, Load load, LongConsumer meter)
       throws IOException {
     try (BufferedReader rows =
-        Files.newBufferedReader(Backup.fileOf(directory, part.partition()))) {
+        Files.newBufferedReader(Backup.fileOf(directory, load.partition()))) {
       var _ = rows.readLine();
-      long saved = 0;
-      for (Points batch = next(rows, space); !batch.isEmpty(); batch = next(rows, space)) {
-        client.save(part.partition(), markOf(part) + "-" + saved, List.of(markOf(part)), batch);
-        saved += batch.size();
-        meter.accept(batch.size());
+      for (int index = 0; index < load.manifest().batches(); index++) {
+        Points batch = next(rows, space, load.manifest().rowsOfBatch(index));
+        meter.accept(client.save(load.partition(), load.id(), index, batch).drops());
       }
     }
   }
 
+  private void sendLoads(LoadClient client, Load restore) throws IOException {
+    var page = new ArrayList<Load>();
+    int batches = 0;
+    for (String line : Files.readAllLines(Backup.loadsOf(directory, restore.partition()))) {
+      Load load = LoadJson.read(JsonMapper.shared().readTree(line));
+      batches += load.manifest().batches();
+      if (page.size() == LoadQuery.PAGE_LOADS || batches > LoadManifest.MAX_BATCHES) {
+        client.restoreLoads(restore.partition(), restore.id(), page);
+        page.clear();
+        batches = load.manifest().batches();
+      }
+      page.add(load);
+    }
+    client.restoreLoads(restore.partition(), restore.id(), page);
+  }
+
   /// The checksum has shown that the rows are just as they were written.
-  private static Points next(BufferedReader rows, Space space) {
+  private static Points next(BufferedReader rows, Space space, int count) {
     Stream<String> fields =
-        rows.lines().limit(BATCH_DROPS).flatMap(row -> Arrays.stream(row.split(",", -1)));
+        rows.lines().limit(count).flatMap(row -> Arrays.stream(row.split(",", -1)));
     return new Points(space, fields.mapToDouble(Double::parseDouble).toArray());
   }
 }

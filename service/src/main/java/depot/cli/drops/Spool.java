@@ -22,7 +22,7 @@ final class Spool implements AutoCloseable {
         file.setValue(file.getValue().copiedTo(own(directory.resolve("pipe"))));
       }
     }
-    return new DropFiles(kept, files.columns());
+    return new DropFiles(kept, files.columns(), files.inOrder());
   }
 
   @Override

@@ -2,6 +2,7 @@ package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.Exit;
+import depot.cli.common.Wording;
 import depot.client.Connection;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.ClusterStatus.Copy;
@@ -69,6 +70,7 @@ public final class StatusCommand implements Callable<Integer> {
         .plans()
         .ifPresent(plans ->
             out.printf("%s plans, with %s copies missing%n", plans.count(), plans.missingCopies()));
+    Wording.openLoads(status.openLoads()).forEach(out::println);
     table(
         out,
         "NODE URL MACHINE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",

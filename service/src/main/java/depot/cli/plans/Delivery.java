@@ -1,6 +1,7 @@
 package depot.cli.plans;
 
 import depot.cli.common.Exit;
+import depot.cli.common.InputPaths;
 import depot.cli.common.Terminal;
 import depot.cli.common.Wording;
 import depot.client.format.BadInputException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 
 /// How every command that gets a plan hands it over.
 public final class Delivery {
@@ -41,8 +43,14 @@ public final class Delivery {
     return plan.complete() ? Exit.DONE : Exit.PARTIAL;
   }
 
-  /// Finds out before the wait, and without making it, whether the directory can be written.
-  public static void requireRoom(Path directory) {
+  /// Finds out before the wait, and without making it, whether the directory can be written, and
+  /// that doing so would harm none of the command's inputs.
+  public static void requireRoom(CommandSpec command, Path directory) throws IOException {
+    InputPaths.requireNotAnInput(command, "--out", directory);
+    for (String name : PlanFiles.NAMES) {
+      InputPaths.requireNotAnInput(command, "--out", directory.resolve(name));
+    }
+    InputPaths.requireNotAnInput(command, "--out", directory.resolve(MapPage.FILE_NAME));
     Path existing = directory.toAbsolutePath();
     while (!Files.exists(existing) && existing.getParent() != null) {
       existing = existing.getParent();

@@ -138,7 +138,7 @@ public final class PlanCommand implements Callable<Integer> {
             fixed == null ? null : Inputs.sites(fixed, Question.MOST_SITES),
             reach.map(Length::value).orElse(0.0),
             scope.scope());
-    Delivery.requireRoom(out);
+    Delivery.requireRoom(spec, out);
     try (Terminal terminal = Terminal.of(spec);
         Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
       return Delivery.deliver(

@@ -80,7 +80,7 @@ public final class ScoreCommand implements Callable<Integer> {
             0,
             scope.scope());
     if (out != null) {
-      Delivery.requireRoom(out);
+      Delivery.requireRoom(spec, out);
     }
     try (Terminal terminal = Terminal.of(spec);
         Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {

@@ -12,7 +12,9 @@ import depot.cluster.membership.Tenant.Contents;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.wire.Endpoint;
+import depot.load.OpenLoad;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,6 +43,7 @@ public record ClusterStatus(
     String space,
     int partitionCount,
     long drops,
+    List<OpenLoad> openLoads,
     List<Node> nodes,
     List<String> removed,
     Group catalog,
@@ -178,6 +181,7 @@ public record ClusterStatus(
         map.space().toString(),
         map.partitions(),
         groups.stream().mapToLong(group -> group.drops().orElse(0L)).sum(),
+        map.assignments().stream().flatMap(it -> openLoads(it, copies).stream()).toList(),
         nodes,
         map.enrolments().stream()
             .filter(record -> !record.standing().member())
@@ -216,6 +220,19 @@ public record ClusterStatus(
       return UNAVAILABLE;
     }
     return problems.isEmpty() ? HEALTHY : DEGRADED;
+  }
+
+  /// By the replica that has applied the most, so that a partition with no leader is listed too.
+  private static List<OpenLoad> openLoads(Assignment assignment, ReplicaCopies copies) {
+    return assignment.hosts().stream()
+        .flatMap(node -> copies.report(node).flatMap(it -> it.replica(assignment.group())).stream())
+        .filter(held -> held.contents().isPresent())
+        .max(
+            Comparator.comparingLong((Held held) -> held.contents().orElseThrow().version())
+                .thenComparing(held -> held.status().phase() == Phase.LEADING))
+        .flatMap(Held::contents)
+        .map(Contents::openLoads)
+        .orElse(List.of());
   }
 
   private static Node node(

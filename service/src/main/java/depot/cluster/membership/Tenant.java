@@ -2,7 +2,9 @@ package depot.cluster.membership;
 
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
+import depot.load.OpenLoad;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -10,7 +12,7 @@ import java.util.function.Function;
 /// What this node stores: the partitions that [Hosting] gives it, and its copies of plans.
 public interface Tenant {
   /// What one replica holds, for an operator.
-  record Contents(long version, long drops, long bytes) {}
+  record Contents(long version, long drops, long bytes, List<OpenLoad> openLoads) {}
 
   /// Takes on a replica.
   ///

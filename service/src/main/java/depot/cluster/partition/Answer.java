@@ -2,7 +2,11 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.load.Load;
+import depot.store.LoadFormat;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /// How a command to a partition ended.
@@ -11,8 +15,17 @@ import java.util.Optional;
 /// @param digest of the version, for a pin
 /// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
 ///   [Kind#ELSEWHERE], and otherwise the reason; empty if unknown
-public record Answer(Kind kind, long version, long drops, long digest, String text) {
-  private static final int FIXED_BYTES = 1 + 3 * Long.BYTES;
+/// @param replayed whether an earlier request saved the batch
+/// @param loads those that the command asked for
+public record Answer(
+    Kind kind,
+    long version,
+    long drops,
+    long digest,
+    String text,
+    boolean replayed,
+    List<Load> loads) {
+  private static final int FIXED_BYTES = 2 + 3 * Long.BYTES;
 
   /// New kinds go last: the order is the encoding.
   public enum Kind {
@@ -25,10 +38,21 @@ public record Answer(Kind kind, long version, long drops, long digest, String te
     ELSEWHERE,
     /// The leader has too much to do, and did nothing.
     BUSY,
-    /// The leader takes no such command: its disk is nearly full, or the command is malformed.
+    /// The leader takes no such command: its disk is nearly full, the partition is being restored,
+    /// or the command is malformed.
     REFUSED,
     /// Nothing is known. The command may yet take effect.
-    UNKNOWN
+    UNKNOWN,
+    /// The partition's loads do not allow the command, and sending it again will not help.
+    REJECTED
+  }
+
+  public Answer(Kind kind, long version, long drops, long digest, String text) {
+    this(kind, version, drops, digest, text, false, List.of());
+  }
+
+  static Answer of(List<Load> loads) {
+    return new Answer(Kind.DONE, 0, 0, 0, "", false, loads);
   }
 
   static Answer of(Kind kind, String text) {
@@ -40,12 +64,18 @@ public record Answer(Kind kind, long version, long drops, long digest, String te
     if (answer.length < FIXED_BYTES || Byte.toUnsignedInt(answer[0]) >= Kind.values().length) {
       throw new IllegalArgumentException("%s bytes that are no answer".formatted(answer.length));
     }
-    return new Answer(
-        Kind.values()[bytes.get()],
-        bytes.getLong(),
-        bytes.getLong(),
-        bytes.getLong(),
-        new String(answer, FIXED_BYTES, answer.length - FIXED_BYTES, UTF_8));
+    try {
+      Kind kind = Kind.values()[bytes.get()];
+      long version = bytes.getLong();
+      long drops = bytes.getLong();
+      long digest = bytes.getLong();
+      boolean replayed = bytes.get() != 0;
+      List<Load> loads = LoadFormat.readLoads(bytes);
+      String text = new String(answer, bytes.position(), bytes.remaining(), UTF_8);
+      return new Answer(kind, version, drops, digest, text, replayed, loads);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("an answer of only %s bytes".formatted(answer.length), e);
+    }
   }
 
   /// For the kinds whose text names a node.
@@ -54,17 +84,22 @@ public record Answer(Kind kind, long version, long drops, long digest, String te
   }
 
   Answer from(String leader) {
-    return text.isEmpty() ? new Answer(kind, version, drops, digest, leader) : this;
+    return text.isEmpty()
+        ? new Answer(kind, version, drops, digest, leader, replayed, loads)
+        : this;
   }
 
   byte[] encode() {
+    byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] words = text.getBytes(UTF_8);
-    var bytes = ByteBuffer.allocate(FIXED_BYTES + words.length);
+    var bytes = ByteBuffer.allocate(FIXED_BYTES + encodedLoads.length + words.length);
     return bytes
         .put((byte) kind.ordinal())
         .putLong(version)
         .putLong(drops)
         .putLong(digest)
+        .put((byte) (replayed ? 1 : 0))
+        .put(encodedLoads)
         .put(words)
         .array();
   }

@@ -12,22 +12,9 @@ import java.util.List;
 
 /// A batch as the log takes it: cut into blocks that each fit one entry. The blocks depend on the
 /// drops and their order alone, so the digest is the same whatever form the client sent.
-///
-/// @param marks more names, by which a client can later ask whether such a batch was saved
-public record Batch(BatchKey key, List<Digest> marks, List<byte[]> blocks) {
+public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   /// A mebibyte of doubles.
   private static final int BLOCK_COORDINATES = 1 << 17;
-
-  /// No UTF-8 text begins so, which keeps marks apart from ids.
-  private static final byte[] MARK = {(byte) 0xFF};
-
-  public Batch marked(List<String> names) {
-    return new Batch(key, marksOf(names), blocks);
-  }
-
-  static List<Digest> marksOf(List<String> names) {
-    return names.stream().map(name -> Digest.of(List.of(MARK, name.getBytes(UTF_8)))).toList();
-  }
 
   /// Encodes drops as they come, so that a large batch is never on the heap as doubles.
   public static final class Builder {
@@ -69,7 +56,7 @@ public record Batch(BatchKey key, List<Digest> marks, List<byte[]> blocks) {
         endBlock();
       }
       var key = new BatchKey(Digest.of(List.of(id.getBytes(UTF_8))), Digest.of(blocks));
-      return new Batch(key, List.of(), List.copyOf(blocks));
+      return new Batch(key, drops, List.copyOf(blocks));
     }
 
     private void endBlock() {

@@ -8,6 +8,8 @@ import depot.cluster.wire.Wire;
 import depot.cluster.wire.WireException;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.store.BackupReceipt;
+import depot.store.Digest;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,6 +25,7 @@ public final class Exports {
 
   private static final String PAGE = "partition.page";
   private static final String DIGEST = "partition.digest";
+  private static final String RECEIPTS = "partition.receipts";
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /// A page, or why there is none.
@@ -48,6 +51,7 @@ public final class Exports {
     this.host = host;
     wire.handle(PAGE, this::serve);
     wire.handle(DIGEST, this::serveDigest);
+    wire.handle(RECEIPTS, this::serveReceipts);
   }
 
   /// Asks each replica in turn.
@@ -94,6 +98,38 @@ public final class Exports {
     return host.read(partition, pinned, held -> held.digests().applyAsLong(version))
         .map(digest -> ByteBuffer.allocate(Long.BYTES).putLong(digest).array())
         .orElse(new byte[0]);
+  }
+
+  /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
+  /// serve it now.
+  ///
+  /// @param after the last id of the page before
+  public Optional<byte[]> receipts(int partition, long version, Optional<Digest> after) {
+    var request =
+        ByteBuffer.allocate(Integer.BYTES + Long.BYTES + (after.isPresent() ? Digest.BYTES : 0));
+    request.putInt(partition).putLong(version);
+    after.ifPresent(id -> id.write(request));
+    for (Member replica : topology.map().replicas(partition)) {
+      byte[] reply = ask(replica, RECEIPTS, request.array());
+      if (reply.length > 0) {
+        return Optional.of(Arrays.copyOf(reply, reply.length - 1));
+      }
+    }
+    topology.doubt();
+    return Optional.empty();
+  }
+
+  /// A page is followed by one byte, which tells an empty page from none.
+  private byte[] serveReceipts(byte[] bytes) {
+    var request = ByteBuffer.wrap(bytes);
+    int partition = request.getInt();
+    long version = request.getLong();
+    Optional<Digest> after =
+        request.hasRemaining() ? Optional.of(Digest.read(request)) : Optional.empty();
+    return host.receipts(partition, version, after)
+        .map(BackupReceipt::encode)
+        .map(page -> Arrays.copyOf(page, page.length + 1))
+        .orElseGet(() -> new byte[0]);
   }
 
   private byte[] ask(Member replica, String method, byte[] request) {

@@ -7,10 +7,13 @@ import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Reply;
 import depot.plan.survey.Holding;
+import depot.store.BackupReceipt;
+import depot.store.Digest;
 import depot.store.Lease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -38,7 +41,7 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes,
     } catch (IllegalArgumentException malformed) {
       return Answer.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage());
     }
-    if (command instanceof Command.Save) {
+    if (command instanceof Command.Save || command instanceof Command.Restore) {
       return save(encoded, timeout);
     }
     Answer answer = commit(encoded, timeout);
@@ -78,17 +81,26 @@ record Hosted(PartitionMachine machine, Replica replica, LongSupplier roomBytes,
   }
 
   <R> Optional<R> read(long version, Function<Holding, R> reader) {
+    return use(version, store -> store.read(version).map(lease -> readAndClose(lease, reader)));
+  }
+
+  private <R> Optional<R> use(long version, PartitionMachine.Use<R> use) {
     if (!replica.status().phase().running()) {
       return Optional.empty();
     }
     try {
       return machine.use(store -> {
         store.awaitVersion(version, CATCH_UP);
-        return store.read(version).map(lease -> readAndClose(lease, reader));
+        return use.of(store);
       });
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /// Empty if this replica has not reached the version.
+  Optional<List<BackupReceipt>> receipts(long version, Optional<Digest> after) {
+    return use(version, store -> store.receipts(version, after));
   }
 
   private static <R> R readAndClose(Lease lease, Function<Holding, R> reader) {

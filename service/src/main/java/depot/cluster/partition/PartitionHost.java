@@ -5,12 +5,19 @@ import depot.cluster.partition.Answer.Kind;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
 import depot.cluster.wire.Wire;
+import depot.load.Load;
+import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.survey.Drill;
 import depot.plan.survey.Holding;
 import depot.search.Deadline;
+import depot.store.BackupReceipt;
+import depot.store.BatchKey;
+import depot.store.Digest;
 import depot.store.Disk;
 import depot.store.Lease;
+import depot.store.LoadBatch;
+import depot.store.LoadQuery;
 import depot.store.Part;
 import depot.store.PartitionStore;
 import depot.store.Tuning;
@@ -25,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -122,38 +130,76 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   ///
   /// @param patience for each part of the batch
   public Answer save(int partition, Batch batch, Duration patience) throws InterruptedException {
+    return save(partition, batch, Optional.empty(), patience);
+  }
+
+  /// Saves a batch of a load, under the id that its place there gives it.
+  public Answer save(int partition, Batch batch, LoadBatch place, Duration timeout)
+      throws InterruptedException {
+    var key = new BatchKey(place.batchId(), batch.key().content());
+    return save(
+        partition, new Batch(key, batch.drops(), batch.blocks()), Optional.of(place), timeout);
+  }
+
+  private Answer save(int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
+      throws InterruptedException {
     if (!admission.tryEnter(partition)) {
       return Answer.of(Kind.BUSY, "this node has too many batches under way");
     }
     try {
-      return saveParts(partition, batch, patience);
+      return saveParts(partition, batch, inLoad, patience);
     } finally {
       admission.leave(partition);
     }
   }
 
-  private Answer saveParts(int partition, Batch batch, Duration patience)
+  private Answer saveParts(
+      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
       throws InterruptedException {
+    long request = ThreadLocalRandom.current().nextLong();
     int count = batch.blocks().size();
     Answer answer = Answer.of(Kind.INCOMPLETE, "it has no drops");
     for (int index = 0; index < count && answer.kind() == Kind.INCOMPLETE; index++) {
       var part = new Part(batch.key(), index, count);
       var command =
           new Command.Save(
-              partition, part, batch.marks(), ByteBuffer.wrap(batch.blocks().get(index)));
+              partition, part, request, inLoad, ByteBuffer.wrap(batch.blocks().get(index)));
       answer = leaders.submit(command, after(patience));
     }
     return answer;
   }
 
-  /// Asks the partition's leader for the first version whose batch carried any of up to 255 marks.
-  public Answer firstMarked(int partition, List<String> marks, Duration patience)
+  /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
+  public Answer openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new Command.Find(partition, Batch.marksOf(marks)), after(patience));
+    return leaders.submit(new Command.OpenLoad(partition, manifest), after(timeout));
+  }
+
+  /// Ends a load as it stands. The answer holds the load.
+  public Answer closeLoad(int partition, String id, Duration timeout) throws InterruptedException {
+    return leaders.submit(new Command.CloseLoad(partition, id), after(timeout));
+  }
+
+  /// The answer holds a page of loads, read through the log and so never stale.
+  public Answer listLoads(int partition, LoadQuery query, Duration timeout)
+      throws InterruptedException {
+    return leaders.submit(new Command.ListLoads(partition, query), after(timeout));
+  }
+
+  /// See [PartitionStore#restore].
+  public Answer restore(
+      int partition,
+      String restoreId,
+      List<BackupReceipt> receipts,
+      List<Load> loads,
+      Duration timeout)
+      throws InterruptedException {
+    return leaders.submit(
+        new Command.Restore(partition, restoreId, loads, receipts), after(timeout));
   }
 
   @Override
-  public Optional<Coverage.Entry> pin(int partition, Duration patience) {
+  public Optional<Coverage> pin(int partition, Duration patience) {
     plans.claim();
     Deadline deadline = after(patience);
     try {
@@ -164,7 +210,10 @@ public final class PartitionHost implements Partitions, AutoCloseable {
       }
       return answer.kind() == Kind.DONE
           ? Optional.of(
-              new Coverage.Entry(partition, answer.version(), answer.drops(), answer.digest()))
+              Coverage.of(
+                      new Coverage.Entry(
+                          partition, answer.version(), answer.drops(), answer.digest()))
+                  .withOpenLoads(answer.loads().stream().map(Load::asOpenLoad).toList()))
           : Optional.empty();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
@@ -182,6 +231,11 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   @Override
   public void close() {
     upkeep.close();
+  }
+
+  /// From this node's own replica; empty if it cannot serve the version.
+  Optional<List<BackupReceipt>> receipts(int partition, long version, Optional<Digest> after) {
+    return find(partition).flatMap(here -> here.receipts(version, after));
   }
 
   /// After a read has failed: whether this node's replica is past the version, rather than unwell.

@@ -6,10 +6,11 @@ import depot.cluster.replication.StateMachine;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
+import depot.load.Load;
 import depot.plan.Coverage;
 import depot.store.Disk;
-import depot.store.Part;
 import depot.store.PartitionStore;
+import depot.store.RefusedException;
 import depot.store.Saving;
 import depot.store.Tuning;
 import depot.store.UnknownFormatException;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -37,6 +39,11 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
   private final Tuning tuning;
   private final InstantSource clock;
   private final Consumer<String> onDamage;
+
+  /// The request that made each recent version. It is no part of the state: if it is lost, a node's
+  /// own retry is reported as a replay.
+  private final long[] recentRequests = new long[1024];
+
   private volatile @Nullable PartitionStore store;
 
   /// Whether the store has proved damaged. It is not used again, and so is reported only once.
@@ -94,7 +101,12 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
     } catch (IllegalArgumentException unknown) {
       throw new UnknownFormatException("not a command of partition " + partition, unknown);
     }
-    return use(step).orElseThrow(this::unusable).encode();
+    try {
+      return use(step).orElseThrow(this::unusable).encode();
+    } catch (RefusedException refusal) {
+      Kind kind = refusal.isTemporary() ? Kind.REFUSED : Kind.REJECTED;
+      return Answer.of(kind, String.valueOf(refusal.getMessage())).encode();
+    }
   }
 
   @Override
@@ -165,24 +177,44 @@ final class PartitionMachine implements StateMachine, AutoCloseable {
           "it is for partition %s, not %s".formatted(command.partition(), partition));
     }
     return switch (command) {
-      case Command.Pin _ -> current -> Optional.of(answer(current.pin()));
-      case Command.Find(int _, var marks) ->
-          current -> Optional.of(new Answer(Kind.DONE, current.firstMarked(marks), 0, 0, ""));
-      case Command.Save(int _, Part part, var marks, var encoded) -> {
-        var block = DropBlock.open(space, encoded);
+      case Command.Pin _ -> current -> Optional.of(pin(current));
+      case Command.Save save -> {
+        var block = DropBlock.open(space, save.block());
         Points drops = block.drops(0, block.size());
-        yield current -> Optional.of(answer(current.save(part, marks, drops)));
+        yield current -> Optional.of(save(current, save, drops));
       }
+      case Command.OpenLoad(int _, var manifest) ->
+          current -> Optional.of(Answer.of(List.of(current.openLoad(manifest))));
+      case Command.CloseLoad(int _, String id) ->
+          current -> Optional.of(Answer.of(List.of(current.closeLoad(id))));
+      case Command.ListLoads(int _, var query) ->
+          current -> Optional.of(Answer.of(current.loads(query)));
+      case Command.Restore(int _, String restoreId, var loads, var receipts) ->
+          current -> {
+            current.restore(restoreId, receipts, loads);
+            return Optional.of(Answer.of(List.of()));
+          };
     };
   }
 
-  private static Answer answer(Coverage.Entry pinned) {
-    return new Answer(Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "");
+  private static Answer pin(PartitionStore current) {
+    Coverage.Entry pinned = current.pin();
+    List<Load> begun = current.openLoads().stream().filter(load -> load.savedRows() > 0).toList();
+    return new Answer(
+        Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }
 
-  private static Answer answer(Saving saving) {
-    return switch (saving) {
-      case Saving.Saved(long version, int drops) -> new Answer(Kind.DONE, version, drops, 0, "");
+  private Answer save(PartitionStore current, Command.Save save, Points block) throws IOException {
+    long before = current.version();
+    return switch (current.save(save.part(), save.inLoad(), block)) {
+      case Saving.Saved(long version, int drops) -> {
+        int slot = (int) (version % recentRequests.length);
+        if (version > before) {
+          recentRequests[slot] = save.request();
+        }
+        boolean replayed = recentRequests[slot] != save.request();
+        yield new Answer(Kind.DONE, version, drops, 0, "", replayed, List.of());
+      }
       case Saving.Conflict(long version) -> new Answer(Kind.CONFLICT, version, 0, 0, "");
       case Saving.Incomplete() -> Answer.of(Kind.INCOMPLETE, "some of its parts were crowded out");
     };

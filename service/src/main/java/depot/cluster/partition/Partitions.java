@@ -10,11 +10,12 @@ import java.util.function.Function;
 public interface Partitions {
   /// The partition's version, confirmed through its log, so it includes every batch acknowledged
   /// before this call. Every replica then keeps that version readable for as long as it is in use,
-  /// and some while after.
+  /// and some while after. The coverage has that one entry, and the open loads that it holds a part
+  /// of.
   ///
   /// Works from any node, though best on a replica: it finds the leader and outlasts a change of
   /// leader. Empty if none answered in time.
-  Optional<Coverage.Entry> pin(int partition, Duration patience);
+  Optional<Coverage> pin(int partition, Duration patience);
 
   /// Runs a reader over this node's own replica at exactly a version. The holding is valid only
   /// until the reader returns.

@@ -93,7 +93,7 @@ sealed interface Errand<R> {
         Partitions partitions, Recall recall, Coverage.Entry entry, Runnable yieldPoint) {
       return partitions
           .pin(entry.partition(), COMMIT_TIMEOUT)
-          .map(pinned -> new Covered<>(Coverage.of(pinned), this));
+          .map(pinned -> new Covered<>(pinned, this));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import depot.load.OpenLoad;
 import depot.plan.Coverage;
 import depot.plan.survey.Covered;
 import java.io.ByteArrayInputStream;
@@ -16,8 +17,9 @@ import java.util.Set;
 /// The message that travels up the tree: a result, and exactly what went into it.
 ///
 /// ```
-/// bytes moved i64 | entries i32 | entry... | the result, to the end
+/// bytes moved i64 | entries i32 | entry... | loads i32 | open load... | the result, to the end
 /// entry: partition i32 | version i64 | drops i64 | node UTF
+/// open load: partition i32 | id UTF | rows i64 | saved rows i64
 /// ```
 ///
 /// @param servedBy the node that answered for each covered partition
@@ -52,6 +54,13 @@ record Report<R>(Covered<R> covered, Map<Integer, String> servedBy, long bytesMo
       Order.writeEntry(out, entry);
       out.writeUTF(servedBy.getOrDefault(entry.partition(), ""));
     }
+    out.writeInt(covered.coverage().openLoads().size());
+    for (OpenLoad load : covered.coverage().openLoads()) {
+      out.writeInt(load.partition());
+      out.writeUTF(load.id());
+      out.writeLong(load.rows());
+      out.writeLong(load.savedRows());
+    }
     return ByteBuffer.allocate(head.size() + result.length)
         .put(head.toByteArray())
         .put(result)
@@ -76,8 +85,13 @@ record Report<R>(Covered<R> covered, Map<Integer, String> servedBy, long bytesMo
       entries.add(Order.readEntry(in));
       servedBy.put(entries.getLast().partition(), in.readUTF());
     }
+    var openLoads = new ArrayList<OpenLoad>();
+    for (int left = in.readInt(); left > 0; left--) {
+      openLoads.add(new OpenLoad(in.readInt(), in.readUTF(), in.readLong(), in.readLong()));
+    }
     int rest = in.available();
     R result = errand.decodeResult(ByteBuffer.wrap(bytes, bytes.length - rest, rest).slice());
-    return new Report<>(new Covered<>(new Coverage(entries), result), servedBy, bytesMoved);
+    return new Report<>(
+        new Covered<>(new Coverage(entries, openLoads), result), servedBy, bytesMoved);
   }
 }

@@ -13,16 +13,17 @@ import depot.server.http.Call;
 import depot.server.http.ProblemException;
 import depot.server.http.Reply;
 import depot.server.http.Router;
+import depot.store.Digest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
@@ -30,8 +31,6 @@ public final class PartitionRoutes {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   private static final int LONGEST_ID = 256;
-  private static final int MOST_MARKS_CARRIED = 16;
-  private static final int MOST_MARKS_SOUGHT = 255;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   /// A page is up to 7 MB, and is held until its client has read it, however slowly.
@@ -57,7 +56,7 @@ public final class PartitionRoutes {
     router
         .get("/v1/partitions", _ -> shape())
         .put("/v1/partitions/{p}/batches/{id}", this::save)
-        .get("/v1/partitions/{p}/batches", this::firstMarked)
+        .get("/v1/partitions/{p}/receipts", this::receipts)
         .get("/v1/partitions/{p}/drops", this::export)
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
@@ -76,52 +75,56 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "a batch id has at most %s characters, not %s".formatted(LONGEST_ID, id.length()));
     }
-    List<String> marks = marks(call, MOST_MARKS_CARRIED);
-    Batch batch =
-        BatchBody.parse(
-            topology.map().space(),
-            id,
-            call.header("Content-Type").orElse(""),
-            call.body(BatchBody.LARGEST_BYTES));
-    Answer answer = host.save(partition, batch.marked(marks), PATIENCE);
+    Answer answer = host.save(partition, batch(call, id), PATIENCE);
+    return replyToBatch(partition, "batch '%s'".formatted(id), answer);
+  }
+
+  Batch batch(Call call, String id) {
+    return BatchBody.parse(
+        topology.map().space(),
+        id,
+        call.header("Content-Type").orElse(""),
+        call.body(BatchBody.LARGEST_BYTES));
+  }
+
+  /// @param name what to call the batch in an error
+  Reply replyToBatch(int partition, String name, Answer answer) {
     return switch (answer.kind()) {
-      case DONE -> acknowledge(partition, answer);
+      case DONE ->
+          answer.replayed()
+              ? acknowledge(partition, answer).withHeader("Idempotent-Replayed", "true")
+              : acknowledge(partition, answer);
       case CONFLICT ->
           throw new ProblemException(
                   409,
-                  "batch '%s' of partition %s was saved with other drops, as version %s"
-                      .formatted(id, partition, answer.version()))
+                  "%s of partition %s was saved with other drops, as version %s"
+                      .formatted(name, partition, answer.version()))
               .with("version", answer.version());
+      case REJECTED -> throw new ProblemException(409, answer.text());
       case BUSY, INCOMPLETE -> throw tryAgain(429, partition, answer);
       case REFUSED, UNKNOWN, ELSEWHERE -> throw tryAgain(503, partition, answer);
     };
   }
 
-  private Reply firstMarked(Call call) throws InterruptedException {
+  private Reply receipts(Call call) {
     int partition = partition(call);
-    List<String> marks = marks(call, MOST_MARKS_SOUGHT);
-    if (marks.isEmpty()) {
-      throw new ProblemException(400, "batches are found by their marks: add ?marks=A,B");
-    }
-    Answer answer = host.firstMarked(partition, marks, PATIENCE);
-    if (answer.kind() != Answer.Kind.DONE) {
+    long version = version(call.query("version").orElse(""));
+    Optional<String> after = call.query("after");
+    if (!after.stream().allMatch(id -> id.matches("[0-9a-f]{32}"))) {
       throw new ProblemException(
-          503, "partition %s is unavailable: %s".formatted(partition, answer.text()));
+          400, "after is the last id of the page before: 32 hexadecimal digits");
     }
-    return Reply.json(200, Map.of("version", answer.version()));
-  }
-
-  private static List<String> marks(Call call, int most) {
-    List<String> marks =
-        call.query("marks").stream()
-            .flatMap(list -> Stream.of(list.split(",", -1)))
-            .filter(mark -> !mark.isEmpty())
-            .toList();
-    if (marks.size() > most) {
-      throw new ProblemException(
-          400, "give at most %s marks, not %s".formatted(most, marks.size()));
-    }
-    return marks;
+    return exports
+        .receipts(
+            partition,
+            version,
+            after.map(id -> Digest.read(ByteBuffer.wrap(HexFormat.of().parseHex(id)))))
+        .map(page -> Reply.of(200, "application/octet-stream", page))
+        .orElseThrow(() ->
+            new ProblemException(
+                503,
+                "no replica of partition %s can serve version %s now"
+                    .formatted(partition, version)));
   }
 
   private Reply acknowledge(int partition, Answer answer) {
@@ -206,11 +209,14 @@ public final class PartitionRoutes {
   private long pin(int partition) {
     return host.pin(partition, PATIENCE)
         .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"))
-        .version();
+        .versionOf(partition);
   }
 
-  private int partition(Call call) {
-    String name = call.path("p");
+  int partition(Call call) {
+    return partition(call.path("p"));
+  }
+
+  int partition(String name) {
     int partitions = topology.map().partitions();
     if (!NUMBER.matcher(name).matches() || Integer.parseInt(name) >= partitions) {
       throw new ProblemException(

@@ -1,13 +1,21 @@
 package depot.cli.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.Run;
 import depot.client.Connection;
+import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.RowHasher;
+import depot.client.format.DropCsv;
+import depot.client.format.PlanFiles;
 import depot.cluster.TestCluster;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.LoadManifest;
+import depot.load.OpenLoad;
+import depot.plan.Coverage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +48,7 @@ class BackupIT {
       client.save(2, "once", REPEATED);
       client.save(2, "twice", REPEATED);
       Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+      Run.depot("ingest", Backup.fileOf(backup, 2), "--url", old.url()).complains("depot restore");
       Run.depot("backup", "--url", old.url(), "--out", backup).complains("not empty");
       Run.depot("restore", backup, "--url", old.url()).complains("has drops already");
       Run.depot("restore", backup, "--url", old.url(), "--resume").complains("nothing to resume");
@@ -69,6 +78,57 @@ class BackupIT {
       assertThat(rows(again, 1)).isEmpty();
       assertThat(rows(again, 2)).isEqualTo(rows(REPEATED.concat(REPEATED)));
     }
+  }
+
+  @Test
+  void whateverIsSentAgainAfterARestoreCountsOnce() throws IOException {
+    Path file = Files.write(directory.resolve("0.csv"), DropCsv.write(MANY));
+    var hasher = new RowHasher();
+    hasher.add(REPEATED);
+    var halfSaved = new LoadManifest("half", 2, 1, hasher.finish(), false);
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        Connection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "batch", REPEATED);
+      Run.depot("ingest", file, "--url", old.url()).exits(0);
+      var loads = new LoadClient(connection);
+      loads.open(0, halfSaved);
+      loads.save(0, "half", 1, REPEATED.select(1));
+      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+
+    // The second round restores a backup of a cluster that was itself restored.
+    for (int round = 0; round < 2; round++) {
+      try (var fresh = TestCluster.up(directory.resolve("new" + round), 1, 1, "--single-copy");
+          Connection connection = fresh.connect()) {
+        Run.depot("restore", backup, "--url", fresh.url()).exits(0);
+        backup = directory.resolve("backup" + round);
+        Run.depot("backup", "--url", fresh.url(), "--out", backup).exits(0);
+        assertThat(plan(fresh).openLoads()).containsExactly(new OpenLoad(0, "half", 2, 1));
+
+        var client = new PartitionClient(connection);
+        assertThat(client.save(0, "batch", REPEATED).drops()).isEqualTo(2);
+        assertThatThrownBy(() -> client.save(0, "batch", MANY)).hasMessageContaining("HTTP 409");
+        assertThat(Run.depot("ingest", file, "--url", fresh.url()).exits(0).out())
+            .contains("No row was new");
+        Path half = Files.write(directory.resolve("half.csv"), DropCsv.write(REPEATED));
+        assertThat(
+                Run.depot("ingest", half, "--partition=0", "--load=half", "--url", fresh.url())
+                    .exits(0)
+                    .out())
+            .contains("Saved 1 new row");
+        assertThat(plan(fresh))
+            .returns(MANY.size() + 4L, Coverage::drops)
+            .returns(List.of(), Coverage::openLoads);
+      }
+    }
+  }
+
+  private Coverage plan(TestCluster cluster) throws IOException {
+    Path out = directory.resolve("plan");
+    Run.depot("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out).exits(0);
+    Run.depot("verify", out, "--url", cluster.url()).exits(0);
+    return PlanFiles.read(out).coverage();
   }
 
   private static List<String> rows(Path backup, int partition) throws IOException {

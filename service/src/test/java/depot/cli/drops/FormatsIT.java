@@ -70,20 +70,27 @@ class FormatsIT {
       }
       Path gzipped = Files.write(root.resolve("night.csv.gz"), gzip(rows));
       assertThat(Run.depot("ingest", parquet, gzipped, dealt, rejects, url).exits(0).out())
-          .contains("Set 1 bad row aside", "Saved 600,039 drops");
+          .contains("Set 1 bad row aside", "saved before");
       assertThat(held(cluster)).isEqualTo(600_039);
 
-      // The longer row moves every later one into another batch.
-      Files.write(csv, rows("40.000000000000000000000000000000000000000000000000001"));
-      assertThat(Run.depot("ingest", csv, dealt, url).exits(Exit.FAILED).err())
-          .contains("repeats rows of a different file");
+      // A longer bad row moves every later row into another block of the file, but not of its load.
+      assertThat(piped(rows("oops".repeat(50)), "ingest", "-", dealt, rejects, url).exits(0).out())
+          .contains("No row was new");
+      Files.write(csv, rows("40.5"));
+      String id =
+          cluster
+              .send(cluster.nodes().getFirst(), "GET", "/v1/loads?partition=2", "")
+              .body()
+              .replaceAll(".*\"id\":\"(\\w+)\",\"state\":\"complete\",\"rows\":200000,.*", "$1");
+      assertThat(Run.depot("ingest", csv, dealt, url, "--load", id).exits(Exit.FAILED).err())
+          .contains("has other rows than load");
       for (int run = 0; run < 2; run++) {
         piped(
                 Files.readAllBytes(FIXTURES.resolve("geo-wkb.parquet")),
                 "ingest",
                 "-",
                 "--partition=2",
-                "--label=the same drops again",
+                "--load=the same drops again",
                 url)
             .exits(0);
       }

@@ -1,93 +1,318 @@
 package depot.cli.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.Run;
 import depot.cli.common.Exit;
+import depot.client.Connection;
+import depot.client.LoadClient;
+import depot.client.PartitionClient;
+import depot.client.RowHasher;
+import depot.client.format.DropCsv;
+import depot.client.format.PlanFiles;
 import depot.cluster.TestCluster;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.load.OpenLoad;
+import depot.plan.Coverage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
-@Execution(ExecutionMode.CONCURRENT)
+/// Every way in which `depot ingest` once skipped or doubled rows. Each test has a partition of its
+/// own.
 class IngestIT {
+  private static final AtomicInteger NEXT_PARTITION = new AtomicInteger();
+  private static final int BATCH_ROWS = 100;
+
+  private static TestCluster cluster;
+  private static Connection connection;
+
+  private final int partition = NEXT_PARTITION.getAndIncrement();
   private final SplittableRandom random = new SplittableRandom(1);
+  private LoadClient loads;
 
   @TempDir private Path root;
 
-  @Test
-  void noRowCountsTwiceUnlessThatIsAskedFor() throws IOException {
-    try (var cluster = TestCluster.up(root.resolve("cluster"), 1, 1, "--single-copy")) {
-      long saved = 0;
-      for (int size : List.of(5, 40, 5_000)) {
-        List<String> rows = rows(size);
-        assertThat(ingest(cluster, "0.csv", rows).exits(0).out()).doesNotContain("before");
-        assertThat(ingest(cluster, "renamed.csv", rows).exits(0).out()).contains("sent before");
-        List<String> edited = joined(rows(1), rows.subList(1, size));
-        for (List<String> changed :
-            List.of(
-                edited,
-                joined(rows, rows(1)),
-                joined(rows, rows(100 * size)),
-                joined(rows(100 * size), rows).subList(size < 100 ? 99 * size : 0, 101 * size),
-                joined(edited, rows(3 * size)),
-                rows.subList(1, size - 1),
-                rows.stream().sorted().toList())) {
-          assertThat(ingest(cluster, "0.csv", changed).exits(Exit.FAILED).err())
-              .contains("0.csv repeats rows of a different file", "--label");
-        }
-        ingest(cluster, "0.csv", rows, "--label=tuesday").exits(0);
-        ingest(cluster, "0.csv", rows, "--label=tuesday").exits(0);
-        saved += 2L * size;
-      }
-      List<String> twins = rows(100);
-      assertThat(ingest(cluster, "a.csv", twins, write("b.csv", twins)).exits(Exit.FAILED).err())
-          .contains("a.csv repeats rows of", "b.csv");
-      assertThat(cluster.status().partitions().getFirst().drops()).contains(saved);
-    }
+  @BeforeAll
+  static void start(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.up(directory, 1, 16, "--single-copy");
+    connection = cluster.connect();
+  }
+
+  @BeforeEach
+  void connect() {
+    loads = new LoadClient(connection);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    connection.close();
+    cluster.close();
   }
 
   @Test
-  void sortedFilesOfTheSameAddressesAreNotTakenForCopies() throws IOException {
-    List<String> addresses = rows(5_000).stream().sorted().toList();
-    try (var cluster = TestCluster.up(root.resolve("cluster"), 1, 1, "--single-copy")) {
-      for (int day = 0; day < 40; day++) {
-        List<String> visited = addresses.stream().filter(_ -> random.nextInt(4) == 0).toList();
-        assertThat(ingest(cluster, "0.csv", visited).exits(0).out()).doesNotContain("before");
-      }
-    }
-  }
-
-  private Run ingest(TestCluster cluster, String name, List<String> rows, Object... more)
+  void aFileThatGrewAfterAnInterruptionIsRefusedWithAdviceThatSavesEveryRowOnce()
       throws IOException {
-    var usual =
-        Stream.<Object>of("ingest", "--partition=0", "--url", cluster.url(), write(name, rows));
+    Points first = rows(1000);
+    Points more = rows(10);
+    String id = interrupt(hash(first).substring(0, 32), first, 0, 3);
+    var open = new OpenLoad(partition, id, 1000, 200);
+    assertThat(cluster.status().openLoads()).contains(open);
+    assertThat(Run.depot("status", "--url", cluster.url()).out()).contains(id, "200 of 1,000 rows");
+    assertThat(plan().openLoads()).containsExactly(open);
+
+    for (String option : List.of("--parallel=2", "--load=" + id)) {
+      assertThat(ingest(first.concat(more), option).exits(Exit.FAILED).err())
+          .contains("begins with the 1,000 rows", "Finish that load first", id);
+    }
+    assertThat(held()).isEqualTo(200);
+
+    assertThat(ingest(first, "--load=" + id).exits(0).out()).contains("Saved 800 new rows");
+    assertThat(ingest(more).exits(0).out()).contains("Saved 10 new rows");
+    assertThat(plan()).returns(1010L, Coverage::drops).returns(List.of(), Coverage::openLoads);
+    assertThat(cluster.status().openLoads()).noneMatch(load -> load.partition() == partition);
+  }
+
+  @Test
+  void filesThatOnlyBeginAlikeAllCount() throws IOException {
+    Points standing = rows(16);
+    for (Points day :
+        List.of(standing.select(0), standing.concat(rows(500)), standing.concat(rows(500)))) {
+      assertThat(newRows(ingest(day).exits(0))).isEqualTo(day.size());
+    }
+    assertThat(held()).isEqualTo(1 + 2 * 516);
+  }
+
+  @Test
+  void aRefusedFileDoesNotStopTheOthers() throws IOException {
+    int other = NEXT_PARTITION.getAndIncrement();
+    ingest(rows(50), "--load=monday").exits(0);
+    Path night = Files.createDirectory(root.resolve("night"));
+    Files.write(night.resolve(partition + ".csv"), DropCsv.write(rows(50)));
+    Files.write(night.resolve(other + ".csv"), DropCsv.write(rows(70)));
+
+    Run run =
+        Run.depot("ingest", night, "--load=monday", "--url", cluster.url()).exits(Exit.FAILED);
+
+    assertThat(run.err())
+        .contains("not saved", partition + ".csv has other rows than load 'monday'");
+    assertThat(run.out()).contains("Saved 70 new rows from 1 file");
+    assertThat(held()).isEqualTo(50);
+    Run.depot("ingest", night, "--load=x", "--partition", partition, "--url", cluster.url())
+        .complains("one at a time");
+  }
+
+  @Test
+  void theSameRoundOnTwoDaysCountsOnceUntilItIsGivenAnId() throws IOException {
+    Points round = rows(500);
+    assertThat(ingest(round).exits(0).out()).contains("Saved 500 new rows");
+    assertThat(ingest(round).exits(0).out())
+        .contains("No row was new", "--load")
+        .doesNotContain("Saved");
+    assertThat(held()).isEqualTo(500);
+
+    Run tuesday = ingest(round, "--load=tuesday").exits(0);
+    assertThat(tuesday.out()).contains("Saved 500 new rows");
+    assertThat(tuesday.err()).contains("has exactly the rows of load", "count again");
+    assertThat(ingest(round, "--load=tuesday").exits(0).out()).contains("No row was new");
+    assertThat(held()).isEqualTo(1000);
+  }
+
+  @Test
+  void underItsIdAFileThatWasExportedAgainOrLengthenedIsRefused() throws IOException {
+    Points day = rows(300);
+    ingest(day, "--load=mon day/é?").exits(0);
+    var rounded = day.coordinates().clone();
+    Arrays.setAll(rounded, i -> Math.rint(rounded[i] * 1e5) / 1e5);
+
+    assertThat(ingest(new Points(Space.GEO, rounded), "--load=mon day/é?").exits(Exit.FAILED).err())
+        .contains("has other rows than", "A saved load cannot be changed");
+    assertThat(ingest(day.concat(rows(5)), "--load=mon day/é?").exits(Exit.FAILED).err())
+        .contains("begins with the 300 rows", "only the rows after those");
+    assertThat(held()).isEqualTo(300);
+  }
+
+  /// As docs/formats.md says: nothing tells these rows from new deliveries to the same places.
+  @Test
+  void exportsThatOverlapAlwaysCountInFull() throws IOException {
+    Points hour = rows(100);
+    ingest(rows(2300).concat(hour)).exits(0);
+    assertThat(newRows(ingest(hour.concat(rows(2300))).exits(0))).isEqualTo(2400);
+    assertThat(held()).isEqualTo(4800);
+  }
+
+  @Test
+  void anInterruptedLoadIsNotBegunAgainUnderItsHash() throws IOException {
+    Points day = rows(300);
+    interrupt("monday", day, 1);
+
+    assertThat(ingest(day).exits(Exit.FAILED).err()).contains("give --load 'monday'");
+    assertThat(ingest(rows(400)).exits(0).err()).contains("'monday'", "is unfinished");
+    assertThat(ingest(day, "--load=monday").exits(0).out()).contains("Saved 200 new rows");
+    assertThat(held()).isEqualTo(700);
+  }
+
+  @Test
+  void aLoadWhoseFileIsGoneIsClosedAsItStands() throws IOException {
+    Points day = rows(300);
+    interrupt("gone", day, 0);
+    assertThat(Run.depot("loads", "--url", cluster.url()).out())
+        .contains("'gone': open, 100 of 300");
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(Run.depot("loads", "--close=gone", "--url", cluster.url()).exits(0).out())
+          .contains("closed as it stood, 100 of 300 rows");
+    }
+
+    assertThat(plan()).returns(100L, Coverage::drops).returns(List.of(), Coverage::openLoads);
+    assertThatThrownBy(() -> loads.save(partition, "gone", 1, batch(day, 1)))
+        .hasMessageContaining("was closed");
+    Run.depot("loads", "--close=never", "--url", cluster.url()).complains("no load 'never'");
+    assertThat(ingest(day, "--load=gone").exits(0).out()).contains("Saved 200 new rows");
+    assertThat(held()).isEqualTo(300);
+  }
+
+  @Test
+  void twoCommandsAtOnceSaveEachRowOnceAndShareTheCount() throws IOException {
+    Points day = rows(20_000);
+    interrupt("both", day);
+    Path file = Files.write(root.resolve("day.csv"), DropCsv.write(day));
+
+    List<CompletableFuture<Run>> runs =
+        Stream.generate(() ->
+                CompletableFuture.supplyAsync(
+                    () -> ingest(file, "--load=both"), Thread::startVirtualThread))
+            .limit(2)
+            .toList();
+
+    assertThat(runs.stream().mapToLong(run -> newRows(run.join().exits(0))).sum())
+        .isEqualTo(20_000);
+    assertThat(held()).isEqualTo(20_000);
+  }
+
+  @Test
+  void aSenderThatLostAReplyStillKnowsWhichRowsWereItsOwn() throws IOException {
+    Points day = rows(300);
+    interrupt("day", day, 0, 0, 1);
+    var other = new LoadClient(connection);
+    other.save(partition, "day", 1, batch(day, 1));
+    other.save(partition, "day", 2, batch(day, 2));
+
+    assertThat(loads.rowsSavedByThisClient(partition, "day")).isEqualTo(200);
+    assertThat(other.rowsSavedByThisClient(partition, "day")).isEqualTo(100);
+  }
+
+  @Test
+  void twoFilesAreNotConfusedBecauseTheyBringAPartitionTheSameRow() throws IOException {
+    int other = NEXT_PARTITION.getAndIncrement();
+    for (int night = 1; night <= 2; night++) {
+      Path file =
+          Files.writeString(
+              root.resolve("night.csv"),
+              "lat,lon,region\n40,-74,%s\n4%s,-80,%s\n".formatted(partition, night, other));
+      for (long expected : List.of(2L, 0L)) {
+        Run run = Run.depot("ingest", file, "--partition-column=region", "--url", cluster.url());
+        assertThat(newRows(run.exits(0))).isEqualTo(expected);
+      }
+    }
+    assertThat(held()).isEqualTo(2);
+  }
+
+  @Test
+  void aLongListOfLoadsComesInPages() throws IOException {
+    List<String> ids = IntStream.range(0, 520).mapToObj(i -> "day: %03d".formatted(i)).toList();
+    ids.parallelStream()
+        .forEach(id -> {
+          try {
+            loads.open(partition, new LoadManifest(id, 1, 1, "0".repeat(64), false));
+            loads.close(partition, id);
+          } catch (IOException e) {
+            throw new AssertionError(e);
+          }
+        });
+
+    assertThat(loads.listAll(OptionalInt.of(partition))).map(Load::id).isEqualTo(ids);
+    assertThat(loads.listAll(OptionalInt.empty()))
+        .filteredOn(load -> load.partition() == partition)
+        .hasSize(520);
+  }
+
+  /// Leaves the load as a command would that was killed when it had saved these batches.
+  private String interrupt(String id, Points rows, int... batches) throws IOException {
+    loads.open(partition, new LoadManifest(id, rows.size(), BATCH_ROWS, hash(rows), false));
+    for (int index : batches) {
+      loads.save(partition, id, index, batch(rows, index));
+    }
+    return id;
+  }
+
+  private static Points batch(Points rows, int index) {
+    return rows.select(IntStream.range(index * BATCH_ROWS, (index + 1) * BATCH_ROWS).toArray());
+  }
+
+  private static String hash(Points rows) {
+    var hasher = new RowHasher();
+    hasher.add(rows);
+    return hasher.finish();
+  }
+
+  private Run ingest(Points rows, Object... more) throws IOException {
+    return ingest(Files.write(root.resolve("f.csv"), DropCsv.write(rows)), more);
+  }
+
+  private Run ingest(Path file, Object... more) {
+    var usual = Stream.<Object>of("ingest", "--partition", partition, "--url", cluster.url(), file);
     return Run.depot(Stream.concat(usual, Stream.of(more)).toArray());
   }
 
-  private Path write(String name, List<String> rows) throws IOException {
-    return Files.write(root.resolve(name), joined(List.of("lat,lon"), rows));
+  private static long newRows(Run run) {
+    Matcher count = Pattern.compile("([\\d,]+) new row").matcher(run.out());
+    assertThat(count.find()).as(run.out()).isTrue();
+    return Long.parseLong(count.group(1).replace(",", ""));
   }
 
-  private List<String> rows(int count) {
-    return Stream.generate(() ->
-            random.nextInt(30, 50)
-                + "."
-                + random.nextInt(99_999)
-                + ",-90."
-                + random.nextInt(99_999))
-        .limit(count)
-        .toList();
+  private long held() throws IOException {
+    var drops = new long[1];
+    new PartitionClient(connection).exportCurrent(partition, page -> drops[0] += page.drops());
+    return drops[0];
   }
 
-  private static List<String> joined(List<String> first, List<String> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
+  private Coverage plan() throws IOException {
+    Path out = root.resolve("plan");
+    Run.depot(
+            "plan",
+            "--url",
+            cluster.url(),
+            "-k=1",
+            "--seconds=0",
+            "--only",
+            partition,
+            "--out",
+            out)
+        .exits(0);
+    return PlanFiles.read(out).coverage();
+  }
+
+  private Points rows(int count) {
+    return new Points(Space.GEO, random.doubles(2L * count, 30, 50).toArray());
   }
 }

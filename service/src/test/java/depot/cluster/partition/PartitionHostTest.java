@@ -76,7 +76,7 @@ class PartitionHostTest {
     group.mishaps.addAll(List.of(new Reply.Unavailable("lost"), new Reply.Unavailable("lost")));
     assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n2"));
     assertThat(save("a", 6)).isEqualTo(new Answer(Kind.CONFLICT, 1, 0, 0, "n2"));
-    assertThat(outsider().pin(0, PATIENCE).orElseThrow())
+    assertThat(outsider().pin(0, PATIENCE).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(5L, Coverage.Entry::drops);
   }
@@ -104,7 +104,7 @@ class PartitionHostTest {
   void aNearlyFullDiskRefusesBatchesButNotPins() throws Exception {
     roomBytes.set(-1);
     assertThat(save("a", 5).text()).contains("nearly full");
-    assertThat(outsider().pin(0, PATIENCE)).contains(new Coverage.Entry(0, 0, 0));
+    assertThat(outsider().pin(0, PATIENCE)).contains(Coverage.of(new Coverage.Entry(0, 0, 0)));
     roomBytes.set(1);
     assertThat(save("a", 5).kind()).isEqualTo(Kind.DONE);
   }
@@ -125,10 +125,11 @@ class PartitionHostTest {
   @Test
   void aBatchLargerThanAnEntryIsOneVersion() throws Exception {
     assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0"));
-    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0"));
+    assertThat(save("large", 200_000))
+        .isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0", true, List.of()));
     assertThat(save("large", 200_001).kind()).isEqualTo(Kind.CONFLICT);
     assertThat(hosts.get(2).read(0, 1, Holding::entry).orElseThrow())
-        .isEqualTo(outsider().pin(0, PATIENCE).orElseThrow())
+        .isEqualTo(outsider().pin(0, PATIENCE).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(200_000L, Coverage.Entry::drops);
     assertThat(outsider().read(0, 1, Holding::entry)).isEmpty();
@@ -137,7 +138,8 @@ class PartitionHostTest {
   @Test
   void aMalformedCommandIsRefusedAndStopsNoReplica() throws Exception {
     var part = new Part(batch("a", 5).key(), 0, 1);
-    byte[] command = new Command.Save(0, part, List.of(), ByteBuffer.allocate(30)).encode();
+    byte[] command =
+        new Command.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
     var leader = network.replicas(0).getFirst().endpoint();
     byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, command, PATIENCE);
     assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.REFUSED);

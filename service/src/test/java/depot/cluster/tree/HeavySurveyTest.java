@@ -102,7 +102,7 @@ class HeavySurveyTest {
 
   private final class CountedReads implements Partitions {
     @Override
-    public Optional<Coverage.Entry> pin(int partition, Duration timeout) {
+    public Optional<Coverage> pin(int partition, Duration timeout) {
       return Optional.empty();
     }
 

@@ -281,8 +281,8 @@ class TreeTest {
     }
 
     @Override
-    public Optional<Coverage.Entry> pin(int partition, Duration patience) {
-      return Optional.of(HOLDINGS.get(partition).entry());
+    public Optional<Coverage> pin(int partition, Duration patience) {
+      return Optional.of(Coverage.of(HOLDINGS.get(partition).entry()));
     }
 
     @Override

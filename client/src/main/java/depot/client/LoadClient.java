@@ -1,0 +1,131 @@
+package depot.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.LoadJson;
+import depot.geometry.Points;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Opens, fills, lists and closes loads. Every call is safe to repeat, and any number of clients
+/// may send the same load at once. Safe for any number of threads.
+public final class LoadClient {
+  private static final String JSON = "application/json";
+
+  private final Connection connection;
+  private final PartitionClient partitions;
+  private final String sender = UUID.randomUUID().toString();
+
+  public LoadClient(Connection connection) {
+    this.connection = connection;
+    this.partitions = new PartitionClient(connection);
+  }
+
+  /// Declares a load, or resumes the one with this id, even if it was closed early. The manifest
+  /// that is returned says how to cut the batches: the first to open a load chooses `batchRows`.
+  ///
+  /// @throws ClusterException with status 409 if the id belongs to other rows
+  public Load open(int partition, LoadManifest manifest) throws IOException {
+    byte[] body = JsonMapper.shared().writeValueAsBytes(manifest);
+    return load(Request.of("PUT", path(partition, manifest.id()), JSON, body));
+  }
+
+  /// Saves one batch of an open load, exactly once. The last one to arrive completes the load.
+  public Saved save(int partition, String id, int index, Points drops) throws IOException {
+    return partitions.put(
+        partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
+  }
+
+  /// The rows of a load that were first saved by this object, whatever replies were lost.
+  public long rowsSavedByThisClient(int partition, String id) throws IOException {
+    return find(partition, id).map(load -> load.rowsBySender().getOrDefault(sender, 0L)).orElse(0L);
+  }
+
+  /// Ends an open load as it stands. Its saved rows stay, and its batches are refused from now on.
+  public Load close(int partition, String id) throws IOException {
+    return load(Request.of("POST", path(partition, id) + "/close", JSON, new byte[0]));
+  }
+
+  public Optional<Load> find(int partition, String id) throws IOException {
+    return withId(OptionalInt.of(partition), id).stream().findAny();
+  }
+
+  /// @param partition empty for all of them
+  public List<Load> withId(OptionalInt partition, String id) throws IOException {
+    return list(partition, "&id=" + URLEncoder.encode(LoadManifest.requireValidId(id), UTF_8));
+  }
+
+  /// The loads of a partition whose rows have this hash.
+  public List<Load> withHash(int partition, String sha256) throws IOException {
+    return list(OptionalInt.of(partition), "&sha256=" + sha256);
+  }
+
+  /// In order of partition and id.
+  ///
+  /// @param partition empty for all of them
+  public List<Load> listOpen(OptionalInt partition) throws IOException {
+    return list(partition, "&state=open");
+  }
+
+  /// In order of partition and id.
+  ///
+  /// @param partition empty for all of them
+  public List<Load> listAll(OptionalInt partition) throws IOException {
+    return list(partition, "");
+  }
+
+  /// One page of the ids of a partition's batches up to a version, for a backup: 36 bytes for each,
+  /// of which the first 16 are the cursor. The last page is empty.
+  ///
+  /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
+  public byte[] receipts(int partition, long version, String after) throws IOException {
+    String path = "/v1/partitions/%s/receipts?version=%s".formatted(partition, version);
+    return connection.send(Request.get(after.isEmpty() ? path : path + "&after=" + after)).body();
+  }
+
+  /// Gives a partition a page of a backup's [#receipts], once the load `restoreId` has saved all of
+  /// the backup's drops.
+  public void restoreReceipts(int partition, String restoreId, byte[] page) throws IOException {
+    String path = path(partition, restoreId) + "/receipts";
+    connection.send(Request.of("POST", path, "application/octet-stream", page));
+  }
+
+  /// Gives a partition up to 500 of a backup's loads, after all of its receipts.
+  public void restoreLoads(int partition, String restoreId, List<Load> loads) throws IOException {
+    byte[] body =
+        JsonMapper.shared().writeValueAsBytes(loads.stream().map(LoadJson::write).toList());
+    connection.send(Request.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
+  }
+
+  private List<Load> list(OptionalInt partition, String filter) throws IOException {
+    String query = (partition.isPresent() ? "&partition=" + partition.getAsInt() : "") + filter;
+    var loads = new ArrayList<Load>();
+    var next = Optional.of("/v1/loads" + query.replaceFirst("&", "?"));
+    while (next.isPresent()) {
+      HttpResponse<byte[]> page = connection.send(Request.get(next.get()));
+      for (JsonNode load : JsonMapper.shared().readTree(page.body()).path("loads")) {
+        loads.add(LoadJson.read(load));
+      }
+      next = PartitionClient.nextPage(page);
+    }
+    return loads;
+  }
+
+  private Load load(Request request) throws IOException {
+    return LoadJson.read(JsonMapper.shared().readTree(connection.send(request).body()));
+  }
+
+  private static String path(int partition, String id) {
+    return "/v1/partitions/%s/loads/%s".formatted(partition, PartitionClient.pathSegment(id));
+  }
+}

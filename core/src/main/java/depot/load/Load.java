@@ -1,0 +1,64 @@
+package depot.load;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.SequencedMap;
+
+/// One file's rows in one partition, and how many of them are saved.
+///
+/// @param rowsBySender the rows that each of the latest senders was the first to save. A sender
+///   that lost a reply cannot otherwise tell its own batch from an earlier sender's
+public record Load(
+    int partition,
+    LoadManifest manifest,
+    State state,
+    long savedRows,
+    SequencedMap<String, Long> rowsBySender) {
+
+  public enum State {
+    OPEN,
+    /// All its rows are saved, or it was closed as it stood.
+    COMPLETE;
+
+    /// @throws IllegalArgumentException if there is no such state
+    public static State named(String word) {
+      return switch (word) {
+        case "open" -> OPEN;
+        case "complete" -> COMPLETE;
+        default ->
+            throw new IllegalArgumentException(
+                "a load is open or complete, not '%s'".formatted(word));
+      };
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Load {
+    if (savedRows < 0 || savedRows > manifest.rows()) {
+      throw new IllegalArgumentException(
+          "load '%s' has %s rows, not %s".formatted(manifest.id(), manifest.rows(), savedRows));
+    }
+    rowsBySender = Collections.unmodifiableSequencedMap(new LinkedHashMap<>(rowsBySender));
+  }
+
+  public String id() {
+    return manifest.id();
+  }
+
+  public boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  public boolean hasAllRows() {
+    return savedRows == manifest.rows();
+  }
+
+  public OpenLoad asOpenLoad() {
+    return new OpenLoad(partition, id(), manifest.rows(), savedRows);
+  }
+}

@@ -1,0 +1,53 @@
+package depot.load;
+
+/// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
+/// from `n * batchRows` on, so the same rows give the same batches from a file of any format.
+///
+/// @param id unique in its partition
+/// @param sha256 of the rows in order, in hexadecimal; the client computes it
+/// @param restore whether it brings a backup into an empty partition. Such a load stays open until
+///   it is closed, and until then the partition takes nothing else
+public record LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
+  public static final int MAX_ID_CHARS = 128;
+  public static final int MAX_BATCH_ROWS = 65_536;
+  public static final int MAX_BATCHES = 1 << 20;
+
+  public LoadManifest {
+    requireValidId(id);
+    if (batchRows < 1 || batchRows > MAX_BATCH_ROWS) {
+      throw new IllegalArgumentException(
+          "batchRows is from 1 to %s, not %s".formatted(MAX_BATCH_ROWS, batchRows));
+    }
+    if (rows < 1 || rows > (long) batchRows * MAX_BATCHES) {
+      throw new IllegalArgumentException(
+          "a load has from 1 row to %s batches, not %s rows in batches of %s"
+              .formatted(MAX_BATCHES, rows, batchRows));
+    }
+    if (!sha256.matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("sha256 is 64 hexadecimal digits in lower case");
+    }
+  }
+
+  /// @throws IllegalArgumentException if the text cannot be the id of a load
+  public static String requireValidId(String id) {
+    if (id.length() > MAX_ID_CHARS || id.matches("\\.{0,2}") || !id.matches("\\P{Cc}+")) {
+      throw new IllegalArgumentException(
+          "a load id has 1 to %s characters, no control character, and is not '.' or '..'"
+              .formatted(MAX_ID_CHARS));
+    }
+    return id;
+  }
+
+  public int batches() {
+    return (int) Math.ceilDiv(rows, batchRows);
+  }
+
+  /// 0 if there is no such batch.
+  public int rowsOfBatch(int index) {
+    return index < 0 ? 0 : Math.clamp(rows - (long) index * batchRows, 0, batchRows);
+  }
+
+  public boolean hasSameRowsAs(LoadManifest other) {
+    return rows == other.rows && sha256.equals(other.sha256) && restore == other.restore;
+  }
+}

@@ -1,0 +1,290 @@
+package depot.cli.drops;
+
+import depot.cli.common.FileOptions;
+import depot.cli.common.Parallel;
+import depot.cli.common.Terminal;
+import depot.cli.common.Wording;
+import depot.client.Backfill;
+import depot.client.ClusterException;
+import depot.client.LoadClient;
+import depot.client.RowHasher;
+import depot.client.format.DropFile;
+import depot.client.format.DropFiles;
+import depot.geometry.Points;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+
+/// One run of `depot ingest`. It reads every file to make its manifests, checks them against the
+/// cluster, opens all the loads, and then reads again the files that have rows to send. So a bad
+/// row is found before any row is saved, and whatever an interruption leaves undone is an open
+/// load.
+final class Ingestion {
+  /// @param rows in the files that were not refused
+  /// @param newRows those that this run was the first to save
+  /// @param repeatedFiles those that had the id and rows of a complete load, or of another file
+  /// @param refusals one for each file that was not sent
+  record Result(int files, long rows, long newRows, int repeatedFiles, List<String> refusals) {}
+
+  /// One file's rows in one partition.
+  private record Share(DropFile file, int partition) {}
+
+  private record LoadKey(int partition, String id) {}
+
+  private interface ShareSink {
+    void accept(Share share, Points rows) throws IOException;
+  }
+
+  private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int CALLS_AT_ONCE = 32;
+
+  private final DropFiles files;
+  private final FileOptions reading;
+  private final Function<DropFiles.Chunk, SortedMap<Integer, Points>> router;
+  private final Optional<String> givenId;
+  private final LoadClient client;
+  private final Terminal terminal;
+  private final Map<DropFile, FileScan> scans = new ConcurrentHashMap<>();
+  private final Map<Share, LoadManifest> manifests = new HashMap<>();
+  private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
+
+  /// @param files to be read in order, and more than once
+  /// @param router gives a chunk's rows by partition, or throws if the cluster cannot take them
+  Ingestion(
+      DropFiles files,
+      FileOptions reading,
+      Function<DropFiles.Chunk, SortedMap<Integer, Points>> router,
+      Optional<String> givenId,
+      LoadClient client,
+      Terminal terminal) {
+    this.files = files;
+    this.reading = reading;
+    this.router = router;
+    this.givenId = givenId;
+    this.client = client;
+    this.terminal = terminal;
+  }
+
+  Result run(int batchesInFlight) throws IOException {
+    List<Share> distinct = scan();
+    check(distinct);
+    Map<Share, Load> unfinished = open(distinct);
+    long newRows = send(unfinished, batchesInFlight);
+    long rows =
+        manifests.entrySet().stream()
+            .filter(share -> !refusals.containsKey(share.getKey().file()))
+            .mapToLong(share -> share.getValue().rows())
+            .sum();
+    Set<DropFile> sent = filesOf(unfinished.keySet());
+    long repeated =
+        scans.keySet().stream()
+            .filter(file -> !sent.contains(file) && !refusals.containsKey(file))
+            .count();
+    return new Result(
+        files.byPartition().size() - refusals.size(),
+        rows,
+        newRows,
+        (int) repeated,
+        files.byPartition().values().stream().map(refusals::get).filter(Objects::nonNull).toList());
+  }
+
+  /// Makes the manifests, and returns one share for each load.
+  private List<Share> scan() throws IOException {
+    reading.read(
+        files,
+        THREADS,
+        "Checking",
+        terminal,
+        chunk ->
+            scans
+                .computeIfAbsent(chunk.file(), FileScan::new)
+                .add(chunk.number(), router.apply(chunk)));
+    var byLoad = new HashMap<LoadKey, Share>();
+    var distinct = new ArrayList<Share>();
+    for (DropFile file : files.byPartition().values()) {
+      Map<Integer, LoadManifest> ofFile =
+          Optional.ofNullable(scans.get(file))
+              .map(it -> it.finish(givenId))
+              .orElseGet(TreeMap::new);
+      ofFile.forEach((partition, manifest) -> {
+        var share = new Share(file, partition);
+        manifests.put(share, manifest);
+        Share earlier = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), share);
+        if (earlier == null) {
+          distinct.add(share);
+        } else if (givenId.isPresent()) {
+          throw new IllegalArgumentException(
+              "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
+                  .formatted(earlier.file(), file, partition));
+        }
+      });
+    }
+    return distinct;
+  }
+
+  /// Refuses the files whose id is taken, or that would repeat the rows of an unfinished load.
+  private void check(List<Share> shares) throws IOException {
+    var checks = new ConcurrentHashMap<Share, LoadCheck>();
+    Parallel.forEach(
+        shares,
+        CALLS_AT_ONCE,
+        share ->
+            checks.put(
+                share, LoadCheck.of(share.file(), share.partition(), manifestOf(share), client)));
+    Map<Share, Load> prefixes = findPrefixes(checks);
+    for (Share share : shares) {
+      Objects.requireNonNull(checks.get(share))
+          .refusal(Optional.ofNullable(prefixes.get(share)))
+          .ifPresent(reason -> refusals.putIfAbsent(share.file(), reason));
+    }
+    checks.values().stream()
+        .filter(check -> !refusals.containsKey(check.file()))
+        .collect(Collectors.groupingBy(LoadCheck::file))
+        .forEach(this::warnOfCopy);
+    checks.values().stream()
+        .filter(check -> !refusals.containsKey(check.file()))
+        .flatMap(check -> check.otherOpen().stream())
+        .map(Load::asOpenLoad)
+        .distinct()
+        .forEach(load ->
+            terminal.warn(
+                "load '%s' of partition %s is unfinished, with %s saved; see 'depot loads'"
+                    .formatted(load.id(), load.partition(), Wording.progress(load))));
+  }
+
+  private void warnOfCopy(DropFile file, List<LoadCheck> checks) {
+    if (checks.stream().noneMatch(check -> check.sameRows().isEmpty())) {
+      terminal.warn(
+          "%s has exactly the rows of load '%s'. They count again, because the id is new"
+              .formatted(file, checks.getFirst().sameRows().getFirst().id()));
+    }
+  }
+
+  /// For each share that begins with all the rows of an earlier load, the longest such load. This
+  /// takes another reading, but only of files that meet an open load or a used id.
+  private Map<Share, Load> findPrefixes(Map<Share, LoadCheck> checks) {
+    var candidates = new HashMap<Share, Map<Load, RowHasher>>();
+    checks.forEach((share, check) -> {
+      for (Load load : check.possiblePrefixes(givenId.isPresent())) {
+        candidates.computeIfAbsent(share, _ -> new HashMap<>()).put(load, new RowHasher());
+      }
+    });
+    readAgain(
+        candidates.keySet(),
+        (share, rows) ->
+            candidates
+                .getOrDefault(share, Map.of())
+                .forEach((load, hasher) ->
+                    hasher.add(
+                        rows, Math.clamp(load.manifest().rows() - hasher.rows(), 0, rows.size()))));
+    var prefixes = new HashMap<Share, Load>();
+    candidates.forEach((share, hashers) ->
+        hashers.entrySet().stream()
+            .filter(it -> it.getValue().finish().equals(it.getKey().manifest().sha256()))
+            .map(Map.Entry::getKey)
+            .max(Comparator.comparingLong(load -> load.manifest().rows()))
+            .ifPresent(load -> prefixes.put(share, load)));
+    return prefixes;
+  }
+
+  /// Returns the loads that still lack rows.
+  private Map<Share, Load> open(List<Share> shares) throws IOException {
+    var unfinished = new ConcurrentHashMap<Share, Load>();
+    Parallel.forEach(
+        shares,
+        CALLS_AT_ONCE,
+        share -> {
+          if (refusals.containsKey(share.file())) {
+            return;
+          }
+          try {
+            Load load = client.open(share.partition(), manifestOf(share));
+            if (!load.hasAllRows()) {
+              unfinished.put(share, load);
+            }
+          } catch (ClusterException problem) {
+            if (problem.status() != 409) {
+              throw problem;
+            }
+            refusals.putIfAbsent(share.file(), share.file() + ": " + problem.getMessage());
+          }
+        });
+    unfinished.keySet().removeIf(share -> refusals.containsKey(share.file()));
+    return unfinished;
+  }
+
+  /// Returns how many rows were new.
+  private long send(Map<Share, Load> loads, int batchesInFlight) throws IOException {
+    long rows = loads.values().stream().mapToLong(load -> load.manifest().rows()).sum();
+    LongConsumer meter = terminal.meter("Ingesting", rows, "drops");
+    var uploads = new HashMap<Share, LoadUpload>();
+    try (var backfill = new Backfill(batchesInFlight, saved -> meter.accept(saved.drops()))) {
+      loads.forEach((share, load) -> uploads.put(share, new LoadUpload(load, client, backfill)));
+      readAgain(
+          uploads.keySet(), (share, more) -> Objects.requireNonNull(uploads.get(share)).add(more));
+      backfill.finish();
+    }
+    uploads.forEach((share, upload) -> {
+      if (!upload.isFinished()) {
+        throw FileScan.changed(share.file());
+      }
+    });
+    var newRows = new LongAdder();
+    Parallel.forEach(
+        List.copyOf(loads.values()),
+        CALLS_AT_ONCE,
+        load -> newRows.add(client.rowsSavedByThisClient(load.partition(), load.id())));
+    return newRows.sum();
+  }
+
+  /// Hands over the rows of some shares, each in order.
+  private void readAgain(Set<Share> shares, ShareSink sink) {
+    var wanted = new TreeMap<>(files.byPartition());
+    wanted.values().retainAll(filesOf(shares));
+    if (wanted.isEmpty()) {
+      return;
+    }
+    reading.readAgain(
+        new DropFiles(wanted, files.columns(), true),
+        THREADS,
+        chunk -> {
+          SortedMap<Integer, Points> byPartition = router.apply(chunk);
+          Objects.requireNonNull(scans.get(chunk.file()))
+              .requireUnchanged(chunk.number(), byPartition);
+          try {
+            for (Map.Entry<Integer, Points> rows : byPartition.entrySet()) {
+              var share = new Share(chunk.file(), rows.getKey());
+              if (shares.contains(share)) {
+                sink.accept(share, rows.getValue());
+              }
+            }
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
+  }
+
+  private LoadManifest manifestOf(Share share) {
+    return Objects.requireNonNull(manifests.get(share));
+  }
+
+  private static Set<DropFile> filesOf(Set<Share> shares) {
+    return shares.stream().map(Share::file).collect(Collectors.toSet());
+  }
+}

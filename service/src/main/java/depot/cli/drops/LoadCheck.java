@@ -1,0 +1,93 @@
+package depot.cli.drops;
+
+import depot.cli.common.Wording;
+import depot.client.LoadClient;
+import depot.client.format.DropFile;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+
+/// One file's load in one partition, beside the loads that the partition has already. Loads are
+/// compared by their ids and full hashes, never by a sample of their rows.
+///
+/// @param sameId the partition's load with this id
+/// @param sameRows its loads that have these very rows under other ids
+/// @param otherOpen its open loads, if this one is new
+record LoadCheck(
+    DropFile file,
+    int partition,
+    LoadManifest manifest,
+    Optional<Load> sameId,
+    List<Load> sameRows,
+    List<Load> otherOpen) {
+
+  static LoadCheck of(DropFile file, int partition, LoadManifest manifest, LoadClient client)
+      throws IOException {
+    Optional<Load> sameId = client.find(partition, manifest.id());
+    if (sameId.isPresent()) {
+      return new LoadCheck(file, partition, manifest, sameId, List.of(), List.of());
+    }
+    // Another sender may open this same load between the calls.
+    Predicate<Load> other = load -> !load.id().equals(manifest.id());
+    return new LoadCheck(
+        file,
+        partition,
+        manifest,
+        sameId,
+        client.withHash(partition, manifest.sha256()).stream().filter(other).toList(),
+        client.listOpen(OptionalInt.of(partition)).stream().filter(other).toList());
+  }
+
+  /// The loads that may be the beginning of this one, if that would change what the user is told.
+  List<Load> possiblePrefixes(boolean idWasGiven) {
+    List<Load> loads = conflict().map(List::of).orElse(idWasGiven ? List.of() : otherOpen);
+    return loads.stream().filter(load -> load.manifest().rows() <= manifest.rows()).toList();
+  }
+
+  /// Why the file must not be sent, and what to do about it.
+  ///
+  /// @param prefix a load whose rows are exactly the first rows of this one
+  Optional<String> refusal(Optional<Load> prefix) {
+    return prefix.map(this::beginsWith).or(() -> conflict().map(this::differsFrom));
+  }
+
+  private Optional<Load> conflict() {
+    return sameId.filter(load -> !load.manifest().hasSameRowsAs(manifest));
+  }
+
+  private String beginsWith(Load earlier) {
+    String rows = Wording.count(earlier.manifest().rows(), "row");
+    if (earlier.manifest().rows() == manifest.rows()) {
+      return "%s has the rows of %s. To finish that load, give --load '%s'; if these are new deliveries, give a new id with --load"
+          .formatted(file, describe(earlier), earlier.id());
+    }
+    String advice =
+        earlier.hasAllRows()
+            ? "Ingest only the rows after those, in a file of their own, under a new id"
+            : "Finish that load first: ingest the file as it was, with just those rows, and --load '%s'. Then ingest the later rows in a file of their own, under a new id"
+                .formatted(earlier.id());
+    return "%s begins with the %s of %s. %s".formatted(file, rows, describe(earlier), advice);
+  }
+
+  private String differsFrom(Load earlier) {
+    return "%s has other rows than %s. %s. Under a new id every row counts, so use one only for rows that were not in that load"
+        .formatted(
+            file,
+            describe(earlier),
+            earlier.hasAllRows()
+                ? "A saved load cannot be changed"
+                : "Only the file that began that load can finish it; if it is gone, see 'depot loads --close'");
+  }
+
+  private static String describe(Load load) {
+    return "load '%s' of partition %s, which %s"
+        .formatted(
+            load.id(),
+            load.partition(),
+            load.hasAllRows() ? "is complete" : "has saved " + Wording.progress(load.asOpenLoad()));
+  }
+}

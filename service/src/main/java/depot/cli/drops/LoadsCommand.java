@@ -1,0 +1,81 @@
+package depot.cli.drops;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.Exit;
+import depot.cli.common.Terminal;
+import depot.cli.common.Wording;
+import depot.client.Connection;
+import depot.client.LoadClient;
+import depot.load.Load;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `depot loads`.
+@Command(
+    name = "loads",
+    description = "Lists the loads that are unfinished, or closes one whose file is gone.",
+    mixinStandardHelpOptions = true)
+public final class LoadsCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--partition", paramLabel = "P", description = "Just this partition.")
+  private @Nullable Integer partition;
+
+  @Option(names = "--all", description = "Lists the complete loads too.")
+  private boolean all;
+
+  @Option(
+      names = "--close",
+      paramLabel = "ID",
+      description =
+          "Ends the open loads with this id as they stand. Their saved rows stay; ingesting the file again would resume them.")
+  private @Nullable String closing;
+
+  @Override
+  public Integer call() throws IOException {
+    OptionalInt scope = partition == null ? OptionalInt.empty() : OptionalInt.of(partition);
+    try (Connection connection = cluster.connect();
+        Terminal terminal = Terminal.of(spec)) {
+      var client = new LoadClient(connection);
+      if (closing != null) {
+        close(client.withId(scope, closing), closing, client, terminal);
+        return Exit.DONE;
+      }
+      List<Load> loads = all ? client.listAll(scope) : client.listOpen(scope);
+      loads.forEach(load -> terminal.result(describe(load)));
+      if (loads.isEmpty()) {
+        terminal.result(all ? "There are no loads" : "No load is open");
+      }
+    }
+    return Exit.DONE;
+  }
+
+  private static void close(List<Load> loads, String id, LoadClient client, Terminal terminal)
+      throws IOException {
+    if (loads.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no load '%s'; 'depot loads' lists the open ones".formatted(id));
+    }
+    for (Load load : loads) {
+      terminal.result(describe(load.isOpen() ? client.close(load.partition(), id) : load));
+    }
+  }
+
+  private static String describe(Load load) {
+    return "partition %s, load '%s': %s, %s saved"
+        .formatted(
+            load.partition(),
+            load.id(),
+            load.isOpen() || load.hasAllRows() ? load.state() : "closed as it stood",
+            Wording.progress(load.asOpenLoad()));
+  }
+}

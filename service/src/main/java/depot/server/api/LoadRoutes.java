@@ -1,0 +1,221 @@
+package depot.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.format.LoadJson;
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Answer;
+import depot.cluster.partition.Batch;
+import depot.cluster.partition.PartitionHost;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.server.http.Call;
+import depot.server.http.ProblemException;
+import depot.server.http.Reply;
+import depot.server.http.Router;
+import depot.store.BackupReceipt;
+import depot.store.LoadBatch;
+import depot.store.LoadQuery;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `/v1/loads`, and the loads of one partition: opening, filling, closing and restoring them.
+public final class LoadRoutes {
+  /// Outlasts an election.
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private static final int MAX_MANIFEST_BYTES = 4 << 10;
+  private static final int MAX_RESTORE_BYTES = 1 << 20;
+  private static final int PARTITIONS_AT_ONCE = 32;
+
+  /// A page of the list ends with the partition that takes it to this many loads.
+  private static final int MAX_LISTED_LOADS = 10_000;
+
+  private final Topology topology;
+  private final PartitionHost host;
+  private final PartitionRoutes batches;
+
+  public LoadRoutes(Topology topology, PartitionHost host, PartitionRoutes batches) {
+    this.topology = topology;
+    this.host = host;
+    this.batches = batches;
+  }
+
+  public void addTo(Router router) {
+    router
+        .get("/v1/loads", this::list)
+        .put("/v1/partitions/{p}/loads/{id}", this::open)
+        .put("/v1/partitions/{p}/loads/{id}/batches/{n}", this::save)
+        .post("/v1/partitions/{p}/loads/{id}/close", this::close)
+        .post("/v1/partitions/{p}/loads/{id}/receipts", this::restoreReceipts)
+        .post("/v1/partitions/{p}/loads/{id}/manifests", this::restoreLoads);
+  }
+
+  private Reply open(Call call) throws InterruptedException {
+    int partition = batches.partition(call);
+    LoadManifest manifest =
+        parse(() -> LoadJson.readManifest(id(call), json(call, MAX_MANIFEST_BYTES)));
+    Answer answer = host.openLoad(partition, manifest, TIMEOUT);
+    return Reply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+  }
+
+  private Reply save(Call call) throws InterruptedException {
+    int partition = batches.partition(call);
+    String id = id(call);
+    int index = parse(() -> Integer.parseInt(call.path("n")));
+    Batch batch = batches.batch(call, id);
+    LoadBatch place =
+        parse(() -> new LoadBatch(id, index, batch.drops(), call.query("sender").orElse("")));
+    return batches.replyToBatch(
+        partition,
+        "batch %s of load '%s'".formatted(index, id),
+        host.save(partition, batch, place, TIMEOUT));
+  }
+
+  private Reply close(Call call) throws InterruptedException {
+    int partition = batches.partition(call);
+    Answer answer = host.closeLoad(partition, id(call), TIMEOUT);
+    if (answer.kind() == Answer.Kind.REJECTED) {
+      throw new ProblemException(404, answer.text());
+    }
+    return Reply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+  }
+
+  private Reply restoreReceipts(Call call) throws InterruptedException {
+    byte[] body = call.body(MAX_RESTORE_BYTES);
+    return restore(call, parse(() -> BackupReceipt.decode(ByteBuffer.wrap(body))), List.of());
+  }
+
+  private Reply restoreLoads(Call call) throws InterruptedException {
+    List<Load> loads =
+        parse(() -> json(call, MAX_RESTORE_BYTES).valueStream().map(LoadJson::read).toList());
+    long batchCount = loads.stream().mapToLong(load -> load.manifest().batches()).sum();
+    if (loads.size() > LoadQuery.PAGE_LOADS
+        || batchCount > LoadManifest.MAX_BATCHES
+        || loads.stream()
+            .anyMatch(load -> load.manifest().restore() || !load.rowsBySender().isEmpty())) {
+      throw new ProblemException(
+          400,
+          "send at most %s loads of %s batches in all, with no senders, and none that is a restore"
+              .formatted(LoadQuery.PAGE_LOADS, LoadManifest.MAX_BATCHES));
+    }
+    return restore(call, List.of(), loads);
+  }
+
+  private Reply restore(Call call, List<BackupReceipt> receipts, List<Load> loads)
+      throws InterruptedException {
+    int partition = batches.partition(call);
+    var _ = loads(partition, host.restore(partition, id(call), receipts, loads, TIMEOUT));
+    return Reply.json(200, Map.of("partition", partition));
+  }
+
+  /// The cursor `after` is `PARTITION:ID`.
+  private Reply list(Call call) {
+    Optional<Integer> only = call.query("partition").map(batches::partition);
+    String[] cursor = call.query("after").orElse(only.orElse(0) + ":").split(":", 2);
+    int first = Math.max(batches.partition(cursor[0]), only.orElse(0));
+    String afterId = cursor.length > 1 ? cursor[1] : "";
+    LoadQuery firstQuery = query(call, afterId);
+    LoadQuery laterQuery = query(call, "");
+    int end = only.map(partition -> partition + 1).orElse(topology.map().partitions());
+    var listed = new ArrayList<Load>();
+    boolean more = false;
+    for (int from = first; from < end && !more; from += PARTITIONS_AT_ONCE) {
+      Iterator<List<Load>> pages =
+          IntStream.range(from, Math.min(from + PARTITIONS_AT_ONCE, end))
+              .boxed()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      PARTITIONS_AT_ONCE,
+                      (Integer partition) ->
+                          page(partition, partition == first ? firstQuery : laterQuery)))
+              .toList()
+              .iterator();
+      while (!more && pages.hasNext()) {
+        List<Load> page = pages.next();
+        listed.addAll(page);
+        more = page.size() == LoadQuery.PAGE_LOADS || listed.size() >= MAX_LISTED_LOADS;
+      }
+    }
+    Reply reply = Reply.json(200, Map.of("loads", listed.stream().map(LoadJson::write).toList()));
+    return more ? reply.withHeader("Link", linkAfter(call, listed.getLast())) : reply;
+  }
+
+  private static LoadQuery query(Call call, String afterId) {
+    return parse(() ->
+        new LoadQuery(
+            call.query("state").orElse(""),
+            call.query("id").orElse(""),
+            call.query("sha256").orElse(""),
+            afterId));
+  }
+
+  private List<Load> page(int partition, LoadQuery query) {
+    try {
+      return loads(partition, host.listLoads(partition, query, TIMEOUT));
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new ProblemException(503, "the listing was interrupted; ask again");
+    }
+  }
+
+  private static String linkAfter(Call call, Load last) {
+    String filters =
+        Stream.of("partition", "state", "id", "sha256")
+            .flatMap(name ->
+                call
+                    .query(name)
+                    .map(it -> name + "=" + URLEncoder.encode(it, UTF_8) + "&")
+                    .stream())
+            .collect(Collectors.joining());
+    return "</v1/loads?%safter=%s>; rel=\"next\""
+        .formatted(filters, URLEncoder.encode(last.partition() + ":" + last.id(), UTF_8));
+  }
+
+  private static List<Load> loads(int partition, Answer answer) {
+    return switch (answer.kind()) {
+      case DONE -> answer.loads();
+      case REJECTED, CONFLICT -> throw new ProblemException(409, answer.text());
+      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, ELSEWHERE ->
+          throw new ProblemException(
+              answer.kind() == Answer.Kind.BUSY ? 429 : 503,
+              "partition %s is unavailable: %s. It is safe to ask again"
+                  .formatted(partition, answer.text()));
+    };
+  }
+
+  private static String id(Call call) {
+    return parse(() -> LoadManifest.requireValidId(call.path("id")));
+  }
+
+  private static JsonNode json(Call call, int limitBytes) {
+    return JsonMapper.shared().readTree(call.body(limitBytes));
+  }
+
+  private static <T> T parse(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (JacksonException notJson) {
+      throw new ProblemException(
+          400, "the body is not valid JSON: " + notJson.getOriginalMessage());
+    } catch (NumberFormatException notNumber) {
+      throw new ProblemException(400, "the batches of a load are numbered from 0");
+    } catch (IllegalArgumentException bad) {
+      throw new ProblemException(400, String.valueOf(bad.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package depot.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/// What a backup keeps of a batch, so that it counts once if it is sent again after a restore.
+/// Big-endian: `id:16 content:16 drops:4`.
+public record BackupReceipt(BatchKey batch, int drops) {
+  public static final int BYTES = BatchKey.BYTES + Integer.BYTES;
+
+  /// As many as fit in one log entry, with room to spare.
+  public static final int MAX_PER_PAGE = 16_384;
+
+  public BackupReceipt {
+    if (drops < 1) {
+      throw new IllegalArgumentException("a receipt for %s drops".formatted(drops));
+    }
+  }
+
+  public static byte[] encode(List<BackupReceipt> page) {
+    var bytes = ByteBuffer.allocate(page.size() * BYTES);
+    for (BackupReceipt receipt : page) {
+      receipt.batch().write(bytes);
+      bytes.putInt(receipt.drops());
+    }
+    return bytes.array();
+  }
+
+  /// Reads the rest of the buffer.
+  ///
+  /// @throws IllegalArgumentException if it is not a page of receipts
+  public static List<BackupReceipt> decode(ByteBuffer bytes) {
+    if (bytes.remaining() % BYTES != 0 || bytes.remaining() > MAX_PER_PAGE * BYTES) {
+      throw new IllegalArgumentException(
+          "%s bytes are not up to %s receipts of %s bytes each"
+              .formatted(bytes.remaining(), MAX_PER_PAGE, BYTES));
+    }
+    var page = new ArrayList<BackupReceipt>();
+    while (bytes.hasRemaining()) {
+      page.add(new BackupReceipt(BatchKey.read(bytes), bytes.getInt()));
+    }
+    return page;
+  }
+}

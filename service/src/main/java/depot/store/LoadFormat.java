@@ -1,0 +1,112 @@
+package depot.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.load.Load;
+import depot.load.LoadManifest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/// The bytes of loads, in checkpoints, log entries and their answers. Big-endian:
+///
+/// ```
+/// loads    = count:4 (partition:4 manifest state:1 savedRows:8 count:1 (sender:text rows:8)*)*
+/// manifest = id:text rows:8 batchRows:4 sha256:32 restore:1
+/// state    = 'O' (open) | 'C' (complete)
+/// text     = length:2 UTF-8
+/// ```
+///
+/// Readers throw [IllegalArgumentException] or [java.nio.BufferUnderflowException] at other bytes.
+public final class LoadFormat {
+  private static final int SHA256_BYTES = 32;
+
+  private LoadFormat() {}
+
+  public static byte[] encode(Collection<Load> loads) {
+    var bytes =
+        ByteBuffer.allocate(Integer.BYTES + loads.stream().mapToInt(LoadFormat::size).sum());
+    bytes.putInt(loads.size());
+    for (Load load : loads) {
+      bytes.putInt(load.partition()).put(encode(load.manifest()));
+      bytes.put(
+          switch (load.state()) {
+            case OPEN -> (byte) 'O';
+            case COMPLETE -> (byte) 'C';
+          });
+      bytes.putLong(load.savedRows()).put((byte) load.rowsBySender().size());
+      load.rowsBySender().forEach((sender, rows) -> bytes.put(encode(sender)).putLong(rows));
+    }
+    return bytes.array();
+  }
+
+  public static List<Load> readLoads(ByteBuffer bytes) {
+    var loads = new ArrayList<Load>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      int partition = bytes.getInt();
+      LoadManifest manifest = readManifest(bytes);
+      Load.State state =
+          switch (bytes.get()) {
+            case 'O' -> Load.State.OPEN;
+            case 'C' -> Load.State.COMPLETE;
+            default -> throw new IllegalArgumentException("a load in an unknown state");
+          };
+      long savedRows = bytes.getLong();
+      var senders = new LinkedHashMap<String, Long>();
+      for (int more = Byte.toUnsignedInt(bytes.get()); more > 0; more--) {
+        senders.put(readText(bytes), bytes.getLong());
+      }
+      loads.add(new Load(partition, manifest, state, savedRows, senders));
+    }
+    return loads;
+  }
+
+  public static byte[] encode(LoadManifest manifest) {
+    return ByteBuffer.allocate(size(manifest))
+        .put(encode(manifest.id()))
+        .putLong(manifest.rows())
+        .putInt(manifest.batchRows())
+        .put(HexFormat.of().parseHex(manifest.sha256()))
+        .put((byte) (manifest.restore() ? 1 : 0))
+        .array();
+  }
+
+  public static LoadManifest readManifest(ByteBuffer bytes) {
+    String id = readText(bytes);
+    long rows = bytes.getLong();
+    int batchRows = bytes.getInt();
+    var sha256 = new byte[SHA256_BYTES];
+    bytes.get(sha256);
+    return new LoadManifest(
+        id, rows, batchRows, HexFormat.of().formatHex(sha256), bytes.get() != 0);
+  }
+
+  public static byte[] encode(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return ByteBuffer.allocate(Short.BYTES + utf8.length)
+        .putShort((short) utf8.length)
+        .put(utf8)
+        .array();
+  }
+
+  public static String readText(ByteBuffer bytes) {
+    var utf8 = new byte[Short.toUnsignedInt(bytes.getShort())];
+    bytes.get(utf8);
+    return new String(utf8, UTF_8);
+  }
+
+  private static int size(Load load) {
+    int senders =
+        load.rowsBySender().keySet().stream()
+            .mapToInt(sender -> encode(sender).length + Long.BYTES)
+            .sum();
+    return Integer.BYTES + size(load.manifest()) + 1 + Long.BYTES + 1 + senders;
+  }
+
+  private static int size(LoadManifest manifest) {
+    return encode(manifest.id()).length + Long.BYTES + Integer.BYTES + SHA256_BYTES + 1;
+  }
+}

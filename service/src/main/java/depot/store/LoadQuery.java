@@ -1,0 +1,30 @@
+package depot.store;
+
+import depot.load.Load;
+import depot.load.LoadManifest;
+
+/// Which of a partition's loads to list. An empty text matches every load.
+///
+/// @param state the name of a [Load.State]
+/// @param afterId the last id of the page before
+public record LoadQuery(String state, String id, String sha256, String afterId) {
+  /// A page with fewer loads is the last.
+  public static final int PAGE_LOADS = 500;
+
+  public LoadQuery {
+    if (!state.isEmpty()) {
+      var _ = Load.State.named(state);
+    }
+    if (Math.max(id.length(), Math.max(sha256.length(), afterId.length()))
+        > LoadManifest.MAX_ID_CHARS) {
+      throw new IllegalArgumentException(
+          "an id or a hash has at most %s characters".formatted(LoadManifest.MAX_ID_CHARS));
+    }
+  }
+
+  boolean matches(Load load) {
+    return (state.isEmpty() || load.state() == Load.State.named(state))
+        && (id.isEmpty() || load.id().equals(id))
+        && (sha256.isEmpty() || load.manifest().sha256().equals(sha256));
+  }
+}

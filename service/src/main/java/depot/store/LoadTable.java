@@ -1,0 +1,187 @@
+package depot.store;
+
+import depot.load.Load;
+import depot.load.Load.State;
+import depot.load.LoadManifest;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/// The loads of one partition. It depends on the log alone. Which batches of a load are saved is in
+/// their receipts; see [LoadBatch#batchId]. Not safe for threads; [PartitionStore] guards it.
+///
+/// A change that is not allowed throws [RefusedException].
+final class LoadTable {
+  /// Bounds what a pin and the status carry.
+  private static final int MAX_OPEN_LOADS = 4096;
+
+  private static final int MAX_SENDERS = 32;
+
+  private final int partition;
+  private final NavigableMap<String, Load> all = new TreeMap<>();
+
+  /// Kept apart, so that pins and the status never pass over the complete ones.
+  private final NavigableMap<String, Load> open = new TreeMap<>();
+
+  private Optional<String> openRestore = Optional.empty();
+
+  LoadTable(int partition, List<Load> loads) {
+    this.partition = partition;
+    loads.forEach(this::put);
+  }
+
+  Collection<Load> all() {
+    return all.values();
+  }
+
+  List<Load> openLoads() {
+    return List.copyOf(open.values());
+  }
+
+  List<Load> list(LoadQuery query) {
+    NavigableMap<String, Load> among = query.state().equals(State.OPEN.toString()) ? open : all;
+    return among.tailMap(query.afterId(), false).values().stream()
+        .filter(query::matches)
+        .limit(LoadQuery.PAGE_LOADS)
+        .toList();
+  }
+
+  /// Begins a load, or resumes the one with this id.
+  ///
+  /// @param version the partition's
+  Load open(LoadManifest manifest, long version) {
+    Load known = all.get(manifest.id());
+    if (known != null && !known.manifest().hasSameRowsAs(manifest)) {
+      throw new RefusedException(
+          "load '%s' of partition %s was opened with other rows: %s with SHA-256 %s. Send those rows, or use a new id"
+              .formatted(
+                  known.id(), partition, known.manifest().rows(), known.manifest().sha256()));
+    }
+    if (known != null && (known.isOpen() || known.hasAllRows())) {
+      return known;
+    }
+    // A restore that was closed early may have been followed by anything, so it cannot resume.
+    if (manifest.restore() && (version > 0 || openRestore.isPresent())) {
+      throw new RefusedException(
+          "partition %s has other drops; restore into a new cluster".formatted(partition));
+    }
+    requireNoRestore();
+    if (open.size() >= MAX_OPEN_LOADS) {
+      throw new RefusedException(
+          "partition %s has %s open loads; finish or close some first"
+              .formatted(partition, open.size()));
+    }
+    return put(
+        known == null
+            ? new Load(partition, manifest, State.OPEN, 0, new LinkedHashMap<>())
+            : inState(known, State.OPEN));
+  }
+
+  Load close(String id) {
+    return put(inState(require(id), State.COMPLETE));
+  }
+
+  /// Checks a batch that the partition does not have yet.
+  void admit(Optional<LoadBatch> batch) {
+    if (batch.isEmpty()) {
+      requireNoRestore();
+      return;
+    }
+    Load load = require(batch.get().loadId());
+    if (!load.isOpen()) {
+      throw new RefusedException(
+          "load '%s' of partition %s was closed with %s of its %s rows; open it again to resume"
+              .formatted(load.id(), partition, load.savedRows(), load.manifest().rows()));
+    }
+    if (!load.manifest().restore()) {
+      requireNoRestore();
+    }
+    int expected = load.manifest().rowsOfBatch(batch.get().index());
+    if (batch.get().rows() != expected) {
+      throw new RefusedException(
+          "batch %s of load '%s' must have %s rows, not %s"
+              .formatted(batch.get().index(), load.id(), expected, batch.get().rows()));
+    }
+  }
+
+  /// Counts a batch that was admitted and is now saved.
+  void count(LoadBatch batch) {
+    Load load = require(batch.loadId());
+    var senders = new LinkedHashMap<>(load.rowsBySender());
+    if (!batch.sender().isEmpty()) {
+      senders.putLast(batch.sender(), senders.getOrDefault(batch.sender(), 0L) + batch.rows());
+    }
+    if (senders.size() > MAX_SENDERS) {
+      senders.pollFirstEntry();
+    }
+    long saved = load.savedRows() + batch.rows();
+    boolean complete = saved == load.manifest().rows() && !load.manifest().restore();
+    put(
+        new Load(
+            partition, load.manifest(), complete ? State.COMPLETE : State.OPEN, saved, senders));
+  }
+
+  /// A backup's receipts and loads may be taken in only once all of its drops are here.
+  void requireDropsRestored(String restoreId) {
+    Load load = require(restoreId);
+    if (!load.manifest().restore() || !load.hasAllRows()) {
+      throw new RefusedException(
+          "load '%s' of partition %s is not a restore that has saved all of its drops"
+              .formatted(restoreId, partition));
+    }
+  }
+
+  /// Takes in a load of a backup, unless its id is known.
+  ///
+  /// @param savedRows by the backup's receipts. The list of loads is read after them, and may be
+  ///   ahead
+  void restore(Load load, long savedRows) {
+    boolean complete =
+        savedRows == load.manifest().rows() || (!load.isOpen() && savedRows == load.savedRows());
+    State state = complete ? State.COMPLETE : State.OPEN;
+    if (!all.containsKey(load.id())) {
+      put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
+    }
+  }
+
+  /// Until a restore has brought the old batch ids back, a batch that is sent again would count
+  /// twice.
+  private void requireNoRestore() {
+    if (openRestore.isPresent()) {
+      throw new RefusedException(
+          "it is being restored from a backup; if that was interrupted, run 'depot restore --resume'",
+          true);
+    }
+  }
+
+  private Load require(String id) {
+    Load load = all.get(id);
+    if (load == null) {
+      throw new RefusedException("partition %s has no load '%s'".formatted(partition, id));
+    }
+    return load;
+  }
+
+  private Load put(Load load) {
+    all.put(load.id(), load);
+    if (load.isOpen()) {
+      open.put(load.id(), load);
+    } else {
+      open.remove(load.id());
+    }
+    if (load.isOpen() && load.manifest().restore()) {
+      openRestore = Optional.of(load.id());
+    } else {
+      openRestore = openRestore.filter(id -> !id.equals(load.id()));
+    }
+    return load;
+  }
+
+  private static Load inState(Load load, State state) {
+    return new Load(
+        load.partition(), load.manifest(), state, load.savedRows(), load.rowsBySender());
+  }
+}

@@ -1,0 +1,72 @@
+package depot.cli.plans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.Run;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Input that is legal, but is probably not what the user meant.
+class DoubtfulInputTest {
+  private static final String DROPS = "lat,lon\n40.5,-74.5\n34.5,-118.5\n";
+
+  @TempDir private Path root;
+
+  @Test
+  void noOutputOverwritesAnInput() throws IOException {
+    Path drops = Files.writeString(root.resolve("drops.csv"), DROPS);
+    Path out = Files.createDirectory(root.resolve("out"));
+    Path sites = Files.writeString(out.resolve("sites.csv"), DROPS);
+    Path link = Files.createSymbolicLink(root.resolve("link.csv"), sites);
+
+    for (List<Object> arguments :
+        List.<List<Object>>of(
+            List.of("plan", sites, "-k=1", "--out", out),
+            List.of("plan", link, "-k=1", "--out", out),
+            List.of("plan", out, "-k=1", "--out", out),
+            List.of("plan", drops, "-k=1", "--fixed", sites, "--out", out),
+            List.of("plan", drops, "-k=1", "--sites=" + sites, "--out", out),
+            List.of("score", sites, drops, "--out", out),
+            List.of("score", out, drops, "--out", out),
+            List.of("score", sites, drops, "--rejects", sites))) {
+      Run.depot(arguments.toArray()).complains("it is an input");
+      assertThat(sites).hasContent(DROPS);
+    }
+    Run.depot("plan", drops, "-k=1", "--seconds=0", "--out", root).exits(0);
+    Run.depot("plan", drops, "-k=1", "--seconds=0", "--out", root).exits(0);
+  }
+
+  @Test
+  void columnsXAndYThatLookLikeDegreesGetAWarning() throws IOException {
+    String degrees = "X,Y\n-74.01,40.71\n-118.24,34.05\n";
+    assertThat(warnings(degrees)).contains("look like degrees", "--columns lon=x,lat=y");
+    assertThat(warnings(degrees, "--columns=lon=x,lat=y")).isEmpty();
+    assertThat(warnings(degrees, "--columns=x=X,y=Y")).isEmpty();
+    assertThat(warnings("x,y\n583960.5,4507523.5\n1.5,2.5\n")).isEmpty();
+    assertThat(warnings("x,y\n0.25,0.5\n0.75,0.5\n")).isEmpty();
+  }
+
+  @Test
+  void aQuotedFieldThatSwallowsRowsIsReported() throws IOException {
+    String swallowed = "lat,lon,note\n1,2,a\n3,4,\"Rose Cottage\n%s5,6,pipe 12\"\n";
+    assertThat(warnings(swallowed.formatted("7,8,parcel\n".repeat(889))))
+        .contains("drops.csv:3: a quoted field runs on to line 893", "891 lines count as one row");
+    assertThat(warnings(swallowed.formatted(""))).contains("2 lines count as one row");
+    assertThat(warnings("lat,lon,note\n1,2,\"Flat 2,\n10 High St\nLeeds\"\n3,4,b\n")).isEmpty();
+  }
+
+  private String warnings(String csv, String... more) throws IOException {
+    Path file = Files.writeString(root.resolve("drops.csv"), csv);
+    var arguments =
+        new ArrayList<Object>(
+            List.of("plan", file, "-k=1", "--seconds=0", "--out", root.resolve("plan")));
+    arguments.addAll(List.of(more));
+    List<String> lines = Run.depot(arguments.toArray()).exits(0).err().lines().toList();
+    return String.join("\n", lines.stream().filter(line -> line.startsWith("warning")).toList());
+  }
+}
