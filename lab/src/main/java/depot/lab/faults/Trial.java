@@ -1,6 +1,9 @@
 package depot.lab.faults;
 
 import depot.cli.local.LocalCluster;
+import depot.cli.local.Roster;
+import depot.client.Connection;
+import depot.client.PartitionClient;
 import depot.geometry.Space;
 import depot.lab.Depot;
 import depot.lab.faults.history.Checker;
@@ -14,8 +17,10 @@ import depot.lab.faults.nemesis.Nemesis;
 import depot.lab.faults.nemesis.Recovery;
 import depot.lab.faults.nemesis.Schedule;
 import depot.lab.faults.nemesis.Tally;
+import depot.lab.faults.rig.NodeDisk;
 import depot.lab.faults.rig.Rig;
 import depot.lab.faults.sabotage.Variant;
+import depot.lab.fuzz.Samples;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -39,12 +44,17 @@ record Trial(
     Pace pace,
     List<Schedule> rounds) {
 
+  private static final int FORMER_BATCHES_PER_PARTITION = 20;
+
   /// @param directory gets the nodes' disks and logs, `faults.log` and `history.json.gz`
   Findings run(Path directory) throws IOException, InterruptedException {
     Path home = Files.createDirectories(directory).toRealPath();
     Path classes = home.resolve("classes");
     variant.writeClasses(classes);
     Depot.up(home, nodes, partitions, space, "--repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS);
+    if (rounds.stream().anyMatch(Schedule::needsFormerCluster)) {
+      fillAndFoundAgain(home);
+    }
     LocalCluster.down(home);
     var violations = new ArrayList<Violation>();
     Nemesis nemesis;
@@ -64,6 +74,24 @@ record Trial(
     }
     HistoryFile.write(history, home.resolve("history.json.gz"));
     return Findings.of(Checker.check(history), tally.byKind(), nemesis.recoveries(), violations);
+  }
+
+  /// Makes the running cluster a former one, whose disks are kept and whose logs are longer at
+  /// first than those of its successor.
+  private void fillAndFoundAgain(Path home) throws IOException, InterruptedException {
+    Roster roster = Roster.read(home);
+    try (Connection connection = roster.connect(Recovery.LIMIT)) {
+      var client = new PartitionClient(connection);
+      for (int batch = 0; batch < FORMER_BATCHES_PER_PARTITION * partitions; batch++) {
+        client.save(batch % partitions, "former-" + batch, Samples.drops(space, 5));
+      }
+    }
+    LocalCluster.down(home);
+    for (Roster.Entry node : roster.nodes()) {
+      Path disk = Path.of(node.dir());
+      Files.move(disk, NodeDisk.formerDisk(disk));
+    }
+    Depot.run("up", "--dir", home);
   }
 
   /// With the time of the nodes' logs, and that of the history.

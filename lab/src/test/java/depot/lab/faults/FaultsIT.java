@@ -7,6 +7,7 @@ import static depot.lab.faults.nemesis.Schedule.DURING_MEMBERSHIP_CHANGE;
 import static depot.lab.faults.nemesis.Schedule.DURING_SNAPSHOT_INSTALLATION;
 import static depot.lab.faults.nemesis.Schedule.OLD_COPY;
 import static depot.lab.faults.nemesis.Schedule.PAUSED_EX_LEADER;
+import static depot.lab.faults.nemesis.Schedule.ROLLING_UPGRADE;
 import static depot.lab.faults.nemesis.Schedule.STORM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,17 @@ class FaultsIT {
     assertThat(found.violations()).as("see %s", directory).isEmpty();
     assertThat(found.plans() - found.whatIfs()).isGreaterThan(rounds.size());
     assertThat(found.whatIfs()).isPositive();
+  }
+
+  @Test
+  void aRollingUpgradeLosesNothingAndThenATooOldNodeIsRefused()
+      throws IOException, InterruptedException {
+    var variant = new Variant(true, Optional.empty());
+    Findings found =
+        new Trial(SEED, 3, 2, Space.GEO, variant, PACE, List.of(ROLLING_UPGRADE)).run(directory);
+
+    assertThat(found.violations()).as("see %s", directory).isEmpty();
+    assertThat(directory.resolve("faults.log")).content().contains("too-old-node");
   }
 
   @Test

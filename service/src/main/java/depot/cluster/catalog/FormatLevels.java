@@ -6,7 +6,7 @@ import java.util.Optional;
 /// The format levels that a version of depot reads and can write, both ends included.
 ///
 /// The catalog holds the cluster's level, and raises it once every member supports the next. Nobody
-/// writes a log entry or a file of a higher level than the cluster's. See docs/formats.md.
+/// writes a log entry or a file of a higher level than the cluster's. See docs/upgrades.md.
 public record FormatLevels(int oldest, int newest) {
   public static final int FIRST = 1;
 
@@ -33,7 +33,7 @@ public record FormatLevels(int oldest, int newest) {
     }
     return Optional.of(
         ("%s runs a version of depot that is too %s: it supports format levels %s to %s, and the"
-                + " cluster needs level %s. Start it with a version that supports that level")
+                + " data needs level %s. Start it with a version that supports that level")
             .formatted(node, newest < clusterLevel ? "old" : "new", oldest, newest, clusterLevel));
   }
 

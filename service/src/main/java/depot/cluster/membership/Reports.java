@@ -94,6 +94,10 @@ public final class Reports {
                   + " machine: add a machine, or start this node on one of its own")
               .formatted(formerMachine.get(), cache.self().machine()));
     }
+    // Otherwise an upgrade could go on, and raise the level, past a node that was just rolled back.
+    if (!enrolment.get().member().formatLevels().equals(cache.self().formatLevels())) {
+      return Optional.of("waiting for the catalog to record this node's format levels");
+    }
     if (!map.formed()) {
       return Optional.of(
           "the cluster is forming: %s of %s data nodes have joined, and they must span %s machines"

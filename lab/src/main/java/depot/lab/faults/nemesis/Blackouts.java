@@ -41,6 +41,14 @@ final class Blackouts {
     restartInAnyOrder(scene);
   }
 
+  /// One disk then comes back from an earlier cluster, and no group is running to tell which.
+  static void withForeignDisk(Scene scene) throws IOException, InterruptedException {
+    scene.tally().inject("blackout-foreign-disk", scene.fragile());
+    strike(scene);
+    scene.fragile().disk().replaceWithForeign();
+    restartInAnyOrder(scene);
+  }
+
   /// Only the leader holds the end of the log. A gate that let no laggard vote would deadlock.
   static void withTwoBehind(Scene scene) throws IOException, InterruptedException {
     Cast cast = Cast.of(scene, scene.any(scene.status().partitions()));

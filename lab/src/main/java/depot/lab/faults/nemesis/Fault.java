@@ -28,6 +28,7 @@ enum Fault {
   FULL_DISK(Fault::fullDisk),
   WIPED_DISK(Fault::wipedDisk),
   ROLLED_BACK_DISK(Fault::rolledBackDisk),
+  FOREIGN_DISK(Fault::foreignDisk),
   FLIPPED_BITS(Fault::flippedBits),
   FAILED_READS(Fault::failedReads),
   FAILED_SYNCS(Fault::failedSyncs);
@@ -50,6 +51,7 @@ enum Fault {
   boolean damagesDisk() {
     return this == WIPED_DISK
         || this == ROLLED_BACK_DISK
+        || this == FOREIGN_DISK
         || this == FLIPPED_BITS
         || this == FAILED_READS
         || this == FAILED_SYNCS;
@@ -166,6 +168,17 @@ enum Fault {
     victim.disk().wipe();
     scene.waitSeconds(0, 2);
     victim.start();
+  }
+
+  /// The disk is from an earlier cluster with the same names and addresses.
+  private static void foreignDisk(Scene scene, Machine victim)
+      throws IOException, InterruptedException {
+    victim.kill();
+    if (!victim.disk().replaceWithForeign()) {
+      scene.tally().note("  %s was in no earlier cluster, and is emptied".formatted(victim));
+    }
+    victim.start();
+    scene.waitSeconds(1, 4);
   }
 
   /// The copy is seconds old, or from some earlier round.

@@ -53,6 +53,7 @@ public final class Nemesis {
       }
       recover();
     }
+    violations.addAll(tally.violations());
     return List.copyOf(violations);
   }
 

@@ -17,6 +17,7 @@ public enum Schedule {
   RESENT_APPENDS(OldDisks::resentAppends),
   BLACKOUT(Blackouts::blackout),
   BLACKOUT_OLD_DISK(Blackouts::withOldDisk),
+  BLACKOUT_FOREIGN_DISK(Blackouts::withForeignDisk),
   BLACKOUT_TWO_BEHIND(Blackouts::withTwoBehind),
   PARTITIONED_EX_LEADER(ExLeaders::partitioned),
   PAUSED_EX_LEADER(ExLeaders::paused),
@@ -29,6 +30,8 @@ public enum Schedule {
   REPLACED_NODE_RETURNS(Moves::replacedNodeReturns),
   MACHINE_DESTROYED(Moves::machineDestroyed),
   STORM_WHILE_MOVING(Moves::stormWhileMoving),
+  ROLLING_UPGRADE(Upgrades::rollingUpgrade),
+  MIXED_VERSIONS(Upgrades::mixedVersions),
   LOST_NODE_RETURNS(Moves::lostNodeReturns),
   OLD_COPY_FROM_A_LOSS(OldDisks::oldCopyFromALoss),
 
@@ -65,6 +68,11 @@ public enum Schedule {
             Stream.of(BLACKOUT, REPLACED_NODE_RETURNS),
             EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE).stream())
         .toList();
+  }
+
+  /// Whether it may give a machine the disk of an earlier cluster.
+  public boolean needsFormerCluster() {
+    return List.of(STORM, STORM_WHILE_MOVING, MIXED_VERSIONS, BLACKOUT_FOREIGN_DISK).contains(this);
   }
 
   @Override

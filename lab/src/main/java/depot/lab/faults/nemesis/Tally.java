@@ -1,5 +1,8 @@
 package depot.lab.faults.nemesis;
 
+import depot.lab.faults.history.Violation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -7,6 +10,7 @@ import java.util.function.Consumer;
 /// Counts and logs the faults that were really injected.
 public final class Tally {
   private final SortedMap<String, Integer> byKind = new TreeMap<>();
+  private final List<Violation> violations = new ArrayList<>();
   private final Consumer<String> log;
 
   public Tally(Consumer<String> log) {
@@ -20,6 +24,16 @@ public final class Tally {
   synchronized void inject(String kind, Object detail) {
     byKind.merge(kind, 1, Integer::sum);
     note(kind + " " + detail);
+  }
+
+  /// For what a schedule itself finds wrong.
+  synchronized void report(Violation violation) {
+    violations.add(violation);
+    note("  " + violation);
+  }
+
+  synchronized List<Violation> violations() {
+    return List.copyOf(violations);
   }
 
   void note(String remark) {

@@ -1,6 +1,7 @@
 package depot.lab.faults.rig;
 
 import depot.cli.local.Roster;
+import depot.lab.faults.sabotage.LaterVersion;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -16,18 +17,23 @@ import org.jspecify.annotations.Nullable;
 /// One node's process, on hardware that the suite controls.
 public final class Machine {
   private final Roster.Entry node;
+  private final List<String> command;
+  private final Path laterClasses;
   private final ProcessBuilder launcher;
   private final Dials dials;
   private final NodeDisk disk;
   private final Network network;
   private @Nullable Process process;
   private volatile boolean switchedOn;
+  private int version;
 
   Machine(Roster.Entry node, List<String> command, Path library, Network network)
       throws IOException {
     this.node = node;
     this.network = network;
     Path hardware = Path.of(node.dir() + ".hardware");
+    this.command = command;
+    laterClasses = hardware.resolve("later-version");
     dials = new Dials(Files.createDirectories(hardware).resolve("dials"));
     disk = new NodeDisk(Path.of(node.dir()), hardware, dials);
     launcher =
@@ -59,6 +65,22 @@ public final class Machine {
 
   public NodeDisk disk() {
     return disk;
+  }
+
+  /// Which [LaterVersion] it runs; 0 for the shipped one.
+  public synchronized int version() {
+    return version;
+  }
+
+  /// Takes effect at the next start.
+  public synchronized void install(int laterVersion) throws IOException {
+    launcher.command(LaterVersion.command(command, laterVersion, laterClasses));
+    version = laterVersion;
+  }
+
+  /// All that the node has printed.
+  public String log() throws IOException {
+    return Files.readString(Path.of(node.log()));
   }
 
   /// Starts the node, unless it runs.

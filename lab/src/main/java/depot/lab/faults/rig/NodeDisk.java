@@ -65,6 +65,20 @@ public final class NodeDisk {
     flips.addAll(flipsInBackup);
   }
 
+  /// Where a disk of an earlier cluster is kept for the node that has this directory.
+  public static Path formerDisk(Path root) {
+    return Path.of(root + ".former");
+  }
+
+  /// Puts the [#formerDisk] in place of everything. A machine that has none is left empty.
+  ///
+  /// @return whether it has one
+  public boolean replaceWithForeign() throws IOException {
+    wipe();
+    FileTrees.copy(formerDisk(root), root);
+    return Files.exists(formerDisk(root));
+  }
+
   public void loseAllUnsynced() throws IOException {
     unsynced.loseAll();
   }
@@ -76,15 +90,17 @@ public final class NodeDisk {
 
   /// Whether there is more than the few files with which a node starts.
   public boolean holdsReplicas() {
-    return FileTrees.files(root).size() > FILES_OF_A_NEW_NODE;
+    return files().size() > FILES_OF_A_NEW_NODE;
   }
 
   public Path root() {
     return root;
   }
 
+  /// All but those that the node has set aside as foreign.
   public List<Path> files() {
-    return FileTrees.files(root);
+    Path foreign = root.resolve("foreign");
+    return FileTrees.files(root).stream().filter(file -> !file.startsWith(foreign)).toList();
   }
 
   /// Any file that is not empty.

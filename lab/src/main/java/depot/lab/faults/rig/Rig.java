@@ -73,7 +73,9 @@ public final class Rig implements AutoCloseable {
     Map.of("--id", id, "--machine", id, "--dir", dir, "--port", port, "--raft-port", port + 1)
         .forEach((option, value) -> command.set(command.indexOf(option) + 1, value.toString()));
     String url = "http://127.0.0.1:" + port;
-    return install(new Roster.Entry(id, url, port + 1, 0, dir, dir + ".log", command));
+    Machine added = install(new Roster.Entry(id, url, port + 1, 0, dir, dir + ".log", command));
+    added.install(model.version());
+    return added;
   }
 
   /// The machine is gone for good, and never answers again.

@@ -31,17 +31,19 @@ sealed interface Edit {
       if (!(element instanceof InvokeInstruction call && call.name().equalsString(called))) {
         return false;
       }
-      Method found =
-          Arrays.stream(Impostors.class.getMethods())
-              .filter(candidate -> candidate.getName().equals(impostor))
-              .findFirst()
-              .orElseThrow();
-      code.invokestatic(
-          ClassDesc.of(Impostors.class.getName()),
-          impostor,
-          MethodType.methodType(found.getReturnType(), found.getParameterTypes())
-              .describeConstable()
-              .orElseThrow());
+      invoke(code, impostor);
+      return true;
+    }
+  }
+
+  /// Passes what `called` returns through one of the [Impostors].
+  record Result(String className, String method, String called, String impostor) implements Edit {
+    @Override
+    public boolean replace(CodeBuilder code, CodeElement element) {
+      if (!(element instanceof InvokeInstruction call && call.name().equalsString(called))) {
+        return false;
+      }
+      invoke(code.with(call), impostor);
       return true;
     }
   }
@@ -68,6 +70,20 @@ sealed interface Edit {
       code.pop2().pop2().iconst_0();
       return true;
     }
+  }
+
+  private static void invoke(CodeBuilder code, String impostor) {
+    Method found =
+        Arrays.stream(Impostors.class.getMethods())
+            .filter(candidate -> candidate.getName().equals(impostor))
+            .findFirst()
+            .orElseThrow();
+    code.invokestatic(
+        ClassDesc.of(Impostors.class.getName()),
+        impostor,
+        MethodType.methodType(found.getReturnType(), found.getParameterTypes())
+            .describeConstable()
+            .orElseThrow());
   }
 
   /// @throws IllegalStateException if there is nothing to change, as after a renaming

@@ -2,6 +2,8 @@ package depot.lab.faults.sabotage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Reply;
@@ -9,12 +11,15 @@ import depot.cluster.replication.StateMachine;
 import depot.plan.survey.Survey;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.json.JsonMapper;
 
 /// What a sabotaged node calls in place of its own methods. This class is copied into the node, so
@@ -22,6 +27,13 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Impostors {
   private static final int MERGES_PER_SLIP = 20;
   private static final int LONGEST_PIN_BYTES = 8;
+
+  /// See [LaterVersion].
+  static final String VERSION_PROPERTY = "lab.laterVersion";
+
+  private static final int VERSION = Integer.getInteger(VERSION_PROPERTY, 0);
+  private static final int LEVEL_SHIFT = 4;
+  private static final AtomicInteger CLUSTER_LEVEL = new AtomicInteger();
 
   private Impostors() {}
 
@@ -70,6 +82,37 @@ public final class Impostors {
   public static <R> R doubleOne(Survey<R> survey, R left, R right) {
     return survey.combine(left, slips() ? survey.combine(right, right) : right);
   }
+
+  public static FormatLevels laterLevels(FormatLevels shipped) {
+    return new FormatLevels(shipped.newest() + VERSION - 1, shipped.newest() + VERSION);
+  }
+
+  public static int noteLevel(int level) {
+    CLUSTER_LEVEL.accumulateAndGet(level, Math::max);
+    return level;
+  }
+
+  /// Puts the number of levels above the shipped program's in the high bits of the format byte.
+  public static byte[] writeAtClusterLevel(byte[] entry) {
+    int later = Math.max(0, CLUSTER_LEVEL.get() - FormatLevels.supported().newest());
+    entry[0] |= (byte) (later << LEVEL_SHIFT);
+    return entry;
+  }
+
+  /// Takes those bits out again, unless they name a level that this version does not know.
+  public static ByteBuffer readLaterLevels(ByteBuffer entry) {
+    if (!entry.hasRemaining() || entry.get(0) >> LEVEL_SHIFT > VERSION) {
+      return entry;
+    }
+    ByteBuffer copy = ByteBuffer.allocate(entry.remaining()).put(entry).flip();
+    return copy.put(0, (byte) (copy.get(0) % (1 << LEVEL_SHIFT)));
+  }
+
+  public static int newestOfAny(Collection<Member> nodes) {
+    return nodes.stream().mapToInt(node -> node.formatLevels().newest()).max().orElseThrow();
+  }
+
+  public static void requireNothing(Object levels, int level, String node) {}
 
   private static boolean slips() {
     return ThreadLocalRandom.current().nextInt(MERGES_PER_SLIP) == 0;

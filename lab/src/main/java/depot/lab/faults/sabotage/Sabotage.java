@@ -49,6 +49,14 @@ public enum Sabotage {
           "force",
           "syncLater")),
 
+  /// The format level rises as soon as one member supports the next.
+  LEVEL_RAISED_TOO_EARLY(
+      Schedule.ROLLING_UPGRADE,
+      Set.of(Promise.RECOVERS),
+      new Edit.Call("depot.cluster.membership.Steward", "place", "newestCommonTo", "newestOfAny"),
+      new Edit.Call(
+          "depot.cluster.catalog.Change$RaiseFormatLevel", "applyTo", "require", "requireNothing")),
+
   /// Now and then a merge keeps a child's coverage and forgets its summary. The planner's own check
   /// of the counts would refuse such a plan, so it is silenced here and below.
   DROPPED_SUMMARY(

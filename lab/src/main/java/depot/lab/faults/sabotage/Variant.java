@@ -26,6 +26,10 @@ public record Variant(boolean hasty, Optional<Sabotage> sabotage) {
     var edits = new ArrayList<Edit>(hasty ? HASTE : List.of());
     sabotage.ifPresent(bug -> edits.addAll(bug.edits));
     copy(Impostors.class.getName(), directory);
+    writeClasses(edits, directory);
+  }
+
+  static void writeClasses(List<Edit> edits, Path directory) throws IOException {
     for (Edit edit : edits) {
       Path file = copy(edit.className(), directory);
       Files.write(file, edit.applyTo(Files.readAllBytes(file)));
@@ -37,19 +41,28 @@ public record Variant(boolean hasty, Optional<Sabotage> sabotage) {
     if (!hasty && sabotage.isEmpty()) {
       return shipped;
     }
-    int jar = shipped.indexOf("-jar");
-    var command = new ArrayList<>(shipped.subList(0, jar));
+    List<String> command = preferring(directory, shipped);
     if (hasty) {
-      command.add("-XX:TieredStopAtLevel=1");
+      command.add(1, "-XX:TieredStopAtLevel=1");
     }
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.addAll(List.of("-cp", directory + File.pathSeparator + shipped.get(jar + 1)));
-    command.add("depot.cli.Main");
-    command.addAll(shipped.subList(jar + 2, shipped.size()));
     return command;
   }
 
-  private static Path copy(String className, Path directory) throws IOException {
+  /// A command that runs a jar or a class path, with a directory put first on that path.
+  static List<String> preferring(Path directory, List<String> original) {
+    var command = new ArrayList<>(original);
+    int jar = command.indexOf("-jar");
+    if (jar >= 0) {
+      command.set(jar, "-cp");
+      command.add(jar + 2, "depot.cli.Main");
+      command.add(jar, "--enable-native-access=ALL-UNNAMED");
+    }
+    int path = command.indexOf("-cp") + 1;
+    command.set(path, directory + File.pathSeparator + command.get(path));
+    return command;
+  }
+
+  static Path copy(String className, Path directory) throws IOException {
     String name = className.replace('.', '/') + ".class";
     Path file = directory.resolve(name);
     if (!Files.exists(file)) {
