@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -26,6 +27,7 @@ public final class ReplicationTargets {
   private static final Manifest MANIFEST =
       new Manifest(
           Manifest.FORMAT,
+          new UUID(1, 2),
           new Position(2, 7),
           MEMBERS,
           List.of(

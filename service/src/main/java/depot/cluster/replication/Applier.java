@@ -172,7 +172,11 @@ final class Applier extends BaseStateMachine {
     }
     var manifest =
         new Manifest(
-            Manifest.FORMAT, position, membersThen, checkpoint.describeSuccessor(files, machine));
+            Manifest.FORMAT,
+            home.id().getUuid(),
+            position,
+            membersThen,
+            checkpoint.describeSuccessor(files, machine));
     checkpoint = Checkpoint.finish(home.directory(), manifest);
   }
 

@@ -3,10 +3,12 @@ package depot.cluster.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.store.Disk;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,14 +64,30 @@ record Home(UUID cluster, String group, Path directory) {
       if (NAME.matcher(group).matches() && Files.isDirectory(directory)) {
         found.put(
             directory,
-            Disk.list(directory).stream()
-                .map(Disk::name)
-                .filter(GROUP_ID.asMatchPredicate())
-                .map(id -> mix(UUID.fromString(id), group))
+            groupIds(directory).stream()
+                .map(id -> mix(id, group))
                 .collect(Collectors.toCollection(TreeSet::new)));
       }
     }
     return found;
+  }
+
+  /// The ids that a replica's log and checkpoints bear.
+  private static List<UUID> groupIds(Path directory) throws IOException {
+    var ids = new ArrayList<UUID>();
+    Disk.list(directory).stream()
+        .map(Disk::name)
+        .filter(GROUP_ID.asMatchPredicate())
+        .map(UUID::fromString)
+        .forEach(ids::add);
+    for (Checkpoint checkpoint : Checkpoint.all(directory)) {
+      try {
+        ids.add(checkpoint.manifest().group());
+      } catch (IOException | UnknownFormatException _) {
+        // That does not make it foreign. The replica deals with it when it starts.
+      }
+    }
+    return ids;
   }
 
   Path ratis() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import depot.store.Digest;
 import depot.store.Disk;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -14,11 +15,14 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntConsumer;
 
 /// What a checkpoint consists of. Stored as 64 hexadecimal digits of SHA-256, then the JSON that
 /// they cover.
-record Manifest(int format, Position position, Membership members, List<Item> items) {
+///
+/// @param group the group's id, which includes its cluster's identity
+record Manifest(int format, UUID group, Position position, Membership members, List<Item> items) {
   static final int FORMAT = 1;
   private static final int DIGEST_DIGITS = 64;
 
@@ -76,6 +80,7 @@ record Manifest(int format, Position position, Membership members, List<Item> it
     if (format != FORMAT) {
       throw new IllegalArgumentException("checkpoint format %d, not %d".formatted(format, FORMAT));
     }
+    requireNonNull(group, "group");
     requireNonNull(position, "position");
     requireNonNull(members, "members");
     items = List.copyOf(items);
@@ -91,7 +96,11 @@ record Manifest(int format, Position position, Membership members, List<Item> it
     if (!Arrays.equals(digestOf(json), Arrays.copyOf(stored, DIGEST_DIGITS))) {
       throw new IOException("a manifest of %d bytes fails its checksum".formatted(stored.length));
     }
-    return Json.decode(json, Manifest.class);
+    try {
+      return Json.decode(json, Manifest.class);
+    } catch (IOException unknown) {
+      throw new UnknownFormatException("the manifest of a checkpoint", unknown);
+    }
   }
 
   /// The SHA-256 of `content`, in hexadecimal digits.

@@ -37,8 +37,9 @@ public interface Replication extends AutoCloseable {
     return RatisReplication.start(settings);
   }
 
-  /// The clusters that each group's directory under `directory` has a log of. It only reads. A
-  /// directory that was renamed from another group's seems to be of some other cluster.
+  /// The clusters that each group's directory under `directory` has a log or a checkpoint of. It
+  /// only reads. A directory that was renamed from another group's seems to be of some other
+  /// cluster.
   static Map<Path, Set<UUID>> clustersOnDisk(Path directory) throws IOException {
     return Home.clusters(directory);
   }

@@ -71,11 +71,18 @@ final class StoredReplica {
 
   private void verifyCheckpoint(boolean largeFilesToo) {
     try {
-      manifest = Optional.of(checkpoint.orElseThrow().manifest());
+      manifest = Optional.of(requireOwn(checkpoint.orElseThrow().manifest()));
       checkpoint.orElseThrow().verify(largeFilesToo);
     } catch (IOException e) {
       checkpointDamage = Optional.of(e.toString());
     }
+  }
+
+  private Manifest requireOwn(Manifest found) throws IOException {
+    if (!found.group().equals(home.id().getUuid())) {
+      throw new IOException("the checkpoint is of another cluster or group, " + found.group());
+    }
+    return found;
   }
 
   /// Reads the checkpoint's large files too, if damage has been reported since the last repair.
@@ -180,7 +187,13 @@ final class StoredReplica {
   void found(List<Peer> members) throws IOException {
     tidy();
     Checkpoint.begin(home.directory());
-    install(new Manifest(Manifest.FORMAT, Position.GENESIS, Membership.of(members), List.of()));
+    install(
+        new Manifest(
+            Manifest.FORMAT,
+            home.id().getUuid(),
+            Position.GENESIS,
+            Membership.of(members),
+            List.of()));
   }
 
   /// Moves in log files of committed entries that end just before this log's first.
@@ -205,7 +218,7 @@ final class StoredReplica {
   /// unless that would give up anything that may be committed. A later checkpoint holds all that is
   /// committed before it. An earlier one must be continued by the whole of this log.
   void install(Manifest installed) throws IOException {
-    var continuation = new StoredLog(home.log(), installed.position());
+    var continuation = new StoredLog(home.log(), requireOwn(installed).position());
     if (installed.position().index() <= checkpointPosition().index()
         && continuation.last().precedes(log.last())) {
       throw new IOException(
