@@ -33,6 +33,8 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [The restart gate](restart-gate.md) | A replica hears from all its peers before Ratis runs it |
 | [Catching up before voting](catching-up.md) | Copy from a peer's files, with no leader |
 | [One command that founds, joins and rejoins](bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
+| [Which disk is foreign](cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
+| [Upgrades that lose nothing](format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
 | [Placement and repair without heartbeats](placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
 | [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through deputies |
 | [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |

@@ -17,7 +17,7 @@ if it guesses "new" it serves version 0 of a partition that held acknowledged dr
   itself out of the list that it passes. Such a partition stays missing (`ComingBackIT`). The window between a group's first
   election and that record is under a second or so, and `depot up` does not return within it.
 - *A founding draws a random identity*, which every catalog command carries. If all the seeds were emptied and founded anew,
-  the old nodes would be refused, instead of being shown an empty chain of plans.
+  the old nodes would be refused, instead of being shown an empty chain of plans. That was not enough: see [which disk is foreign](cluster-identity.md).
 - *Every call names its cluster and its node.* Local clusters reuse ports, and all call their nodes `node-00`.
 
 **Identity comes from the command, not the disk.** A random id on disk is the usual way, and makes an emptied node a stranger.

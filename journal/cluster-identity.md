@@ -1,0 +1,37 @@
+# Which disk is foreign
+
+**Problem.** A review emptied a cluster, founded it again with the same commands, and started one node with its earlier disk. In three runs
+of three the old drops replaced the acknowledged ones on the intact replicas too. The identity guarded the catalog's commands and the map, but
+a Raft group's id was a hash of its name, and the restart gate follows the most advanced log. Our fault suite never made a second cluster.
+
+**Keeping clusters apart** is the easy half. The identity is mixed into each group's id, written in each checkpoint and in the file `identity`,
+and checked on both ports. The catalog's own group needs it before it exists, so the seed with the lowest name draws it and syncs it, and the
+catalog is founded once all seeds hold it. The mixing is an exclusive or, so a replica's directory names its cluster, and a damaged `identity`
+file is outvoted by the map and the replicas.
+
+**Deciding who is foreign** is the hard half. From the inside, "my disk is foreign" and "theirs are" look the same. The options were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Always exit, as etcd does on another cluster id | Safe, but one old disk would stall its groups after a power cut until an operator came |
+| Follow any peer, or any seed | One foreign seed would displace every node that restarts |
+| Follow a majority of the seeds or of the catalog | Two foreign disks of three would push out the only true copy |
+| Follow only a cluster whose catalog has a leader | Needs no clock, since foreign disks cannot pass the restart gate without the others. But after a power cut with one foreign disk, the true cluster cannot pass it either |
+
+**Choice: a running cluster prevails; if none runs, the one founded last, provided that a majority of its catalog holds it** (`IdentityPoll`).
+The identity is a UUID of version 7, so it carries its founding time. A rebuild erases every causal link between two clusters, so nothing but a
+clock can order them. A disk moves only for a prevailing cluster of at least two nodes, and by renaming. Everything else waits, and says who holds what.
+
+An empty node needs the same quorum, or else an answer from every member of the catalog that is not declared lost. The second way keeps the
+recovery from one surviving disk.
+
+**The decision is taken once, before the disk is changed.** Starting at once and looking again later would have meant restarting a node inside its
+process, and its start would already have changed the foreign disk. The price is that a node that hears from nobody waits, where it used to serve its status.
+
+**What remains.**
+- Two disks of three from a cluster that was founded *later*, or under a wrong clock, make the third set itself aside when it restarts. Nothing is deleted.
+- One old disk among emptied seeds is taken for the last survivor. The two cases cannot be told apart.
+- A single foreign log file inside a good replica is not recognised as foreign: Ratis's files bear no identity.
+
+**Evidence.** `IdentityPollTest` walks every mix of true, foreign, empty and silent disks on three and five nodes, in both orders of founding:
+a foreign minority is never followed.
