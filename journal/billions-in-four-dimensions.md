@@ -34,7 +34,7 @@ A plan has time for about twelve audits, ended within its 60 s in the five runs 
 (6.0 before the lattice was mended).
 
 **The bound failed, not the radius.** The last stage, which has two thirds of the time, proved nothing. We blamed a proof that ran out of
-time, and built `PacedProof`: a region that is safe for one radius is safe for any shorter one, so a late proof can give up
+time, and built `IncrementalProof`: a region that is safe for one radius is safe for any shorter one, so a late proof can give up
 radius as it goes. It is worth having, but that was a wrong guess. The fine net had come late, and two stages had run on the coarse one. Each
 refined the lattice's spacing and got no more rows for it, so the third laid 1.7 million rows where 500,000 were wanted. The spacing is now found
 by counting nodes on the net at hand, and a stage waits a little for a net that can fill it.

@@ -29,7 +29,7 @@ brings a triangle's deepest drop. The cover search covers just that one, and lea
 | ... and each round tries to win back 30% of what was conceded (shipped) | 37.16 |
 
 **Choice.** Where a known drop lies near the circumcentre of three sites, the *gap* stands for all the drops there, and follows the sites as they
-move (`Rim`). `Easing` covers gaps and drops by moving all sites a little, so strain spreads to where there is slack. One audit and one
+move (`ActiveConstraints`). `ProjectionRepair` covers gaps and drops by moving all sites a little, so strain spreads to where there is slack. One audit and one
 easing of 50 ms take most layouts to a true radius. A few sites are jammed, such as one that spans two towns exactly; they are left to the cover
 search, and the gaps that its moves open are eased again without an audit. Gaps are guesses, and only audits report a radius.
 

@@ -91,7 +91,7 @@ The 3-D figures are extrapolated from the weight left at a fixed radius. In a vo
 to converge: 50,000 new overloads turned up in every round. What works is to keep the weights smooth, solve for slightly larger
 balls than are proved, and cut only what still sticks out. A proof's cost rises steeply as that room shrinks, so
 the room is steered by the measured cost of proving samples. The two cases share the programme, its solver, the stages and the
-steering, and differ in `Tactics`.
+steering, and differ in `LpStrategy`.
 
 - Greedy dives to heavy balls fit the noise where rows are dense (0.0481, against 0.0484 with random balls as well), but are
   needed where they are sparse: on Gaussian clumps, 3 dives for each unit of weight gave 0.0314 and 15 gave 0.0335.

@@ -12,8 +12,8 @@ cubes 10 million. Radii are true ones unless marked *net*. Runs that differ only
 
 1. **Penalty search with trials** (commit 46affbf): L-BFGS on patches of 24 sites, trials that move, remove or insert a
    site in patches of 13, and Metropolis acceptance.
-2. **Cover search** (`Descent`, `CoverSearch`, `Breakout`): fix a radius, and move single sites to cover weighted drops.
-3. **Relaxation** (`HeavyBall`, `Pulls`): all sites at once, by momentum, on fresh samples of the worst served drops.
+2. **Cover search** (`RadiusDescent`, `CoverSearch`, `BreakoutWorker`): fix a radius, and move single sites to cover weighted drops.
+3. **Relaxation** (`HeavyBall`, `PenaltyGradient`): all sites at once, by momentum, on fresh samples of the worst served drops.
 
 | | courier, km | square | cube | 4-cube |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ Single runs of `lab/run radius --at-drops`, 5 million drops, k = 2,000, on a bus
 | | Threads, seconds | 4-cube | Cube | Planted, 2-D | Planted, 4-D |
 |---|---|---|---|---|---|
 | Relax, round to the nearest known drop, cover search | 3, 12 | 0.1523 | 0.0665 | 1.049 | 1.42 |
-| With `ConditionalModes` after the rounding | 3, 12 | 0.1491 | 0.0626 | 1.049 | 1.41 |
+| With `IteratedConditionalModes` after the rounding | 3, 12 | 0.1491 | 0.0626 | 1.049 | 1.41 |
 | The same | 6, 12 | 0.1352 | | 1.054 | 1.21 |
 | **With a survey for the nearest drops** | 6, 10 | 0.1363, 0.1361 | | **1.001** | **1.000** |
 | For scale: sites anywhere | 6, 12 | 0.1237 | | | |
@@ -17,7 +17,7 @@ Single runs of `lab/run radius --at-drops`, 5 million drops, k = 2,000, on a bus
 **Choice: both.**
 - `NearestSurvey` brings the nearest drop in each orthant around some points. It is asked once, at the places where sites would stand if they
   were free. It reuses an audit's findings and their merge, by reporting how far a drop lies *inside* a reach.
-- `ConditionalModes` lets each site in turn pick the best of its 16 nearest drops, given where its neighbours stand, so that they make up
+- `IteratedConditionalModes` lets each site in turn pick the best of its 16 nearest drops, given where its neighbours stand, so that they make up
   for each other. A cost of the eighth power left the worst known drop at 0.1313, and the fourth at 0.1332 and 0.1362.
 
 On courier (30 million drops, 3 threads, 12 s) the survey changes nothing: 35.86 to 35.98 km with it, and 35.92 to 36.01 without.

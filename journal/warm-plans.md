@@ -33,7 +33,7 @@ guesses, gained nothing that we could tell from noise, so the bound keeps its th
 
 ## Moves must pay
 
-`Thrift` reports a layout only if its radius, plus 1% of it times the share of sites moved, is the least so far. The search is not
+`MovePenalty` reports a layout only if its radius, plus 1% of it times the share of sites moved, is the least so far. The search is not
 held back, since only trying tells a poor plan from a good one. The price of 1% is a judgement, and was not tuned.
 
 ## Before and after
@@ -57,13 +57,13 @@ and 36.25 (1); then warm 10 s, 35.96 (1,516).
 
 **Missed.** One warm second ends 0.3 to 0.6% above a fresh ten, not level with it. Ten warm seconds still move most sites when
 that gains about 0.8% over the best mending, as it did in two runs of four; in the others, staying put cost up to 0.7% of radius.
-A layout that `Thrift` withholds does not count towards a factor that the question asks for.
+A layout that `MovePenalty` withholds does not count towards a factor that the question asks for.
 Brief plans never refresh a net: it ages until a longer plan comes, or is forgotten at 25% growth. With no net remembered, as after a change
 of planner, one second is still too short for the fine one; we did not measure that case again.
 
 ## With easing
 
-[Easing](easing.md) moves sites by at most 4% of the radius a round, which counts as no move. So a warm start now covers the stray drops 0.3% above the earlier radius, and squeezes from there.
+[ProjectionRepair](easing.md) moves sites by at most 4% of the radius a round, which counts as no move. So a warm start now covers the stray drops 0.3% above the earlier radius, and squeezes from there.
 Careful work may move 8% of the sites however long the plan, and gets 30% of a long one's time; the rest goes to a free search, whose moves now cost 2% for all the sites.
 
 One warm second in one process, with 15 ms added to each audit, on a busy machine. Each cell is six days after three fresh plans, as the change in radius:

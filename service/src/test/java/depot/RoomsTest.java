@@ -1,9 +1,13 @@
 package depot;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -19,8 +23,13 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Suspect;
+import depot.search.Deadline;
 import depot.search.Siting;
+import depot.search.schedule.Scheduler;
+import depot.search.schedule.WorkClock;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +84,9 @@ class RoomsTest {
         "replication",
         "tls");
     oneWay("plan", "planner", "cut", "survey");
+    oneWay("solver", "repair", "anneal", "cover", "state", "index", "greedy");
+    oneWay("bound", "volume", "exact", "lp", "tiling");
+    oneWay("search", "workingset", "schedule");
     noClasses()
         .that()
         .resideInAPackage("depot.plan")
@@ -98,6 +110,47 @@ class RoomsTest {
   void theSearchesKnowNeitherEachOtherNorTheIndex() {
     forbid(List.of("solver"), rooms(List.of("bound")));
     forbid(List.of("solver", "bound"), rooms(List.of("audit", "summary", "index")));
+  }
+
+  @Test
+  void onlyTheSchedulerReadsTheClockOrStartsThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(rooms(List.of("solver", "bound", "search.workingset")))
+        .should()
+        .dependOnClassesThat(
+            belongToAnyOf(
+                    Deadline.class,
+                    WorkClock.class,
+                    Thread.class,
+                    Executors.class,
+                    ForkJoinPool.class)
+                .or(resideInAPackage("java.time..")))
+        .orShould()
+        .callMethod(Scheduler.class, "shareOfTimeLeft", double.class)
+        .check(SHIPPED);
+    noClasses()
+        .that()
+        .resideInAnyPackage(rooms(List.of("solver", "bound", "search")))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(SHIPPED);
+  }
+
+  /// These methods of [Math] may differ in the last bit between machines; those of [StrictMath] do
+  /// not.
+  @Test
+  void theSearchesComputeTheSameOnEveryMachine() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(rooms(List.of("solver", "bound", "search", "plan.planner", "plan.cut")))
+        .should()
+        .callMethodWhere(
+            target(owner(equivalentTo(Math.class)))
+                .and(target(nameMatching("pow|exp|log|log10|cbrt|sin|cos|tan|random"))))
+        .check(SHIPPED);
   }
 
   @Test

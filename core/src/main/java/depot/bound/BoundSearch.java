@@ -1,31 +1,54 @@
 package depot.bound;
 
+import depot.bound.exact.CandidateOracle;
+import depot.bound.exact.ExactLpStrategy;
+import depot.bound.exact.SweepOracle;
+import depot.bound.lp.LpStrategy;
+import depot.bound.lp.PackingLp;
+import depot.bound.lp.PricingPool;
+import depot.bound.volume.VolumeLpStrategy;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.schedule.BoundSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
+import depot.search.workingset.NetRefiner;
+import depot.search.workingset.WorkingSet;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /// The anytime search for weighted certificates.
 ///
-/// It opens with a [GreedyPacking], and then makes an [Ascent] on the linear [Programme]. The
-/// search itself is heuristic and proves nothing. A bound rests on one step alone: the shave of an
-/// [Oracle] or the [BoxOracle], which leaves no ball with more than 1 wherever a site may stand.
+/// It starts with a [GreedyPacking], and then runs a [StagedLpSearch] on the [PackingLp]. The
+/// search itself is heuristic and proves nothing. A bound rests on one step alone,
+/// [LpStrategy#makeFeasible], which leaves no ball with a weight above 1 wherever a site may stand.
 public final class BoundSearch {
-  /// The size of the first net, for each site.
-  private static final int FIRST_POOL = 50;
+  /// A greedy packing is sought up to this multiple of the bound that is known.
+  private static final double MAX_PACKING_GAIN = 1.5;
+
+  /// The first radius, as a multiple of the bound that is known. Weights beat a greedy packing by
+  /// about this much, and the [RadiusController] corrects the guess.
+  private static final double FIRST_GAIN_ON_SURFACE = 1.08;
+
+  private static final double FIRST_GAIN_IN_VOLUME = 1.3;
+  private static final double FIRST_GAIN_IF_WARM = 1.001;
+
+  /// The range in which [#reprove] looks, as multiples of the old bound.
+  private static final double MIN_REPROVED_RATIO = 0.6;
+
+  private static final double MAX_REPROVED_RATIO = 0.98;
 
   private BoundSearch() {}
 
-  /// Raises the bound until the deadline. Every certificate passed to `better` has been checked for
-  /// balls centred anywhere (or at any candidate), keeps clear of the fixed depots, and beats
+  /// Raises the bound until the time is over. Every certificate passed to `better` has been checked
+  /// for balls centred anywhere (or at any candidate), keeps clear of the fixed depots, and beats
   /// `start` and all before it. Calls to it never overlap.
   ///
   /// @param start a valid certificate, whose rows are covered drops
@@ -34,24 +57,20 @@ public final class BoundSearch {
       Problem problem,
       Certificate start,
       DoubleSupplier bestRadius,
-      Sampler sampler,
+      WorkingSet workingSet,
       Scheduler scheduler,
       Consumer<Certificate> better) {
-    var translation = Translation.around(start, problem);
-    var ledger =
-        new Ledger(
-            problem,
-            translation.there(start),
-            0,
-            bestRadius,
-            found -> better.accept(translation.back(found)));
-    if (start.lowerBound() > 0 && !ledger.closed()) {
-      search(problem, translation.there(sampler), ledger, scheduler);
+    var shift = OriginShift.around(start, problem);
+    var best =
+        new BestCertificate(
+            problem, shift.apply(start), 0, bestRadius, found -> better.accept(shift.undo(found)));
+    if (start.lowerBound() > 0 && !best.isGapClosed()) {
+      search(problem, workingSet, shift::apply, best, scheduler);
     }
   }
 
   /// What a valid certificate still proves with only the rows that are `kept`: a checked bound no
-  /// higher than before, or [Certificate#none] if none is found by the deadline.
+  /// higher than before, or [Certificate#none] if none is found in time.
   ///
   /// The old weights were just enough, so new ones are sought for the rows that are left.
   public static Certificate reprove(
@@ -61,77 +80,111 @@ public final class BoundSearch {
       return certificate;
     }
     double before = certificate.lowerBound();
-    var ledger =
-        new Ledger(
-            problem, Certificate.none(problem.space()), 0.6 * before, () -> 0.98 * before, _ -> {});
-    if (rows.length > problem.k() && !ledger.closed()) {
-      var left = new Sampler.Sample(certificate.rows().select(rows), 0);
-      search(problem, (_, _) -> left, ledger, scheduler);
+    var best =
+        new BestCertificate(
+            problem,
+            Certificate.none(problem.space()),
+            MIN_REPROVED_RATIO * before,
+            () -> MAX_REPROVED_RATIO * before,
+            _ -> {});
+    if (rows.length > problem.k() && !best.isGapClosed()) {
+      var left = new NetSource.Coreset(certificate.rows().select(rows), 0);
+      search(
+          problem,
+          new WorkingSet(problem.space(), (_, _) -> left),
+          drops -> drops,
+          best,
+          scheduler);
     }
-    return ledger.best();
+    return best.best();
   }
 
   /// Better witnesses than those of `start` if the drops have them, in tens of milliseconds.
   public static Certificate pack(
       Problem problem, Certificate start, Points drops, Scheduler scheduler) {
-    var ledger = new Ledger(problem, start, 0, () -> Double.MAX_VALUE, _ -> {});
+    var best = new BestCertificate(problem, start, 0, () -> Double.MAX_VALUE, _ -> {});
     if (start.lowerBound() > 0) {
       double chord = problem.space().toChord(start.lowerBound());
-      scheduler.runAbortably(loop -> pack(problem, Pool.of(drops, chord), ledger, loop));
+      scheduler.runAbortably(loop -> pack(problem, PricingPool.of(drops, chord), best, loop));
     }
-    return ledger.best();
+    return best.best();
   }
 
-  private static void pack(Problem problem, Pool pool, Ledger ledger, ParallelLoop loop) {
-    double highest = Math.min(ledger.highest(), 1.5 * ledger.lowest());
-    ledger.offer(
-        GreedyPacking.widest(
-            pool, problem.k(), ledger.clearance(), ledger.lowest(), highest, loop));
+  private static void pack(
+      Problem problem, PricingPool pool, BestCertificate best, ParallelLoop loop) {
+    double highest = Math.min(best.maxRadius(), MAX_PACKING_GAIN * best.minRadius());
+    best.offer(
+        GreedyPacking.widest(pool, problem.k(), best.filter(), best.minRadius(), highest, loop));
   }
 
-  private static void search(Problem problem, Sampler sampler, Ledger ledger, Scheduler scheduler) {
-    var overtime = new Overtime(scheduler.deadline());
-    // In a volume, a proof paces itself by the time that is left.
-    (problem.space().axes() == 2 ? scheduler.with(overtime.limit()) : scheduler)
-        .runAbortably(loop -> search(problem, sampler, ledger, overtime, loop));
+  /// @param shift takes drops to the coordinates of `best`
+  private static void search(
+      Problem problem,
+      WorkingSet workingSet,
+      UnaryOperator<Points> shift,
+      BestCertificate best,
+      Scheduler scheduler) {
+    Space space = problem.space();
+    var schedule = new BoundSchedule(scheduler);
+    NetRefiner<PricingPool> nets =
+        NetRefiner.forBound(
+            workingSet,
+            problem.k(),
+            best.minRadius(),
+            scheduler,
+            (net, radius) -> PricingPool.of(shift.apply(net), space.toChord(radius)));
+    if (nets.refine(scheduler)) {
+      // In a volume a proof needs no overtime, since it adapts to the time that is left.
+      Scheduler limit = space.axes() == 2 ? schedule.withOvertime() : scheduler;
+      limit.runAbortably(loop -> search(problem, nets, best, schedule, loop));
+    }
   }
 
   private static void search(
-      Problem problem, Sampler sampler, Ledger ledger, Overtime overtime, ParallelLoop loop) {
+      Problem problem,
+      NetRefiner<PricingPool> nets,
+      BestCertificate best,
+      BoundSchedule schedule,
+      ParallelLoop loop) {
     Space space = problem.space();
     int k = problem.k();
-    var supply = new Supply(space, sampler, loop, (double) FIRST_POOL * k, ledger.lowest());
-    boolean warm = ledger.best().rows().size() > k + 1;
+    boolean warm = best.best().rows().size() > k + 1;
     if (!warm) {
-      pack(problem, supply.pool(), ledger, loop);
+      pack(problem, nets.current(), best, loop);
     }
-    if (ledger.best().rows().isEmpty()) {
+    if (best.best().rows().isEmpty()) {
       return;
     }
-    // Weights beat a greedy packing by about this much, and the steering corrects the guess.
-    double radius = ledger.lowest() * (warm ? 1.001 : space.axes() == 2 ? 1.08 : 1.3);
-    var programme = new Programme(space, ledger.clearance(), loop);
-    programme.restart(ledger.best().rows(), loads(ledger.best(), k), radius);
-    Tactics tactics = tactics(problem, programme, supply, radius, loop);
-    var steering = new Steering(radius, tactics.inflation(), space.axes(), ledger);
-    new Ascent(k, programme, tactics, steering, ledger, overtime).run(warm);
+    double freshGain = space.axes() == 2 ? FIRST_GAIN_ON_SURFACE : FIRST_GAIN_IN_VOLUME;
+    double radius = best.minRadius() * (warm ? FIRST_GAIN_IF_WARM : freshGain);
+    var lp = new PackingLp(space, best.filter(), loop);
+    lp.restart(best.best().rows(), lpWeights(best.best(), k), radius);
+    LpStrategy strategy = strategy(problem, lp, nets, radius, schedule, loop);
+    var controller = new RadiusController(radius, strategy.inflation(), space.axes(), best);
+    new StagedLpSearch(k, lp, strategy, controller, best, schedule).run(warm);
   }
 
-  private static Tactics tactics(
-      Problem problem, Programme programme, Supply supply, double radius, ParallelLoop loop) {
+  /// The one place where the method is chosen.
+  private static LpStrategy strategy(
+      Problem problem,
+      PackingLp lp,
+      NetRefiner<PricingPool> nets,
+      double radius,
+      BoundSchedule schedule,
+      ParallelLoop loop) {
     if (problem.siting() instanceof Siting.Among among) {
       var oracle = new CandidateOracle(among.candidates(), radius, loop);
-      return new ExactTactics(problem, programme, supply, oracle, loop);
+      return new ExactLpStrategy(problem.k(), lp, nets, oracle, schedule, loop);
     }
     if (problem.space().axes() == 2) {
       var oracle = new SweepOracle(problem.space(), loop);
-      return new ExactTactics(problem, programme, supply, oracle, loop);
+      return new ExactLpStrategy(problem.k(), lp, nets, oracle, schedule, loop);
     }
-    return new VolumeTactics(problem, programme, supply, loop);
+    return new VolumeLpStrategy(problem, lp, nets, schedule, loop);
   }
 
   /// A certificate's weights on the scale where a ball may hold 1.
-  private static double[] loads(Certificate certificate, int k) {
+  private static double[] lpWeights(Certificate certificate, int k) {
     double scale = k / Arrays.stream(certificate.weights()).asDoubleStream().sum();
     return Arrays.stream(certificate.weights())
         .mapToDouble(weight -> Math.min(1, weight * scale))

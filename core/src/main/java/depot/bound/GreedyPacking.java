@@ -1,39 +1,49 @@
 package depot.bound;
 
+import depot.bound.lp.FixedDepotFilter;
+import depot.bound.lp.PricingPool;
+import depot.bound.tiling.Neighbours;
+import depot.geometry.BoundingBox;
 import depot.geometry.Vectors;
 import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 
-/// The opening move: k+1 drops far apart, taken greedily along a sweep. Each lies close against the
-/// ones before it, which wastes much less room than farthest-first does, and costs milliseconds.
+/// The first certificate: k+1 drops far apart, taken greedily along a sweep line. Each lies close
+/// against the ones before it, which wastes much less space than farthest-first does, and costs
+/// milliseconds.
 final class GreedyPacking {
-  private static final int TRIES = 14;
+  private static final int MAX_PROBES = 14;
 
-  private final Pool pool;
+  private final PricingPool pool;
   private final Vectors vectors;
   private final int[] sweep;
   private final int k;
-  private final Clearance clearance;
+  private final FixedDepotFilter filter;
   private final ParallelLoop loop;
 
-  private GreedyPacking(Pool pool, int k, Clearance clearance, ParallelLoop loop) {
+  private GreedyPacking(PricingPool pool, int k, FixedDepotFilter filter, ParallelLoop loop) {
     this.pool = pool;
     this.vectors = pool.tiling().vectors();
     this.sweep = alongLongestAxis(vectors);
     this.k = k;
-    this.clearance = clearance;
+    this.filter = filter;
     this.loop = loop;
   }
 
   /// The widest packing that a search over the bounds from `lowest` to `highest` finds, if any.
   static Certificate widest(
-      Pool pool, int k, Clearance clearance, double lowest, double highest, ParallelLoop loop) {
-    var packing = new GreedyPacking(pool, k, clearance, loop);
-    int atOnce = Math.min(loop.threads(), TRIES / 2);
+      PricingPool pool,
+      int k,
+      FixedDepotFilter filter,
+      double lowest,
+      double highest,
+      ParallelLoop loop) {
+    var packing = new GreedyPacking(pool, k, filter, loop);
+    int atOnce = Math.min(loop.threads(), MAX_PROBES / 2);
     int[] widest = {};
     double low = lowest;
     double range = highest - lowest;
-    for (int tried = 0; tried < TRIES && range > 0.01 * low; tried += atOnce) {
+    for (int tried = 0; tried < MAX_PROBES && range > 0.01 * low; tried += atOnce) {
       double from = low;
       double step = range / (atOnce + 1);
       var packings = new int[atOnce][];
@@ -48,7 +58,7 @@ final class GreedyPacking {
     }
     Certificate witnesses = Witnesses.of(pool.drops().select(widest), k);
     // The drops may happen to be farther apart than was asked, but not farther from fixed depots.
-    double bound = Math.min(witnesses.lowerBound(), clearance.isTotal() ? Double.MAX_VALUE : low);
+    double bound = Math.min(witnesses.lowerBound(), filter.isEmpty() ? Double.MAX_VALUE : low);
     return new Certificate(witnesses.rows(), witnesses.weights(), bound);
   }
 
@@ -62,10 +72,11 @@ final class GreedyPacking {
     int count = 0;
     for (int i = 0; i < sweep.length && count <= k; i++) {
       int slot = sweep[i];
-      if (!blocked[slot] && clearance.clears(pool.tiling(), slot, radius)) {
+      if (!blocked[slot] && filter.admits(pool.tiling(), slot, radius)) {
         loop.abortIfOver();
         taken[count++] = pool.tiling().sources()[slot];
-        Box point = Box.around(vectors.values(), vectors.components(), slot, slot + 1);
+        BoundingBox point =
+            BoundingBox.around(vectors.values(), vectors.components(), slot, slot + 1);
         pool.tiling().gather(point, apart, near);
         for (int j = 0; j < near.size; j++) {
           blocked[near.slots[j]] = true;
@@ -76,7 +87,7 @@ final class GreedyPacking {
   }
 
   private static int[] alongLongestAxis(Vectors vectors) {
-    Box box = Box.around(vectors.values(), vectors.components(), 0, vectors.size());
+    BoundingBox box = BoundingBox.around(vectors.values(), vectors.components(), 0, vectors.size());
     int axis = box.longestAxis();
     var keys = new long[vectors.size()];
     for (int slot = 0; slot < keys.length; slot++) {

@@ -3,6 +3,7 @@ package depot.bound;
 import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Rounding;
+import depot.geometry.Slack;
 import depot.geometry.Vectors;
 import java.util.Arrays;
 
@@ -33,7 +34,7 @@ public final class Witnesses {
       leastSquare =
           Math.min(leastSquare, vectors.squaredChord(nearest, values, vectors.offset(drop)));
     }
-    double reach = Math.sqrt(leastSquare) * (1 + 1e-12) + 4 * drops.space().embeddingError();
+    double reach = Slack.widen(drops.space(), Math.sqrt(leastSquare), Slack.FEW_OPERATIONS);
     double[] least = {Double.POSITIVE_INFINITY};
     for (int drop = 0; drop < drops.size(); drop++) {
       int one = drop;

@@ -31,7 +31,7 @@ public final class Nearest {
     tree.within(
         vector,
         0,
-        chord * (1 + 1e-12) + 4 * space.embeddingError(),
+        Slack.widen(space, chord, Slack.FEW_OPERATIONS),
         space.isBlurred(chord * chord) ? Integer.MAX_VALUE : MAX_TIES,
         rival -> {
           double distance = rival == nearest[0] ? least[0] : points.distance(point, targets, rival);

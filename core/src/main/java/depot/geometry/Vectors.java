@@ -1,5 +1,8 @@
 package depot.geometry;
 
+import java.util.Arrays;
+import java.util.List;
+
 /// Embedded points, packed vector after vector. See [Space] for the embedding.
 public record Vectors(int components, double[] values) {
   public Vectors {
@@ -38,6 +41,12 @@ public record Vectors(int components, double[] values) {
     return sum;
   }
 
+  public Vectors concat(Vectors more) {
+    double[] all = Arrays.copyOf(values, values.length + more.values.length);
+    System.arraycopy(more.values, 0, all, values.length, more.values.length);
+    return new Vectors(components, all);
+  }
+
   /// The points of a space nearest to these vectors.
   public Points locate(Space space) {
     var coordinates = new double[size() * space.axes()];
@@ -45,5 +54,30 @@ public record Vectors(int components, double[] values) {
       space.locate(values, offset(vector), coordinates, vector * space.axes());
     }
     return new Points(space, coordinates);
+  }
+
+  /// Collects vectors, growing as needed. For one thread.
+  public static final class VectorList {
+    private double[] values = new double[64];
+    private int length;
+
+    /// The vectors of several lists, in order.
+    public static Vectors join(Space space, List<VectorList> lists) {
+      var all = new double[lists.stream().mapToInt(list -> list.length).sum()];
+      int at = 0;
+      for (VectorList list : lists) {
+        System.arraycopy(list.values, 0, all, at, list.length);
+        at += list.length;
+      }
+      return new Vectors(space.components(), all);
+    }
+
+    public void add(double[] vector) {
+      if (length + vector.length > values.length) {
+        values = Arrays.copyOf(values, 2 * values.length);
+      }
+      System.arraycopy(vector, 0, values, length, vector.length);
+      length += vector.length;
+    }
   }
 }

@@ -7,7 +7,7 @@ import depot.geometry.Space;
 ///
 /// @param k the number of new sites
 /// @param fixed depots that exist already. They serve drops as sites do, but never move, and are in
-///   no [Layout]: an [Auditor] adds them by itself.
+///   no [Solution]: an [Auditor] adds them by itself.
 public record Problem(Space space, int k, Siting siting, Points fixed) {
   public Problem {
     if (k < 1) {
@@ -21,7 +21,7 @@ public record Problem(Space space, int k, Siting siting, Points fixed) {
   }
 
   /// The fixed depots, and then some new sites.
-  public Points network(Points sites) {
+  public Points withFixed(Points sites) {
     return fixed.isEmpty() ? sites : fixed.concat(sites);
   }
 }

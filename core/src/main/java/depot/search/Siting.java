@@ -26,15 +26,16 @@ public sealed interface Siting {
 
   /// The coordinates of one of the candidates, bit for bit.
   final class Among implements Siting {
-    public static final int MOST = 1_000_000;
+    public static final int MAX_CANDIDATES = 1_000_000;
 
     private final Points candidates;
     private @Nullable KdTree tree;
 
     public Among(Points candidates) {
-      if (candidates.isEmpty() || candidates.size() > MOST) {
+      if (candidates.isEmpty() || candidates.size() > MAX_CANDIDATES) {
         throw new IllegalArgumentException(
-            "there must be 1 to %s candidate sites, not %s".formatted(MOST, candidates.size()));
+            "there must be 1 to %s candidate sites, not %s"
+                .formatted(MAX_CANDIDATES, candidates.size()));
       }
       this.candidates = candidates;
     }

@@ -1,2 +1,2 @@
-/// What the two searches are given and what they share: a problem, samples, audits, time, threads.
+/// What the two searches are given and what they share: a problem, nets, audits and a deadline.
 package depot.search;

@@ -1,71 +1,94 @@
 package depot.solver;
 
+import depot.geometry.Points;
+import depot.geometry.Vec;
+import depot.geometry.ZOrder;
 import depot.search.Auditor;
-import depot.search.Layout;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.Solution;
 import depot.search.schedule.Scheduler;
+import depot.search.schedule.SiteSchedule;
+import depot.search.workingset.NetRefiner;
+import depot.search.workingset.WorkingSet;
+import depot.solver.index.BucketIndex;
+import depot.solver.state.Incumbent;
+import depot.solver.state.SearchState;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
 /// The anytime search for sites with a smaller radius.
 ///
-/// It works on a net of the drops, and trusts nothing but audits: they say what a layout is worth,
-/// and bring the drops that the net lacks. [FreshStart] and [WarmStart] tell the rest.
+/// It works on a [WorkingSet], and trusts nothing but audits: they give the radius of some sites,
+/// and the drops that the working set lacks. [FreshStart] and [WarmStart] choose the methods.
 public final class RadiusSearch {
-  /// Threads with fewer sites each would get in each other's way, and do better to race.
-  private static final int SITES_FOR_A_THREAD = 50;
+  /// Threads with fewer sites each would interfere, and do better as independent searches.
+  private static final int MIN_SITES_PER_THREAD = 50;
 
   private RadiusSearch() {}
 
-  /// Searches until the deadline, and reports each audited layout that beats all before it.
+  /// Searches until the time is over, and reports each audited solution that beats all before it.
   ///
-  /// @param warm whether `start` is an earlier plan's layout, whose sites should not move without
-  ///   need: then a layout must also pay for its moves, as [Thrift] reckons them
+  /// @param warm whether `start` has an earlier plan's sites, which should not move without need. A
+  ///   solution must then also beat its [MovePenalty].
   public static void improve(
       Problem problem,
-      Layout start,
+      Solution start,
       boolean warm,
-      Sampler sampler,
+      WorkingSet workingSet,
       Auditor auditor,
       Scheduler scheduler,
-      Consumer<Layout> better) {
-    Consumer<Layout> worthwhile = warm ? new Thrift(start, better) : better;
-    try (var referee = new Referee(start, auditor, scheduler, worthwhile)) {
-      if (start.radius() == 0) {
-        return;
-      }
+      Consumer<Solution> better) {
+    if (start.radius() == 0) {
+      return;
+    }
+    var schedule = new SiteSchedule(scheduler);
+    try (var incumbent =
+        new Incumbent(start, auditor, schedule, warm ? new MovePenalty(start, better) : better)) {
       if (!warm) {
-        // Only to learn what an audit costs. If audits fail, the next will say so.
-        var _ = referee.startAudit(start.sites(), referee.bestRadius());
+        // Only to time an audit. If audits fail, the next one will report it.
+        var _ = incumbent.startAudit(start.sites(), incumbent.radius());
       }
-      int racers = Math.max(1, scheduler.threads() / Math.ceilDiv(problem.k(), SITES_FOR_A_THREAD));
-      Supplies.fetch(problem, start.radius(), warm, sampler, scheduler)
-          .ifPresent(supplies ->
-              scheduler.runPortfolio(
-                  racers,
-                  (own, loop) ->
-                      race(
-                          new Venture(problem, supplies, referee, loop, loop.random()),
-                          problem,
-                          start,
-                          warm)));
+      int depots = problem.k() + problem.fixed().size();
+      NetRefiner.NetIndexer<BucketIndex> indexer =
+          (net, radius) -> scheduler.compute(loop -> BucketIndex.of(net, depots, radius, loop));
+      var nets = NetRefiner.forSites(workingSet, problem, start.radius(), warm, schedule, indexer);
+      BucketIndex candidates = null;
+      if (problem.siting() instanceof Siting.Among among) {
+        Points points = among.candidates();
+        candidates =
+            scheduler
+                .await(
+                    scheduler.start(
+                        () -> indexer.index(points.select(ZOrder.of(points)), start.radius())))
+                .orElse(null);
+        if (candidates == null) {
+          return;
+        }
+      }
+      if (nets.refine(scheduler)) {
+        var shared =
+            new SearchState.SharedState(problem, workingSet, nets, candidates, incumbent, schedule);
+        int copies =
+            Math.max(1, scheduler.threads() / Math.ceilDiv(problem.k(), MIN_SITES_PER_THREAD));
+        scheduler.runPortfolio(
+            copies, (own, loop) -> search(new SearchState(shared, own, loop), start.sites(), warm));
+      }
     }
   }
 
-  private static void race(Venture venture, Problem problem, Layout start, boolean warm) {
-    if (problem.siting() instanceof Siting.AtDrops) {
-      venture.learn(start.sites());
+  private static void search(SearchState state, Points start, boolean warm) {
+    if (state.problem().siting() instanceof Siting.AtDrops) {
+      state.add(start);
     }
-    // A spare site starts on top of another, from where it is free to go.
-    double[][] given = Arrows.unpack(start.sites().embed());
-    var sites = new double[problem.k()][];
+    // A spare site starts on top of another, so moving it uncovers nothing.
+    double[][] given = Vec.unpack(start.embed());
+    var sites = new double[state.problem().k()][];
     Arrays.setAll(sites, site -> given[site % given.length]);
     if (warm) {
-      new WarmStart(venture, sites).run(venture.deadline());
+      new WarmStart(state, sites).run();
     } else {
-      FreshStart.run(venture, sites, venture.deadline());
+      new FreshStart(state).run(sites);
     }
   }
 }

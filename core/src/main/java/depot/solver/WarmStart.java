@@ -1,94 +1,96 @@
 package depot.solver;
 
 import depot.geometry.KdTree;
-import depot.search.Deadline;
+import depot.geometry.Vec;
+import depot.search.schedule.Scheduler;
+import depot.search.schedule.StepSize;
+import depot.solver.repair.DescentPolicy;
+import depot.solver.state.SearchState;
 import java.util.Arrays;
 
 /// Improves on an earlier plan's sites, and leaves most of them where they are.
 ///
-/// In a layout that a search has worked on, hundreds of cells have nearly the same radius, and only
-/// a few have since outgrown it. So the cells tell the earlier radius. The search mends those few
-/// first, and then descends carefully from there.
+/// After a search, hundreds of clusters have nearly the same radius, and new drops enlarge only a
+/// few. So a quantile of the clusters' radii estimates the earlier radius. A *local phase* repairs
+/// those few clusters, and descends from there with a limit on moves. A [FreshStart] gets the rest
+/// of the time, and [MovePenalty] decides whether its results are worth their moves.
 final class WarmStart {
-  /// The share of the cells that may have outgrown the earlier radius.
-  private static final double OUTGROWN = 0.05;
+  /// The share of the clusters that may have grown beyond the earlier radius.
+  private static final double MAX_GROWN_SHARE = 0.05;
 
-  /// Stray drops are first covered at this multiple of the earlier radius. At that radius itself,
-  /// every cell is tight, and mending one stirs up hundreds.
-  private static final double ELBOW_ROOM = 1.003;
+  /// New drops are first covered at this multiple of the earlier radius. At that radius itself
+  /// every cluster is tight, and repairing one moves hundreds.
+  private static final double FIRST_TARGET_RATIO = 1.003;
 
-  /// The sites are then squeezed towards this multiple of it.
-  private static final double AMBITION = 0.997;
+  /// The sites are then tightened towards this multiple of it.
+  private static final double GOAL_RATIO = 0.997;
 
-  /// The share of the sites that careful work may move.
-  private static final double MOST_MOVES = 0.08;
+  /// Below this multiple of the earlier radius the earlier sites were poor, and the local phase
+  /// ends.
+  private static final double ABANDON_RATIO = 0.995;
 
-  /// Careful work gets this share of the time, and at least so many seconds.
-  private static final double CAREFUL_SHARE = 0.3;
+  /// The share of the sites that the local phase may move.
+  private static final double MAX_MOVED_SHARE = 0.08;
 
-  private static final double CAREFUL_SECONDS = 2;
+  /// The share of the local phase for which it waits for a finer net.
+  private static final double NET_WAIT_SHARE = 0.4;
 
-  /// The share of that time for which it waits for a finer net.
-  private static final double WAITING_SHARE = 0.4;
-
-  /// Sites whose radius careful moves bring down to this share were never good, and are let go.
-  private static final double BEATEN = 0.995;
-
-  private final Venture venture;
+  private final SearchState state;
   private final double[][] earlier;
   private final double[][] depots;
   private final KdTree tree;
 
-  WarmStart(Venture venture, double[][] earlier) {
-    this.venture = venture;
+  WarmStart(SearchState state, double[][] earlier) {
+    this.state = state;
     this.earlier = earlier;
-    depots = venture.withFixed(earlier);
-    tree = new KdTree(Arrows.pack(depots));
+    depots = state.withFixed(earlier);
+    tree = new KdTree(Vec.pack(depots));
   }
 
-  void run(Deadline deadline) {
-    double mostMoves = Math.ceil(MOST_MOVES * earlier.length);
-    double left = deadline.secondsLeft();
-    Deadline careful =
-        deadline.fromNow(Math.min(left, Math.max(CAREFUL_SECONDS, CAREFUL_SHARE * left)));
-    // A few drops underrate the cells, so an audit beyond that figure finds all the large ones.
-    double large = earlierRadius(venture.known().onePerBucket(), 0);
-    double target =
-        venture
-            .audit(earlier, large)
-            .map(found -> earlierRadius(Arrows.unpack(found.worst().embed()), large))
-            .orElse(large);
-    var _ = venture.refine(careful.fromNow(WAITING_SHARE * careful.secondsLeft()));
+  void run() {
+    Scheduler local = state.schedule().warmPhase(state.scheduler());
+    // A thin sample underestimates every cluster, so an audit above its figure finds all large
+    // ones.
+    double threshold = earlierRadius(state.drops().onePerBucket(), 0);
+    double radius =
+        state
+            .audit(earlier, threshold)
+            .map(found -> earlierRadius(Vec.unpack(found.violators().embed()), threshold))
+            .orElse(threshold);
+    var _ = state.refine(local.share(NET_WAIT_SHARE));
+    double maxMoved = Math.ceil(MAX_MOVED_SHARE * earlier.length);
+    var policy =
+        DescentPolicy.warm(
+            sites -> countMoved(sites, MovePenalty.MOVE_THRESHOLD_RADII * radius) <= maxMoved);
     var descent =
-        new Descent(
-            venture,
+        new RadiusDescent(
+            state,
             earlier,
-            Manner.GENTLE,
-            Concessions.GRUDGING,
-            layout -> moves(layout, Thrift.MOVED * target) <= mostMoves,
-            careful.orWhen(() -> venture.referee().bestRadius() < BEATEN * target));
-    descent.goFor(ELBOW_ROOM * target, AMBITION * target);
-    double[][] sites = descent.run(Stride.SHORT);
-    if (!deadline.passed()) {
-      FreshStart.run(venture, sites, deadline);
+            policy,
+            local.until(() -> state.incumbent().radius() < ABANDON_RATIO * radius));
+    descent.jumpTo(FIRST_TARGET_RATIO * radius, GOAL_RATIO * radius);
+    double[][] sites = descent.run(StepSize.SMALL);
+    if (!state.scheduler().isOver()) {
+      new FreshStart(state).run(sites);
     }
   }
 
-  /// The radius of all but the outgrown cells, as far as these drops show it.
-  private double earlierRadius(double[][] drops, double least) {
+  /// The radius of all but the grown clusters, as far as these drops show it.
+  private double earlierRadius(double[][] drops, double minRadius) {
     var radii = new double[depots.length];
-    Arrays.fill(radii, least);
+    Arrays.fill(radii, minRadius);
     for (double[] drop : drops) {
       int site = tree.nearest(drop, 0);
-      radii[site] = Math.max(radii[site], Math.sqrt(Arrows.squaredChord(drop, depots[site])));
+      radii[site] = Math.max(radii[site], Math.sqrt(Vec.squaredChord(drop, depots[site])));
     }
     Arrays.sort(radii);
-    return radii[(int) ((1 - OUTGROWN) * radii.length)];
+    return radii[(int) ((1 - MAX_GROWN_SHARE) * radii.length)];
   }
 
-  private long moves(double[][] sites, double far) {
+  private long countMoved(double[][] sites, double threshold) {
     return Arrays.stream(sites)
-        .filter(site -> Arrows.squaredChord(site, depots[tree.nearest(site, 0)]) > far * far)
+        .filter(
+            site -> Vec.squaredChord(site, depots[tree.nearest(site, 0)]) > threshold * threshold)
         .count();
   }
 }

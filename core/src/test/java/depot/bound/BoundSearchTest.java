@@ -8,11 +8,12 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import depot.plan.planner.BruteForce;
+import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.Siting;
 import depot.search.schedule.Scheduler;
-import depot.solver.FarthestFirst;
+import depot.search.workingset.WorkingSet;
+import depot.solver.greedy.FarthestFirst;
 import depot.verify.CertificateCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +34,7 @@ class BoundSearchTest {
     Space space = Shapes.anySpace(random);
     Points drops = scattered(space, 9, random);
     int k = random.nextInt(1, 5);
-    Certificate best = search(drops, k, witnesses(drops, k), Efforts.ofTicks(60_000, 2, seed));
+    Certificate best = search(drops, k, witnesses(drops, k), Schedulers.ofTicks(60_000, 2, seed));
     assertThat(best.lowerBound()).isLessThanOrEqualTo(BruteForce.optimum(drops, k));
   }
 
@@ -42,7 +43,7 @@ class BoundSearchTest {
     var random = new SplittableRandom(seed);
     Points drops = Shapes.awkward(Shapes.anySpace(random), random.nextInt(2, 400), random);
     int k = random.nextInt(1, 20);
-    search(drops, k, witnesses(drops, k), Efforts.ofTicks(40_000, 1 + k % 3, seed));
+    search(drops, k, witnesses(drops, k), Schedulers.ofTicks(40_000, 1 + k % 3, seed));
   }
 
   @Property(seed = "3", tries = 40)
@@ -52,7 +53,7 @@ class BoundSearchTest {
     Points drops = scattered(space, 200, random);
     var problem = new Problem(space, 4, Siting.ANYWHERE, scattered(space, 3, random));
     Certificate best =
-        search(problem, drops, weak(problem, drops), Efforts.ofTicks(30_000, 2, seed));
+        search(problem, drops, weak(problem, drops), Schedulers.ofTicks(30_000, 2, seed));
     assertThat(best.lowerBound()).isGreaterThan(weak(problem, drops).lowerBound());
     assertThat(IntStream.range(0, best.rows().size()))
         .allMatch(row -> Shapes.gap(best.rows(), row, problem.fixed()) > best.lowerBound());
@@ -66,7 +67,7 @@ class BoundSearchTest {
     Points candidates = scattered(space, 12, random);
     var problem = new Problem(space, 2, new Siting.Among(candidates));
     Certificate best =
-        search(problem, drops, witnesses(drops, 2), Efforts.ofTicks(100_000, 2, seed));
+        search(problem, drops, witnesses(drops, 2), Schedulers.ofTicks(100_000, 2, seed));
     double optimum =
         IntStream.range(0, 12 * 12)
             .mapToDouble(pair -> Shapes.radius(drops, candidates.select(pair / 12, pair % 12)))
@@ -85,7 +86,7 @@ class BoundSearchTest {
     IntStream.range(0, axes).forEach(axis -> corners[(axis + 1) * axes + axis] = 1);
     Points drops = Points.of(space, corners);
     double optimum = BruteForce.optimum(drops, 1);
-    Certificate best = search(drops, 1, witnesses(drops, 1), Efforts.ofTicks(1_000_000, 1, 1));
+    Certificate best = search(drops, 1, witnesses(drops, 1), Schedulers.ofTicks(1_000_000, 1, 1));
     assertThat(best.lowerBound()).isBetween(0.99 * optimum, optimum);
   }
 
@@ -93,15 +94,15 @@ class BoundSearchTest {
   @Test
   void aFilledSquareGetsAboveTheBoundOfItsArea() {
     Points drops = square();
-    Certificate best = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(60_000, 2, 1));
+    Certificate best = search(drops, 50, witnesses(drops, 50), Schedulers.ofTicks(60_000, 2, 1));
     assertThat(best.lowerBound()).isGreaterThan(Math.sqrt(1 / (50 * Math.PI)));
   }
 
   @Test
   void aWarmStartBuildsOnItsCertificate() {
     Points drops = square();
-    Certificate first = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(12_000, 1, 1));
-    Certificate second = search(drops, 50, first, Efforts.ofTicks(40_000, 1, 2));
+    Certificate first = search(drops, 50, witnesses(drops, 50), Schedulers.ofTicks(12_000, 1, 1));
+    Certificate second = search(drops, 50, first, Schedulers.ofTicks(40_000, 1, 2));
     assertThat(first.rows().size()).isGreaterThan(51);
     assertThat(second.lowerBound()).isGreaterThan(first.lowerBound());
   }
@@ -110,8 +111,8 @@ class BoundSearchTest {
   void rowsThatAreLeftProveAlmostAsMuch() {
     Points drops = square();
     Problem problem = problem(drops, 50);
-    Certificate whole = search(drops, 50, witnesses(drops, 50), Efforts.ofTicks(30_000, 1, 1));
-    Scheduler scheduler = Efforts.ofTicks(30_000, 1, 2);
+    Certificate whole = search(drops, 50, witnesses(drops, 50), Schedulers.ofTicks(30_000, 1, 1));
+    Scheduler scheduler = Schedulers.ofTicks(30_000, 1, 2);
     Certificate part =
         BoundSearch.reprove(
             problem, whole, row -> whole.rows().coordinate(row, 0) < 0.95, scheduler);
@@ -127,30 +128,35 @@ class BoundSearchTest {
   @Test
   void aNetThatNeverComesDoesNotHoldUpTheDeadline() {
     Points drops = square();
-    var never = new CompletableFuture<Sampler.Sample>();
+    var never = new CompletableFuture<NetSource.Coreset>();
     var found = new ArrayList<Certificate>();
     BoundSearch.improve(
         problem(drops, 5),
         witnesses(drops, 5),
         () -> 1,
-        (_, _) -> never.join(),
-        Efforts.ofTicks(50, 2, 1),
+        new WorkingSet(drops.space(), (_, _) -> never.join()),
+        Schedulers.ofTicks(50, 2, 1),
         found::add);
     never.cancel(false);
     assertThat(found).isEmpty();
   }
 
   @Test
-  void aSamplersFailureIsPassedOn() {
+  void aNetSourcesFailureIsPassedOn() {
     Points drops = square();
-    Sampler broken =
+    NetSource broken =
         (_, _) -> {
           throw new IllegalStateException("partition 3 is away");
         };
-    Scheduler scheduler = Efforts.ofTicks(1_000_000, 2, 1);
+    Scheduler scheduler = Schedulers.ofTicks(1_000_000, 2, 1);
     assertThatThrownBy(() ->
             BoundSearch.improve(
-                problem(drops, 5), witnesses(drops, 5), () -> 1, broken, scheduler, _ -> {}))
+                problem(drops, 5),
+                witnesses(drops, 5),
+                () -> 1,
+                new WorkingSet(drops.space(), broken),
+                scheduler,
+                _ -> {}))
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("partition 3 is away");
   }
@@ -163,10 +169,16 @@ class BoundSearchTest {
   private static Certificate search(
       Problem problem, Points drops, Certificate start, Scheduler scheduler) {
     Points sorted = drops.select(ZOrder.of(drops));
-    var net = new Sampler.Sample(sorted.select(distinct(sorted)), 0);
+    var net = new NetSource.Coreset(sorted.select(distinct(sorted)), 0);
     var found = new ArrayList<>(List.of(start));
     // No radius is known, so nothing but the proof keeps the bound down.
-    BoundSearch.improve(problem, start, () -> 1e20, (_, _) -> net, scheduler, found::add);
+    BoundSearch.improve(
+        problem,
+        start,
+        () -> 1e20,
+        new WorkingSet(drops.space(), (_, _) -> net),
+        scheduler,
+        found::add);
     for (int i = 1; i < found.size(); i++) {
       Points rows = found.get(i).rows();
       assertThat(found.get(i).lowerBound()).isGreaterThan(found.get(i - 1).lowerBound());

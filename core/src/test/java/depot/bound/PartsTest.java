@@ -3,11 +3,20 @@ package depot.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import depot.bound.Tiling.Tile;
+import depot.bound.lp.FixedDepotFilter;
+import depot.bound.lp.IterativeScaling;
+import depot.bound.lp.PricingPool;
+import depot.bound.tiling.Neighbours;
+import depot.bound.tiling.Tiling;
+import depot.bound.tiling.Tiling.Tile;
+import depot.bound.tiling.WeightedTiling;
+import depot.bound.volume.LatticeThinning;
+import depot.geometry.BoundingBox;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
+import depot.search.AngularSweep;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,7 +53,7 @@ class PartsTest {
     double[] middles =
         random.doubles(count, 0, random.nextBoolean() ? 2 * Math.PI : 0.01).toArray();
     double[] halves = random.doubles(count, 0.001, 3).toArray();
-    var arcs = new HeaviestAngle();
+    var arcs = new AngularSweep();
     arcs.reset(count);
     for (int arc = 0; arc < count; arc++) {
       arcs.add(Math.cos(middles[arc]), Math.sin(middles[arc]), Math.cos(halves[arc]), arc + 1);
@@ -59,16 +68,16 @@ class PartsTest {
                   .map(arc -> Math.cos(angle - middles[arc]) >= Math.cos(halves[arc]) ? arc + 1 : 0)
                   .sum());
     }
-    assertThat(arcs.heaviest(0)).isEqualTo(expected);
+    assertThat(arcs.maxWeight(0)).isEqualTo(expected);
   }
 
   /// Balls that each hold two neighbours of a ring of five: half on each is best, for rows and for
   /// prices alike.
   @Test
   void scalingSolvesTheOddCycle() {
-    Weighted rows = Weighted.of(ring(0, 1), new double[] {0.9, 0.1, 0.3, 0.2, 0.6}, 1);
-    Weighted balls = Weighted.of(ring(0.5, Math.cos(Math.PI / 5)), new double[5], 1);
-    var scaling = new IterativeScaling(Efforts.tireless(1));
+    WeightedTiling rows = WeightedTiling.of(ring(0, 1), new double[] {0.9, 0.1, 0.3, 0.2, 0.6}, 1);
+    WeightedTiling balls = WeightedTiling.of(ring(0.5, Math.cos(Math.PI / 5)), new double[5], 1);
+    var scaling = new IterativeScaling(Schedulers.unlimitedLoop(1));
     for (int round = 0; round < 100; round++) {
       scaling.solve(rows, balls, 0.6, 0.7, 5);
     }
@@ -83,7 +92,8 @@ class PartsTest {
     for (int i = 0; i < 9 * 9 * 9; i++) {
       grid.add(new double[] {i % 9, Math.floorDiv(i, 9) % 9, Math.floorDiv(i, 81)}, 0);
     }
-    Points kept = new Lattice(Pool.of(grid.build(), 4), Efforts.tireless(1)).thin(4);
+    Points kept =
+        new LatticeThinning(PricingPool.of(grid.build(), 4), Schedulers.unlimitedLoop(1)).thin(4);
     assertThat(
             IntStream.range(0, kept.size())
                 .filter(drop ->
@@ -98,12 +108,12 @@ class PartsTest {
     IntStream.rangeClosed(0, 10_000).forEach(x -> line.add(new double[] {x, 0}, 0));
     Certificate packing =
         GreedyPacking.widest(
-            Pool.of(line.build(), 400),
+            PricingPool.of(line.build(), 400),
             10,
-            new Clearance(Points.of(Space.EUCLIDEAN_2)),
+            new FixedDepotFilter(Points.of(Space.EUCLIDEAN_2)),
             350,
             550,
-            Efforts.tireless(1));
+            Schedulers.unlimitedLoop(1));
     assertThat(packing.rows().size()).isEqualTo(11);
     assertThat(packing.lowerBound()).isBetween(495.0, 500.0);
   }
@@ -117,8 +127,9 @@ class PartsTest {
     return new Vectors(2, values);
   }
 
-  private static Box boxAt(Tiling tiling, int slot) {
-    return Box.around(tiling.vectors().values(), tiling.vectors().components(), slot, slot + 1);
+  private static BoundingBox boxAt(Tiling tiling, int slot) {
+    return BoundingBox.around(
+        tiling.vectors().values(), tiling.vectors().components(), slot, slot + 1);
   }
 
   private static List<Integer> range(int count) {

@@ -3,45 +3,47 @@ package depot.solver;
 import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Vec;
 import depot.geometry.ZOrder;
 import depot.search.Deadline;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
+import depot.solver.index.BucketIndex;
 import depot.summary.Net;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
 /// Inputs that the solver's tests share.
-final class Fixtures {
+public final class Fixtures {
   private Fixtures() {}
 
-  /// Drops strewn evenly over a cube, or over so many degrees each way.
-  static Points even(Space space, int size, double side, SplittableRandom random) {
+  /// Drops strewn evenly over a cube, or over this many degrees each way.
+  public static Points even(Space space, int size, double side, SplittableRandom random) {
     return new Points(space, random.doubles((long) size * space.axes(), 0, side).toArray());
   }
 
   /// A working set of all the distinct drops.
-  static WorkingSet known(Points drops, int k, double radius, ParallelLoop loop) {
+  public static BucketIndex known(Points drops, int k, double radius, ParallelLoop loop) {
     var sorted = new Net(Grid.FINEST, drops.select(ZOrder.of(drops)), true);
-    return WorkingSet.of(
+    return BucketIndex.of(
         sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, loop);
   }
 
   /// On the common pool, with no time limit.
-  static ParallelLoop loop(int threads) {
+  public static ParallelLoop loop(int threads) {
     return Scheduler.unlimited(threads, 1).compute(loop -> loop);
   }
 
-  /// Passes after so many readings, however fast the machine is.
-  static Deadline afterReadings(int readings) {
+  /// Passes after this many readings, however fast the machine is.
+  public static Deadline afterReadings(int readings) {
     var nanos = new AtomicLong();
     return Deadline.after(10, () -> nanos.addAndGet(10_000_000_000L / readings));
   }
 
-  static double chord(double[] drop, double[][] sites) {
+  public static double chord(double[] drop, double[][] sites) {
     double square = Double.POSITIVE_INFINITY;
     for (double[] site : sites) {
-      square = Math.min(square, Arrows.squaredChord(drop, site));
+      square = Math.min(square, Vec.squaredChord(drop, site));
     }
     return Math.sqrt(square);
   }

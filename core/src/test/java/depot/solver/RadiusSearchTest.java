@@ -15,11 +15,13 @@ import depot.plan.survey.Holding;
 import depot.plan.survey.LocalDrops;
 import depot.search.Auditor;
 import depot.search.Deadline;
-import depot.search.Layout;
+import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.Solution;
 import depot.search.schedule.Scheduler;
+import depot.search.workingset.WorkingSet;
+import depot.solver.greedy.FarthestFirst;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RadiusSearchTest {
   /// Drops with their real nets and audits.
-  private record Trial(Problem problem, Points drops, Sampler sampler, Auditor auditor) {
+  private record Trial(Problem problem, Points drops, NetSource nets, Auditor auditor) {
     static Trial of(Points drops, int k, Siting siting) {
       var holding = Holding.of(0, 1, List.of(Segment.of(drops)));
       var local = new LocalDrops(drops.space(), List.of(holding), ForkJoinPool.commonPool());
@@ -57,30 +59,37 @@ class RadiusSearchTest {
       return new Trial(
           new Problem(problem.space(), problem.k(), problem.siting(), fixed),
           drops,
-          sampler,
+          nets,
           (sites, beyond) -> auditor.audit(sites.concat(fixed), beyond));
     }
 
     Trial auditedBy(Auditor other) {
-      return new Trial(problem, drops, sampler, other);
+      return new Trial(problem, drops, nets, other);
     }
 
     /// With no net finer than this.
     Trial starvedTo(int cells) {
-      return new Trial(problem, drops, (error, _) -> sampler.sample(error, cells), auditor);
+      return new Trial(problem, drops, (error, _) -> nets.fetch(error, cells), auditor);
     }
 
-    List<Layout> fresh(int threads, Deadline deadline) {
+    List<Solution> fresh(int threads, Deadline deadline) {
       return from(FarthestFirst.traverse(drops, problem.k()), false, threads, deadline);
     }
 
-    /// The start, then every layout reported.
-    List<Layout> from(Points sites, boolean warm, int threads, Deadline deadline) {
-      var start = new Layout(sites, Shapes.radius(drops, sites.concat(problem.fixed())));
-      var layouts = new ArrayList<>(List.of(start));
+    /// The start, then every solution reported.
+    List<Solution> from(Points sites, boolean warm, int threads, Deadline deadline) {
+      var start = new Solution(sites, Shapes.radius(drops, sites.concat(problem.fixed())));
+      var solutions = new ArrayList<>(List.of(start));
       var scheduler = new Scheduler(threads, deadline, 1);
-      RadiusSearch.improve(problem, start, warm, sampler, auditor, scheduler, layouts::add);
-      return layouts;
+      RadiusSearch.improve(
+          problem,
+          start,
+          warm,
+          new WorkingSet(drops.space(), nets),
+          auditor,
+          scheduler,
+          solutions::add);
+      return solutions;
     }
 
     double best(int readings) {
@@ -89,7 +98,7 @@ class RadiusSearchTest {
   }
 
   @Property(seed = "1", tries = 150)
-  void everyLayoutIsBetterTrueAndAllowed(
+  void everySolutionIsBetterTrueAndAllowed(
       @ForAll long seed, @ForAll boolean atDrops, @ForAll boolean warm) {
     var random = new SplittableRandom(seed);
     Points drops = Shapes.awkward(Shapes.anySpace(random), random.nextInt(1, 800), random);
@@ -98,12 +107,12 @@ class RadiusSearchTest {
         Trial.of(drops, k, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE)
             .starvedTo(1 << random.nextInt(12));
     Points start = FarthestFirst.traverse(drops, random.nextInt(1, k + 1));
-    List<Layout> layouts =
+    List<Solution> solutions =
         trial.from(start, warm, random.nextInt(1, 4), Fixtures.afterReadings(600));
-    assertThat(layouts.stream().map(Layout::radius))
+    assertThat(solutions.stream().map(Solution::radius))
         .isSortedAccordingTo(Comparator.reverseOrder())
         .doesNotHaveDuplicates();
-    Layout last = layouts.getLast();
+    Solution last = solutions.getLast();
     assertThat(last.sites().size()).isLessThanOrEqualTo(k);
     assertThat(Shapes.radius(drops, last.sites())).isLessThanOrEqualTo(last.radius() * (1 + 1e-7));
     assertThat(!atDrops || Shapes.radius(last.sites(), drops) == 0).isTrue();
@@ -131,7 +140,7 @@ class RadiusSearchTest {
       optimum = Math.min(optimum, Shapes.radius(drops, sites));
     }
     Trial trial = Trial.of(drops, 2, new Siting.Among(candidates)).withFixed(fixed);
-    Layout best =
+    Solution best =
         trial.from(candidates.select(0), warm, 1, Fixtures.afterReadings(5_000)).getLast();
     assertThat(Shapes.radius(best.sites(), candidates)).isZero();
     assertThat(best.radius() / optimum).isCloseTo(1, within(1e-9));
@@ -171,18 +180,18 @@ class RadiusSearchTest {
   }
 
   @Test
-  void aWarmStartMendsAFarDropAndMovesFewSites() {
+  void aWarmStartCoversAFarDropAndMovesFewSites() {
     int k = 150;
     Points drops = Fixtures.even(Space.EUCLIDEAN_2, 10_000, 1, new SplittableRandom(1));
-    Layout earlier =
+    Solution earlier =
         Trial.of(drops, k, Siting.ANYWHERE).fresh(1, Fixtures.afterReadings(2_000)).getLast();
     Trial today = Trial.of(drops.concat(Points.of(drops.space(), 50, 50)), k, Siting.ANYWHERE);
-    Layout mended = today.from(earlier.sites(), true, 1, aSecond()).getLast();
-    assertThat(mended.radius()).isLessThan(1.5 * earlier.radius());
+    Solution repaired = today.from(earlier.sites(), true, 1, aSecond()).getLast();
+    assertThat(repaired.radius()).isLessThan(1.5 * earlier.radius());
     assertThat(
             IntStream.range(0, k)
                 .filter(site ->
-                    Shapes.gap(mended.sites(), site, earlier.sites()) > mended.radius() / 10))
+                    Shapes.gap(repaired.sites(), site, earlier.sites()) > repaired.radius() / 10))
         .hasSizeBetween(1, k / 10);
   }
 
@@ -203,7 +212,7 @@ class RadiusSearchTest {
   @Test
   void aCancelledSearchLeavesAStuckAuditBehind() {
     var asked = new AtomicInteger();
-    var answer = new CompletableFuture<Auditor.Findings>();
+    var answer = new CompletableFuture<Auditor.AuditFindings>();
     Points drops = Fixtures.even(Space.GEO, 500, 10, new SplittableRandom(1));
     Trial trial =
         Trial.of(drops, 5, Siting.ANYWHERE)
@@ -213,14 +222,14 @@ class RadiusSearchTest {
             });
     Points start = FarthestFirst.traverse(drops, 5);
     var deadline = Deadline.after(600, System::nanoTime).orWhen(() -> asked.get() == 2);
-    List<Layout> layouts = trial.from(start, true, 2, deadline);
-    answer.complete(new Auditor.Findings(0, Points.of(Space.GEO)));
+    List<Solution> solutions = trial.from(start, true, 2, deadline);
+    answer.complete(new Auditor.AuditFindings(0, Points.of(Space.GEO)));
     assertThat(deadline.secondsElapsed()).isLessThan(600);
-    assertThat(layouts).hasSize(1);
+    assertThat(solutions).hasSize(1);
   }
 
   @Test
-  void aFailedAuditEndsEveryRacerAndReachesTheCaller() {
+  void aFailedAuditEndsEverySearchAndReachesTheCaller() {
     var failure = new IllegalArgumentException("partition 3 is away");
     var failed = new AtomicBoolean();
     Trial sound =

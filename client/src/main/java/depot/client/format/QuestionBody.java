@@ -86,7 +86,7 @@ final class QuestionBody {
   private double[] listed(JsonParser parser) {
     DoubleStream.Builder numbers = DoubleStream.builder();
     for (int site = 0; parser.nextToken() != JsonToken.END_ARRAY; site++) {
-      require(site < Siting.Among.MOST, "at most " + Siting.Among.MOST);
+      require(site < Siting.Among.MAX_CANDIDATES, "at most " + Siting.Among.MAX_CANDIDATES);
       require(parser.isExpectedStartArrayToken(), "points such as [40.7, -74.0]");
       int count = 0;
       for (; count <= 4 && parser.nextToken().isNumeric(); count++) {

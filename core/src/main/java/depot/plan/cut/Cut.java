@@ -92,7 +92,7 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
 
   private record Beside(Cut cut, Points fixed) implements Auditor {
     @Override
-    public Findings audit(Points sites, double beyond) {
+    public AuditFindings audit(Points sites, double beyond) {
       return cut.audit(fixed.concat(sites), beyond);
     }
 
@@ -112,9 +112,9 @@ public record Cut(Drops drops, Coverage coverage, Deadline clock, double patienc
   }
 
   @Override
-  public Findings audit(Points sites, double beyond) {
+  public AuditFindings audit(Points sites, double beyond) {
     Verdict verdict = ask(new AuditSurvey(Audit.beyond(sites, beyond)));
-    return new Findings(Math.max(beyond, verdict.radius()), verdict.worst(drops.space()));
+    return new AuditFindings(Math.max(beyond, verdict.radius()), verdict.worst(drops.space()));
   }
 
   private static List<Integer> absent(SortedSet<Integer> expected, Coverage found) {

@@ -8,7 +8,7 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.cut.NetMemory.Known;
 import depot.plan.survey.NetSurvey;
-import depot.search.Sampler;
+import depot.search.NetSource;
 import depot.summary.Net;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,7 +23,7 @@ import java.util.function.Function;
 /// Asked only for a budget, each regional partition would fill all of it at its own far finer
 /// scale. So the level is agreed first: a tiny net shows how fast cells multiply from level to
 /// level, and each fetch goes only as deep as that predicts the budget to reach.
-public final class Nets implements Sampler {
+public final class Nets implements NetSource {
   private static final int FIRST_CELLS = 256;
 
   /// The most that any node but the planner holds of a net at once: 4 MB on a map.
@@ -73,7 +73,7 @@ public final class Nets implements Sampler {
   }
 
   @Override
-  public Sample sample(double error, int budget) {
+  public Coreset fetch(double error, int budget) {
     int cells = Math.clamp(budget, 1, mostCells);
     int wanted = Grid.levelFor(space, error);
     if (known.isEmpty() || levelsToGo(wanted, cells) > 0) {
@@ -86,11 +86,11 @@ public final class Nets implements Sampler {
     }
     Net net = served.computeIfAbsent(level, this::upToDate);
     net = net.size() <= cells ? net : net.coarsened(level, cells);
-    return new Sample(net.points(), net.error());
+    return new Coreset(net.points(), net.error());
   }
 
   @Override
-  public int cellsAtHand() {
+  public int cachedCells() {
     return known.isEmpty() ? 0 : finest().net().size();
   }
 

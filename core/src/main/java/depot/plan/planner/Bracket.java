@@ -2,7 +2,7 @@ package depot.plan.planner;
 
 import depot.bound.Certificate;
 import depot.geometry.Points;
-import depot.solver.FarthestFirst;
+import depot.solver.greedy.FarthestFirst;
 import java.util.Arrays;
 import java.util.function.Consumer;
 

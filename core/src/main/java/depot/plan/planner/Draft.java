@@ -10,13 +10,14 @@ import depot.plan.Coverage;
 import depot.plan.cut.Cut;
 import depot.plan.cut.Nets;
 import depot.plan.survey.RollCallSurvey;
-import depot.search.Auditor.Findings;
-import depot.search.Layout;
+import depot.search.Auditor.AuditFindings;
+import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.Siting;
+import depot.search.Solution;
 import depot.search.schedule.Scheduler;
-import depot.solver.Recentring;
+import depot.search.workingset.NetSizes;
+import depot.solver.greedy.Recentring;
 import depot.summary.Net;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -28,11 +29,10 @@ import java.util.stream.IntStream;
 record Draft(
     Problem problem, Points sites, Certificate certificate, Coverage source, boolean seasoned) {
 
-  private static final long PACKING_CELLS_PER_SITE = 512;
   private static final int PACKING_THREADS = 4;
 
-  static Points coarseNet(Problem problem, Sampler nets) {
-    return nets.sample(0, Sampler.coarseBudget(problem.k())).points();
+  static Points coarseNet(Problem problem, NetSource nets) {
+    return nets.fetch(0, NetSizes.coarse(problem.k())).points();
   }
 
   static Points firstOf(Points points, int count) {
@@ -49,7 +49,7 @@ record Draft(
 
   /// Takes more care over sites that no search will improve. A net's points lie in a corner of
   /// their cells, so sites are centred on the cells' middles, which are half as far from any drop.
-  static Draft solveUnsearched(Problem problem, Sampler.Sample net, Cut cut) {
+  static Draft solveUnsearched(Problem problem, NetSource.Coreset net, Cut cut) {
     Greedy greedy = Greedy.on(net.points(), problem);
     Points working =
         net.error() > 0 && problem.siting() instanceof Siting.Anywhere
@@ -61,7 +61,7 @@ record Draft(
 
   /// The fixed depots, and then the new sites.
   Points network() {
-    return problem.network(sites);
+    return problem.withFixed(sites);
   }
 
   boolean keeps(double factor, double radius) {
@@ -75,14 +75,14 @@ record Draft(
   /// factor 2+ε fails, the farthest drop is therefore about εg/4 from all of the working set, and
   /// joins it. Only finitely many drops can be that far apart, so the rounds end. Among candidates
   /// the same holds with 3 in place of 2.
-  Draft repaired(double factor, Findings findings, Sampler nets, Cut cut) {
+  Draft repaired(double factor, AuditFindings findings, NetSource nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
     double radius = findings.radius();
     Draft best = keeps(factor, radius) ? this : packed(nets);
     Points latest = sites;
     for (int round = 0; !best.keeps(factor, radius); round++) {
       int before = working.size();
-      working = working.merge(exhaustive(findings.worst()), Integer.MAX_VALUE);
+      working = working.merge(exhaustive(findings.violators()), Integer.MAX_VALUE);
       if (round > 0 && working.size() == before) {
         throw new IllegalStateException(
             "no drop explains a radius of %s over a bound of %s"
@@ -95,10 +95,10 @@ record Draft(
       // New picks would move every site, and with it every hole that the audits have found.
       var recentring = new Recentring(working.points(), problem.siting());
       latest = recentring.improve(problem.fixed(), latest);
-      if (recentring.radius(problem.network(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
+      if (recentring.radius(problem.withFixed(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
         latest = recentring.improve(problem.fixed(), greedy.sites());
       }
-      Points network = problem.network(latest);
+      Points network = problem.withFixed(latest);
       findings = cut.audit(network, Math.min(0.8 * gap, recentring.radius(network)));
       if (findings.radius() < radius) {
         radius = findings.radius();
@@ -110,9 +110,8 @@ record Draft(
 
   /// With the witnesses of a greedy packing, whose higher bound often spares every round of repair.
   /// Its work is small and fixed, so it runs on a clock that stands still.
-  private Draft packed(Sampler nets) {
-    Points drops =
-        nets.sample(0, Math.clamp(PACKING_CELLS_PER_SITE * problem.k(), 16_384, 1 << 20)).points();
+  private Draft packed(NetSource nets) {
+    Points drops = nets.fetch(0, NetSizes.forPacking(problem.k())).points();
     var scheduler = Scheduler.unlimited(PACKING_THREADS, 0);
     return with(BoundSearch.pack(problem, certificate, drops, scheduler));
   }
@@ -135,7 +134,7 @@ record Draft(
     return new Draft(problem, allowed, proved, cut.coverage(), seasoned);
   }
 
-  Draft with(Layout searched) {
+  Draft with(Solution searched) {
     return new Draft(problem, searched.sites(), certificate, source, true);
   }
 

@@ -7,8 +7,8 @@ import depot.geometry.Points;
 import depot.geometry.Rounding;
 import depot.search.Problem;
 import depot.search.Siting;
-import depot.solver.FarthestFirst;
-import depot.solver.Recentring;
+import depot.solver.greedy.FarthestFirst;
+import depot.solver.greedy.Recentring;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -42,12 +42,12 @@ record Greedy(Points sites, Certificate certificate) {
     if (heldBack > 0 && !(problem.siting() instanceof Siting.Among)) {
       Points early =
           recentring.improve(problem.fixed(), Draft.firstOf(sites, sites.size() - heldBack));
-      Points taken = problem.network(early);
+      Points taken = problem.withFixed(early);
       Points rim = recentring.worstServed(taken, drops.size() / RIM_PART + heldBack);
       Points all = early.concat(FarthestFirst.traverse(rim, taken, heldBack, 0));
       all = recentring.improve(problem.fixed(), all);
       if (all.size() == sites.size()
-          && recentring.radius(problem.network(all)) < 2 * certificate.lowerBound()) {
+          && recentring.radius(problem.withFixed(all)) < 2 * certificate.lowerBound()) {
         return all;
       }
     }

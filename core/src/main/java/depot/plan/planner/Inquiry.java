@@ -8,11 +8,12 @@ import depot.plan.Question;
 import depot.plan.cut.Cut;
 import depot.plan.cut.NetMemory;
 import depot.plan.cut.Nets;
-import depot.search.Auditor.Findings;
+import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
+import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.schedule.Scheduler;
+import depot.search.workingset.NetSizes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +125,7 @@ final class Inquiry implements Approach {
       searchedRadius = tally.radius();
     }
     if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
-      var findings = new Findings(tally.radius(), tally.worst(problem.space()));
+      var findings = new AuditFindings(tally.radius(), tally.worst(problem.space()));
       last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
       draft = last;
       tally = cut.tally(last.network());
@@ -134,8 +135,8 @@ final class Inquiry implements Approach {
 
   private Draft draftOn(Cut cut) {
     if (draft == null && question.seconds() == 0) {
-      Sampler.Sample net =
-          Nets.asRemembered(cut, memory, mostCells).sample(0, Sampler.coarseBudget(problem.k()));
+      NetSource.Coreset net =
+          Nets.asRemembered(cut, memory, mostCells).fetch(0, NetSizes.coarse(problem.k()));
       stopwatch.charge("summarise");
       draft = Draft.solveUnsearched(problem, net, cut);
       stopwatch.charge("solve");

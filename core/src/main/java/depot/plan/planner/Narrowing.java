@@ -5,10 +5,10 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.cut.Cut;
+import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.schedule.Scheduler;
-import depot.solver.FarthestFirst;
+import depot.solver.greedy.FarthestFirst;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -51,13 +51,13 @@ final class Narrowing {
   private final Question question;
   private final Bracket bracket;
   private final Cut cut;
-  private final Sampler nets;
+  private final NetSource nets;
   private final Space space;
   private final Reach reach;
   private final double tallySeconds;
   private final double dimension;
 
-  Narrowing(Question question, Bracket bracket, Cut cut, Sampler nets, double tallySeconds) {
+  Narrowing(Question question, Bracket bracket, Cut cut, NetSource nets, double tallySeconds) {
     this.question = question;
     this.bracket = bracket;
     this.cut = cut;
@@ -100,7 +100,7 @@ final class Narrowing {
   }
 
   private List<Double> rounds(double guess, Scheduler scheduler) {
-    double least = TALLIES_IN_A_ROUND * tallySeconds / scheduler.deadline().secondsLeft();
+    double least = scheduler.shareOfTimeLeft(TALLIES_IN_A_ROUND * tallySeconds);
     return (guess < FEW ? ROUNDS_FOR_FEW : ROUNDS)
         .stream().filter(share -> share >= Math.min(ALWAYS_TRIED, least)).toList();
   }
@@ -173,7 +173,7 @@ final class Narrowing {
     Points sites = FarthestFirst.traverse(last.sites(), k);
     Points worst =
         sites.size() < k
-            ? cut.audit(last.network(), question.radius() / 2).worst()
+            ? cut.audit(last.network(), question.radius() / 2).violators()
             : Points.of(space);
     if (!worst.isEmpty()) {
       var rest = new Problem(space, k - sites.size(), question.siting(), last.network());

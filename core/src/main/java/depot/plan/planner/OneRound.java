@@ -8,8 +8,8 @@ import depot.plan.Question;
 import depot.plan.cut.Cut;
 import depot.plan.cut.Nets;
 import depot.plan.survey.NetSurvey;
-import depot.search.Sampler.Sample;
-import depot.solver.FarthestFirst;
+import depot.search.NetSource.Coreset;
+import depot.solver.greedy.FarthestFirst;
 
 /// The classic composable-coreset result: farthest-first on the merged net, and no audit.
 ///
@@ -23,7 +23,7 @@ record OneRound(Question question) implements Approach {
     int k = question.k();
     double factor = question.guaranteedFactor();
     var nets = new Nets(cut);
-    Sample net = nets.sample(0, 4 * k + 1_024);
+    Coreset net = nets.fetch(0, 4 * k + 1_024);
     while (true) {
       Points picks = FarthestFirst.traverse(net.points(), k + 1);
       Points sites = Draft.firstOf(picks, k);
@@ -32,8 +32,8 @@ record OneRound(Question question) implements Approach {
       if (Rounding.factorUp(radius, witnesses.lowerBound()) <= factor) {
         return new Assessment(cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0);
       }
-      Sample finer =
-          nets.sample(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);
+      Coreset finer =
+          nets.fetch(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);
       if (finer.error() >= net.error()) {
         throw new UnanswerableException(
             "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"

@@ -2,14 +2,16 @@ package depot.plan.planner;
 
 import depot.geometry.Nearest;
 import depot.geometry.Points;
+import depot.geometry.Slack;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
 import depot.plan.Question;
 import depot.plan.cut.Cut;
 import depot.plan.planner.Approach.UnanswerableException;
-import depot.search.Sampler;
+import depot.search.NetSource;
 import depot.search.Siting;
-import depot.solver.FarthestFirst;
+import depot.search.workingset.NetSizes;
+import depot.solver.greedy.FarthestFirst;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
@@ -17,11 +19,6 @@ import java.util.stream.IntStream;
 
 /// Greedy answers for a radius that is to be reached. They are right however little time there is.
 final class Reach {
-  /// Takes a distance safely to one side of the radius: wider than any rounding of a published
-  /// figure, and than the error of comparing chords.
-  private static final double MARGIN = 1e-6;
-
-  private static final int NET_CELLS = 1 << 18;
 
   private final Question question;
   private final Cut cut;
@@ -39,11 +36,11 @@ final class Reach {
 
   /// A bound of at least this rules the question's radius out.
   double beyond() {
-    return question.radius() * (1 + MARGIN);
+    return question.radius() * (1 + Slack.CHECKABLE);
   }
 
-  Points net(Sampler nets) {
-    return nets.sample(question.radius() / 4, NET_CELLS).points();
+  Points net(NetSource nets) {
+    return nets.fetch(question.radius() / 4, NetSizes.FOR_GREEDY_COVER).points();
   }
 
   /// Sites that, with the fixed depots, reach most of some drops. No audit has seen them.
@@ -60,7 +57,7 @@ final class Reach {
             "no %s sites were found to reach a radius of %s"
                 .formatted(Question.MOST_SITES, text(question.radius())));
       }
-      Points worst = cut.audit(fixed.concat(sites), within()).worst();
+      Points worst = cut.audit(fixed.concat(sites), within()).violators();
       var nearest = new Nearest(fixed.concat(sites));
       Points unreached =
           worst.select(
@@ -95,7 +92,7 @@ final class Reach {
   }
 
   private double within() {
-    return question.radius() * (1 - MARGIN);
+    return question.radius() * (1 - Slack.CHECKABLE);
   }
 
   /// A site for each of some drops, which reaches it.

@@ -3,41 +3,46 @@ package depot.plan.planner;
 import depot.bound.BoundSearch;
 import depot.bound.Certificate;
 import depot.geometry.Rounding;
+import depot.geometry.Slack;
 import depot.plan.Progress;
 import depot.plan.cut.Cut;
 import depot.search.Deadline;
-import depot.search.Layout;
-import depot.search.Sampler;
+import depot.search.NetSource;
+import depot.search.Solution;
 import depot.search.schedule.Scheduler;
+import depot.search.workingset.WorkingSet;
 import depot.solver.RadiusSearch;
-import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /// The two anytime searches side by side: one shrinks the radius, the other raises the bound.
 final class Searches {
   /// A factor that only rounding keeps from 1, as when one drop is far from every candidate.
-  private static final double SETTLED = 1 + 1e-6;
+  private static final double OPTIMAL_FACTOR = 1 + Slack.CHECKABLE;
 
-  /// There the search for sites spends much of its time waiting for nets and audits.
+  /// On a surface, the search for sites spends much of its time waiting for nets and audits.
   private static final double BOUND_SHARE_ON_A_SURFACE = 5.0 / 8;
 
   private final Cut cut;
-  private final Sampler nets;
+  private final WorkingSet workingSet;
   private final double goal;
   private final Deadline clock;
   private final Consumer<Progress> progress;
   private volatile Draft best;
   private volatile double radius;
-  private volatile boolean over;
 
   /// @param radius the audited radius of the draft's sites
   /// @param goal the factor at which both searches stop
   Searches(
-      Draft start, double radius, Cut cut, Sampler nets, double goal, Consumer<Progress> progress) {
+      Draft start,
+      double radius,
+      Cut cut,
+      NetSource nets,
+      double goal,
+      Consumer<Progress> progress) {
     this.best = start;
     this.radius = radius;
     this.cut = cut;
-    this.nets = new UntilOver(nets);
+    this.workingSet = new WorkingSet(cut.drops().space(), nets);
     this.goal = goal;
     this.clock = cut.clock();
     this.progress = progress;
@@ -55,22 +60,22 @@ final class Searches {
   void run(Scheduler scheduler) {
     report();
     scheduler
-        .until(() -> best.keeps(Math.max(goal, SETTLED), radius))
+        .until(() -> best.keeps(Math.max(goal, OPTIMAL_FACTOR), radius))
         .runSideBySide(
             best.problem().space().axes() == 2 ? BOUND_SHARE_ON_A_SURFACE : 0.5,
             this::shrinkRadius,
             this::raiseBound);
-    over = true;
+    workingSet.close();
   }
 
   void shrinkRadius(Scheduler scheduler) {
     Draft start = best;
-    if (!scheduler.isOver() && !start.sites().isEmpty() && !start.keeps(SETTLED, radius)) {
+    if (!scheduler.isOver() && !start.sites().isEmpty() && !start.keeps(OPTIMAL_FACTOR, radius)) {
       RadiusSearch.improve(
           start.problem(),
-          new Layout(start.sites(), radius),
+          new Solution(start.sites(), radius),
           start.seasoned(),
-          nets,
+          workingSet,
           cut.beside(start.problem().fixed()),
           scheduler,
           this::offer);
@@ -80,14 +85,14 @@ final class Searches {
   void raiseBound(Scheduler scheduler) {
     if (!scheduler.isOver()) {
       BoundSearch.improve(
-          best.problem(), best.certificate(), () -> radius, nets, scheduler, this::offer);
+          best.problem(), best.certificate(), () -> radius, workingSet, scheduler, this::offer);
     }
   }
 
-  private synchronized void offer(Layout layout) {
-    if (layout.radius() < radius) {
-      best = best.with(layout);
-      radius = layout.radius();
+  private synchronized void offer(Solution solution) {
+    if (solution.radius() < radius) {
+      best = best.with(solution);
+      radius = solution.radius();
       report();
     }
   }
@@ -101,29 +106,5 @@ final class Searches {
     progress.accept(
         new Progress(
             clock.secondsElapsed(), Rounding.radiusUp(radius), best.certificate().lowerBound()));
-  }
-
-  /// A net that comes too late is remembered for the next plan, but indexing it now would take the
-  /// cores from the final audit.
-  private final class UntilOver implements Sampler {
-    private final Sampler source;
-
-    UntilOver(Sampler source) {
-      this.source = source;
-    }
-
-    @Override
-    public Sample sample(double error, int budget) {
-      Sample sample = source.sample(error, budget);
-      if (over) {
-        throw new CancellationException("the search is over");
-      }
-      return sample;
-    }
-
-    @Override
-    public int cellsAtHand() {
-      return source.cellsAtHand();
-    }
   }
 }

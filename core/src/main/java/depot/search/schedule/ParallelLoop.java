@@ -1,6 +1,5 @@
 package depot.search.schedule;
 
-import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -126,17 +125,5 @@ public final class ParallelLoop {
         throw exception;
       }
     }
-  }
-
-  public Deadline deadline() {
-    return scheduler.deadline();
-  }
-
-  public Scheduler scheduler() {
-    return scheduler;
-  }
-
-  public <T> T await(AsyncCall<T> call) {
-    return scheduler.await(call).orElseThrow(AbortedException::new);
   }
 }

@@ -62,6 +62,12 @@ public final class Scheduler {
     return with(deadline.orWhen(condition));
   }
 
+  /// What share of the time that is left a step of this length would take. For the planner, which
+  /// times its own steps.
+  public double shareOfTimeLeft(double seconds) {
+    return seconds / deadline.secondsLeft();
+  }
+
   /// Advances a [WorkClock]. A real clock ignores it.
   public void countWork(long operations) {
     if (deadline.clock() instanceof WorkClock clock) {
@@ -153,11 +159,26 @@ public final class Scheduler {
     failure.rethrow();
   }
 
+  /// Runs a step, and returns how many seconds it took.
+  double time(Runnable step) {
+    double start = deadline.secondsElapsed();
+    step.run();
+    return deadline.secondsElapsed() - start;
+  }
+
+  double secondsLeft() {
+    return deadline.secondsLeft();
+  }
+
+  double secondsElapsed() {
+    return deadline.secondsElapsed();
+  }
+
   long seed() {
     return seed;
   }
 
-  public Deadline deadline() {
+  Deadline deadline() {
     return deadline;
   }
 
@@ -166,7 +187,7 @@ public final class Scheduler {
     return with(deadline.fromNow(seconds));
   }
 
-  public Scheduler with(Deadline other) {
+  Scheduler with(Deadline other) {
     return new Scheduler(threads, other, seed);
   }
 }

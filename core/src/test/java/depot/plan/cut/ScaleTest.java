@@ -10,7 +10,7 @@ import depot.plan.survey.Covered;
 import depot.plan.survey.Drops;
 import depot.plan.survey.Survey;
 import depot.search.Deadline;
-import depot.search.Sampler.Sample;
+import depot.search.NetSource.Coreset;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
@@ -26,7 +26,7 @@ class ScaleTest {
   void anOutgrownNetSparesTheTripsThatFindTheScale() {
     sample(square(20_000, 1), memory);
     assertThat(trips).isGreaterThan(1);
-    Sample unaided = sample(square(60_000, 1), new NetMemory());
+    Coreset unaided = sample(square(60_000, 1), new NetMemory());
 
     assertThat(sample(square(60_000, 1), memory)).isEqualTo(unaided);
     assertThat(trips).isOne();
@@ -38,7 +38,7 @@ class ScaleTest {
       var misled = new NetMemory();
       sample(square(20_000, 1), misled);
 
-      Sample net = sample(square(60_000, side), misled);
+      Coreset net = sample(square(60_000, side), misled);
 
       assertThat(net.points().size()).isBetween(BUDGET / 2, BUDGET);
       assertThat(net.error()).isLessThan(side / 10);
@@ -50,12 +50,12 @@ class ScaleTest {
         Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops, 0, side).toArray());
   }
 
-  private Sample sample(Points all, NetMemory remembered) {
+  private Coreset sample(Points all, NetMemory remembered) {
     trips = 0;
     var drops = new Counted(Plans.drops(List.of(all)));
     Deadline clock = Deadline.after(60, System::nanoTime);
     return new Nets(new Cut(drops, drops.pin(clock), clock, 60), remembered, BUDGET)
-        .sample(0, BUDGET);
+        .fetch(0, BUDGET);
   }
 
   private final class Counted implements Drops {

@@ -42,8 +42,11 @@ public final class BruteForce {
     Arrays.fill(radii, 1, radii.length, Double.POSITIVE_INFINITY);
     for (int support = 1; support < radii.length; support++) {
       if (Integer.bitCount(support) <= points.space().axes() + 1) {
-        Points rim = subset(points, support);
-        Points centre = rim.size() == 1 ? rim : circumcentre(rim.embed()).locate(points.space());
+        Points constraints = subset(points, support);
+        Points centre =
+            constraints.size() == 1
+                ? constraints
+                : circumcentre(constraints.embed()).locate(points.space());
         for (int set = support; set < radii.length; set = (set + 1) | support) {
           radii[set] = Math.min(radii[set], Shapes.radius(subset(points, set), centre));
         }
@@ -53,15 +56,15 @@ public final class BruteForce {
   }
 
   /// Moves along each new edge's direction, orthogonal to the edges before, until it is midway.
-  private static Vectors circumcentre(Vectors rim) {
-    int components = rim.components();
-    double[] centre = Arrays.copyOf(rim.values(), components);
-    var directions = new double[rim.size()][];
-    for (int point = 1; point < rim.size(); point++) {
-      int offset = rim.offset(point);
+  private static Vectors circumcentre(Vectors constraints) {
+    int components = constraints.components();
+    double[] centre = Arrays.copyOf(constraints.values(), components);
+    var directions = new double[constraints.size()][];
+    for (int point = 1; point < constraints.size(); point++) {
+      int offset = constraints.offset(point);
       double[] direction =
           IntStream.range(0, components)
-              .mapToDouble(c -> rim.values()[offset + c] - rim.values()[c])
+              .mapToDouble(c -> constraints.values()[offset + c] - constraints.values()[c])
               .toArray();
       for (int earlier = 1; earlier < point; earlier++) {
         addScaled(
@@ -70,7 +73,8 @@ public final class BruteForce {
             -dot(direction, directions[earlier]) / dot(directions[earlier], directions[earlier]));
       }
       directions[point] = direction;
-      double excess = rim.squaredChord(point, centre, 0) - rim.squaredChord(0, centre, 0);
+      double excess =
+          constraints.squaredChord(point, centre, 0) - constraints.squaredChord(0, centre, 0);
       addScaled(centre, direction, excess / (2 * dot(direction, direction)));
     }
     return new Vectors(components, centre);

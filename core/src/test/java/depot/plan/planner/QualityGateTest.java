@@ -16,7 +16,7 @@ import depot.plan.survey.Survey;
 import depot.search.Deadline;
 import depot.search.Siting;
 import depot.search.schedule.WorkClock;
-import depot.solver.FarthestFirst;
+import depot.solver.greedy.FarthestFirst;
 import depot.workload.Workload;
 import java.time.InstantSource;
 import java.util.List;

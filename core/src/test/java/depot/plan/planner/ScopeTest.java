@@ -151,7 +151,7 @@ class ScopeTest {
             .toArray());
   }
 
-  /// Up to two eight-pointed stars with whole coordinates, each with a hole.
+  /// Up to two eight-pointed stars with whole coordinates, each with a target.
   private static List<Polygon> stars(SplittableRandom random) {
     return Stream.generate(() -> star(random)).limit(random.nextInt(3)).toList();
   }

@@ -10,10 +10,11 @@ import depot.plan.cut.Nets;
 import depot.plan.survey.Drops;
 import depot.search.Deadline;
 import depot.search.Problem;
-import depot.search.Sampler;
 import depot.search.Siting;
 import depot.search.schedule.Scheduler;
-import depot.solver.FarthestFirst;
+import depot.search.workingset.NetSizes;
+import depot.search.workingset.WorkingSet;
+import depot.solver.greedy.FarthestFirst;
 import depot.verify.CertificateCheck;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class BoundCurve implements Runnable {
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
       for (int k : course.ks) {
         var problem = new Problem(drops.space(), k, Siting.ANYWHERE);
-        Points net = new Nets(cut).sample(0, Sampler.coarseBudget(k)).points();
+        Points net = new Nets(cut).fetch(0, NetSizes.coarse(k)).points();
         Points picks = FarthestFirst.traverse(net, k + 1);
         Points sites = picks.select(IntStream.range(0, Math.min(k, picks.size())).toArray());
         double radius = cut.audit(sites, 0).radius();
@@ -64,7 +65,7 @@ public final class BoundCurve implements Runnable {
         problem,
         start,
         () -> radius,
-        new Nets(cut),
+        new WorkingSet(problem.space(), new Nets(cut)),
         new Scheduler(course.threads, deadline, course.seed++),
         better -> {
           found.set(0, better);

@@ -3,7 +3,7 @@ package depot.lab.summaries;
 import depot.geometry.Grid;
 import depot.geometry.Points;
 import depot.index.Segment;
-import depot.search.Sampler.Sample;
+import depot.search.NetSource.Coreset;
 import depot.summary.Net;
 import depot.summary.NetWalk;
 
@@ -20,7 +20,7 @@ record GridNet(int budget) implements Summary<Net> {
   }
 
   @Override
-  public Sample sample(Net net) {
-    return new Sample(net.points(), net.error());
+  public Coreset sample(Net net) {
+    return new Coreset(net.points(), net.error());
   }
 }

@@ -4,7 +4,7 @@ import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
-import depot.search.Sampler.Sample;
+import depot.search.NetSource.Coreset;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,7 +15,7 @@ record PrunedNet(int budget) implements Thinning {
   private static final double TOLERANCE = 1.02;
 
   @Override
-  public Sample thin(Points points) {
+  public Coreset thin(Points points) {
     Space space = points.space();
     Vectors vectors = points.embed();
     var tree = new KdTree(vectors);
@@ -35,7 +35,7 @@ record PrunedNet(int budget) implements Thinning {
       fits = pruned.isPresent() ? chord : fits;
       overflows = pruned.isPresent() ? overflows : chord;
     }
-    return new Sample(net, space.toDistance(fits + 2 * space.embeddingError()));
+    return new Coreset(net, space.toDistance(fits + 2 * space.embeddingError()));
   }
 
   private Optional<Points> prune(Points points, Vectors vectors, KdTree tree, double chord) {

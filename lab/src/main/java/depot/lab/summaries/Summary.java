@@ -3,7 +3,7 @@ package depot.lab.summaries;
 import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.plan.survey.Covered;
-import depot.search.Sampler.Sample;
+import depot.search.NetSource.Coreset;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,7 +13,7 @@ interface Summary<S> {
 
   S merge(S left, S right);
 
-  Sample sample(S summary);
+  Coreset sample(S summary);
 
   /// Merges the partitions' summaries in a balanced binary tree, the deepest worth building.
   default Covered<S> inBinaryTree(List<Points> partitions, int from, int to) {

@@ -3,7 +3,7 @@ package depot.lab.summaries;
 import depot.audit.Audit;
 import depot.geometry.Points;
 import depot.index.Segment;
-import depot.search.Sampler.Sample;
+import depot.search.NetSource.Coreset;
 import depot.workload.Workload;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,7 +55,8 @@ public final class SummaryRace implements Runnable {
 
   private static <S> String race(Summary<S> summary, List<Points> partitions, List<Segment> index) {
     long start = System.nanoTime();
-    Sample merged = summary.sample(summary.inBinaryTree(partitions, 0, partitions.size()).result());
+    Coreset merged =
+        summary.sample(summary.inBinaryTree(partitions, 0, partitions.size()).result());
     double seconds = (System.nanoTime() - start) / 1e9;
     double error = Audit.beyond(merged.points(), 0).of(0, index).radius();
     return "%s | %.2f | %.4g | %.4g"

@@ -8,7 +8,7 @@ import depot.geometry.Points;
 import depot.geometry.Rounding;
 import depot.index.Segment;
 import depot.plan.survey.Covered;
-import depot.search.Sampler.Sample;
+import depot.search.NetSource.Coreset;
 import depot.workload.Workload;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +28,7 @@ class SummaryTest {
 
   private static <S> void check(Summary<S> summary, List<Points> partitions) {
     Covered<S> merged = summary.inBinaryTree(partitions, 0, partitions.size());
-    Sample sample = summary.sample(merged.result());
+    Coreset sample = summary.sample(merged.result());
     List<Segment> all = partitions.stream().map(Segment::of).toList();
     assertThat(merged.coverage().drops()).isEqualTo(20_000);
     assertThat(RollCall.of(sample.points(), all).cardinality())

@@ -39,7 +39,7 @@ final class Inputs {
       case "anywhere" -> Siting.ANYWHERE;
       case "drops" -> Siting.AT_DROPS;
       case String file when Files.exists(Path.of(file)) ->
-          new Siting.Among(sites(Path.of(file), Siting.Among.MOST));
+          new Siting.Among(sites(Path.of(file), Siting.Among.MAX_CANDIDATES));
       default ->
           throw new IllegalArgumentException(
               "sites must be anywhere or drops, or a CSV file that exists, not '%s'"

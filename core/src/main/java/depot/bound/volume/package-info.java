@@ -1,0 +1,2 @@
+/// The bound in three and four dimensions. Start at [VolumeLpStrategy].
+package depot.bound.volume;

@@ -1,6 +1,0 @@
-package depot.search;
-
-import depot.geometry.Points;
-
-/// At most k sites, and a radius that an audit has confirmed for them.
-public record Layout(Points sites, double radius) {}

@@ -1,0 +1,22 @@
+package depot.search;
+
+import depot.geometry.Points;
+
+/// Nets of the drops, fetched on demand and cached. Safe to call from several threads. A net that
+/// is not cached needs a query of the whole cluster.
+public interface NetSource {
+  /// The coarsest net with at most this error; or, if that has more than `budget` points, the
+  /// finest that is expected to have no more. It never has more than `budget`.
+  Coreset fetch(double error, int budget);
+
+  /// A budget up to which a net is cached.
+  default int cachedCells() {
+    return 0;
+  }
+
+  /// Real drops, in Z-order, one from each occupied cell of a grid.
+  ///
+  /// @param error every drop is within this distance of one of the points: a cell's diagonal, or
+  ///   zero if the points are all the distinct drops there are
+  record Coreset(Points points, double error) {}
+}

@@ -1,0 +1,70 @@
+package depot.search.workingset;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.search.NetSource;
+import depot.search.schedule.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CancellationException;
+
+/// The few drops of a cut that the searches hold in memory: its nets, and the drops that constraint
+/// generation has added. The search for sites and the search for a bound share one. Each builds its
+/// own index of it, through a [NetRefiner]. Safe to share between threads.
+public final class WorkingSet implements AutoCloseable {
+  /// Beyond this many added drops, the oldest are forgotten. Audits find again those that matter.
+  private static final int MAX_ADDED_DROPS = 1 << 19;
+
+  /// The work of fetching and indexing a net, for a [WorkClock].
+  private static final long OPERATIONS_PER_CELL = 100;
+
+  private final Space space;
+  private final NetSource nets;
+  private final Deque<Points> added = new ArrayDeque<>();
+  private int addedDrops;
+  private volatile boolean closed;
+
+  public WorkingSet(Space space, NetSource nets) {
+    this.space = space;
+    this.nets = nets;
+  }
+
+  /// Adds drops that an audit or another query of the cut has found.
+  public synchronized void add(Points drops) {
+    if (!drops.isEmpty()) {
+      added.addLast(drops);
+      addedDrops += drops.size();
+    }
+    while (addedDrops > MAX_ADDED_DROPS && added.size() > 1) {
+      addedDrops -= added.removeFirst().size();
+    }
+  }
+
+  /// The drops that have been added. They may repeat each other, and drops of a net.
+  public synchronized Points added() {
+    var all = new Points.Builder(space, addedDrops);
+    added.forEach(all::addAll);
+    return all.build();
+  }
+
+  /// See [NetSource#cachedCells].
+  public int cachedCells() {
+    return nets.cachedCells();
+  }
+
+  NetSource.Coreset fetch(double error, int cells, Scheduler scheduler) {
+    NetSource.Coreset net = nets.fetch(error, cells);
+    if (closed) {
+      throw new CancellationException("the search is over");
+    }
+    scheduler.countWork(OPERATIONS_PER_CELL * net.points().size());
+    return net;
+  }
+
+  /// A net that arrives from now on is cached for the next plan, but not indexed: that would take
+  /// cores from the final audit.
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,54 @@
+package depot.solver;
+
+import depot.geometry.KdTree;
+import depot.geometry.Vec;
+import depot.search.Solution;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/// Passes on only the solutions whose gain in radius outweighs a penalty for moving an earlier
+/// plan's sites.
+///
+/// A solution costs its radius, plus a penalty in proportion to the share of its sites that have
+/// moved. The search itself may move any site, since only that shows whether the earlier plan was
+/// poor.
+final class MovePenalty implements Consumer<Solution> {
+  /// A site has moved if it is this share of the radius away from every earlier one.
+  static final double MOVE_THRESHOLD_RADII = 0.1;
+
+  /// The share of the radius that moving every site must gain.
+  private static final double PENALTY_FOR_MOVING_ALL = 0.02;
+
+  /// This many moves are free, so that a plan of a few sites still reaches its optimum.
+  private static final int FREE_MOVES = 5;
+
+  private final double[][] earlier;
+  private final KdTree tree;
+  private final Consumer<Solution> better;
+  private double bestCost;
+
+  MovePenalty(Solution start, Consumer<Solution> better) {
+    this.better = better;
+    earlier = Vec.unpack(start.sites().embed());
+    tree = new KdTree(Vec.pack(earlier));
+    bestCost = start.radius();
+  }
+
+  /// Calls must not overlap.
+  @Override
+  public void accept(Solution solution) {
+    double share = (double) Math.max(0, moves(solution) - FREE_MOVES) / solution.sites().size();
+    double cost = solution.radius() * (1 + PENALTY_FOR_MOVING_ALL * share);
+    if (cost < bestCost) {
+      bestCost = cost;
+      better.accept(solution);
+    }
+  }
+
+  private long moves(Solution solution) {
+    double far = solution.sites().space().toChord(MOVE_THRESHOLD_RADII * solution.radius());
+    return Arrays.stream(Vec.unpack(solution.sites().embed()))
+        .filter(site -> Vec.squaredChord(site, earlier[tree.nearest(site, 0)]) > far * far)
+        .count();
+  }
+}
