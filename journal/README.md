@@ -11,11 +11,11 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Which summary](summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [One round or several](rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [One structure for storage, index and net](segments.md) | Drops in Z-order under the grid's own tree |
-| [How sites are searched for](search-method.md) | A cover search, after a relaxation in volumes; a penalty search lost |
-| [From the net's radius to the true one](settling.md) | Settle now and then, and concede nothing until time runs short |
-| [Closing the gaps between three balls](easing.md) | Many sites move a little, to close the gaps between balls |
+| [How sites are searched for](search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
+| [Constraint generation](constraint-generation.md) | Audit and repair now and then, and concede nothing until time runs short |
+| [Closing the gaps between three balls](projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [Warm plans on a cluster](warm-plans.md) | Nets as they are remembered, and moves that must pay |
-| [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved by one shave |
+| [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
 | [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |
 | [The fewest sites for a radius](fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Sites at drops, in a volume](sites-at-drops.md) | A survey for the nearest drops, and annealing from drop to drop |

@@ -25,13 +25,13 @@ still while they were audited. It was then charged twice the mean processor time
 | | Drops audited | Radius | Bound | Factor |
 |---|---|---|---|---|
 | At first | 540 million | 0.1368 | 0.0890 | **1.54** |
-| With a paced proof | 360 million | 0.1383 | 0.0884 | **1.57** |
+| With an incremental proof | 360 million | 0.1383 | 0.0884 | **1.57** |
 | With the lattice sized by counting | 60 million | | 0.0943 | |
 | With tubes, and fewer rounds to a stage | 60 million | | 0.0968 | |
 | The same | 180 million | 0.1341 | 0.0968 | 1.39 |
 
 A plan has time for about twelve audits, ended within its 60 s in the five runs that were timed, and peaked at 4.4 GB outside mapped files
-(6.0 before the lattice was mended).
+(6.0 before the lattice was fixed).
 
 **The bound failed, not the radius.** The last stage, which has two thirds of the time, proved nothing. We blamed a proof that ran out of
 time, and built `IncrementalProof`: a region that is safe for one radius is safe for any shorter one, so a late proof can give up
@@ -40,7 +40,7 @@ refined the lattice's spacing and got no more rows for it, so the third laid 1.7
 by counting nodes on the net at hand, and a stage waits a little for a net that can fill it.
 
 **Tubes.** The proof halved boxes of centres, and each box looked at its rows again. `TubeSearch` keeps boxes long on one axis. There a
-row is an interval, and one running sum bounds the load all along it. On 234,000 rows, estimated from an eighth of the regions:
+row is an interval, and one running sum bounds the weight all along it. On 234,000 rows, estimated from an eighth of the regions:
 
 | Radius proved | Boxes | Tubes | Weight lost, of 2,079 |
 |---|---|---|---|
@@ -51,14 +51,14 @@ row is an interval, and one running sum bounds the load all along it. On 234,000
 The verifier still halves boxes, so the two methods now differ, and its check takes several times as long as the proof.
 
 **Rows beat rounds on even drops.** On a lattice the weights are nearly right after three rounds. Tubes with stages sized for 18 rounds, against boxes with 55,
-gained in 10 s on three threads 1% on the cubes and a sheet, and lost 0.5 to 1.5% on clumps; it is now 28. The steering then spent five rounds catching up with each
+gained in 10 s on three threads 1% on the cubes and a sheet, and lost 0.5 to 1.5% on clumps; it is now 28. The `RadiusController` then spent five rounds catching up with each
 new lattice, so it now starts again with long steps.
 
 ## On the machines
 
 Two plans on the real three billion ended at 0.13985 / 0.096503 = 1.449, and at 0.13874 / 0.091900 = **1.510, a miss**. The second bound is
-what the stage before the last proves, so the last had probably failed again; we have no trace of that run. Since the model, the steering had been
-quickened for the map, to a step of half the logarithm of the surplus. That is Newton's step on a surface and twice too long in four dimensions: in a
+what the stage before the last proves, so the last had probably failed again; we have no trace of that run. Since the model, its steps had been
+lengthened for the map, to a step of half the logarithm of the surplus. That is Newton's step on a surface and twice too long in four dimensions: in a
 replay the total swung between 1,970 and 2,174, and a stage that ends under 2,000 proves nothing.
 
 The step is now one over the dimension. And a stage that ends too light scales its weights up, and proves a shorter radius instead. (In 24
@@ -66,6 +66,6 @@ searches of 0.6 to 3 s, that alone made about as many worse as better; it is kep
 
 ## What failed, and what is left
 
-- Narrowing the relaxation's band sooner, or giving it 97% of the time: 0.1370 and 0.1375 on 270 million drops, no different.
+- Narrowing the annealing's band sooner, or giving it 97% of the time: 0.1370 and 0.1375 on 270 million drops, no different.
 - The worst drops lie on the cube's faces and edges, of which a net holds few. Most cells end near 0.127, so a net that kept the drops at the
   edge of the data might gain several per cent.

@@ -43,10 +43,10 @@ On 30 million courier drops in 10 s, k = 20,000 goes from 6.62 km to 8.69, and k
 
 ## The method
 
-A greedy sweep packing opens. Then come stages, each six times as long as the last. In each, the programme *grows* (rows and
-balls come and go, and the radius is steered), *settles* (radius and rows fixed, ever smaller steps), and is *shaved*.
+A greedy sweep packing opens. Then come stages, each six times as long as the last. In each, the programme goes through *generation* (rows and
+balls come and go, and the radius is adjusted), *convergence* (radius and rows fixed, ever smaller steps), and the *proof* (`makeFeasible`).
 
-**The shave is the whole proof.** On a surface, each row in turn gives up the excess of the heaviest ball on whose rim it lies.
+**One pass is the whole proof.** On a surface, each row in turn gives up the excess of the heaviest ball on whose boundary it lies.
 Weights only fall, so one parallel pass with no locks leaves no ball overloaded. There is no second pass to check the first, and
 a bug anywhere else in the search can only cost quality. In a volume, branch and bound does the same: over boxes at first, and
 now [over tubes](billions-in-four-dimensions.md).
@@ -56,7 +56,7 @@ primal-dual method was not rebuilt, so the two have not been raced on one machin
 
 ## What mattered on a surface
 
-The figure is the total weight left after the shave at a fixed 33 km, in 12 s on one core; 2,000 would prove it, and 10 more are
+The figure is the total weight left after the proof at a fixed 33 km, in 12 s on one core; 2,000 would prove it, and 10 more are
 worth 0.1 km.
 
 | Change | Weight |
@@ -64,19 +64,19 @@ worth 0.1 km.
 | 35,000 / 50,000 / 70,000 rows (77 / 39 / 28 rounds) | 1,916 / 1,935 / 1,954 |
 | 90,000 / 130,000 / 180,000 rows (25 / 15 / 9 rounds, other settings) | 1,945 / 1,920 / 1,857 |
 | Rows swept evenly / in proportion to their weight | 1,935 / 1,952 |
-| Pace 3 / 1 / 0.3, for 74 rounds with 15% of the rows swept | 1,868 / 1,923 / 1,935 |
+| Step size 3 / 1 / 0.3, for 74 rounds with 15% of the rows swept | 1,868 / 1,923 / 1,935 |
 | Balls in a fixed / a fresh random order | 1,917 / 1,923 |
 
 - We expected the solver of the programme to be the bottleneck. It is the finding of overloaded balls: given the chance, the
-  weights fit the known balls and overload the rest. A slow pace beats a fast one, and the sweep takes half the time.
+  weights fit the known balls and overload the rest. A small step size beats a large one, and the sweep takes half the time.
 - Rows matter more than rounds, down to some 25 rounds. So the clock sets the number of rows, and no length is a constant.
-- **Moving the radius while the weights settle fails, either way.** Lowering it takes rows out of the known balls, the weights
-  grow into the gap, and the shave's loss went from 21 to 40 in one round. Raising it to spend a surplus lost most of the one-second runs. The
-  radius is now fixed before settling, with a margin from the overload that the sweeps measure.
-- Shaving at a radius 0.8% lower, to rescue a narrow failure, recovered only a quarter of a large loss.
-- Steering by the sign of the surplus alone (Rprop) stalled in the noise. Newton's step alone cannot work where the total jumps,
+- **Moving the radius while the weights converge fails, either way.** Lowering it takes rows out of the known balls, the weights
+  grow into the gap, and the proof's loss went from 21 to 40 in one round. Raising it to spend a surplus lost most of the one-second runs. The
+  radius is now fixed before convergence, with a margin from the overload that the sweeps measure.
+- Proving at a radius 0.8% lower, to rescue a narrow failure, recovered only a quarter of a large loss.
+- Adjusting the radius by the sign of the surplus alone (Rprop) stalled in the noise. Newton's step alone cannot work where the total jumps,
   as it does for three drops and one site. The step is Newton's within Rprop's limits, and small inputs end in a bisection.
-- At 1e15, where doubles are 1/8 apart, centres could not be named and the search proved nothing beyond the packing (5.30).
+- At 1e15, where doubles are 1/8 apart, centres could not be represented and the search proved nothing beyond the packing (5.30).
   Moving the drops to the origin, exactly, gave 6.20 in 6 s.
 
 ## One method for all dimensions lost, both ways
@@ -89,13 +89,12 @@ worth 0.1 km.
 
 The 3-D figures are extrapolated from the weight left at a fixed radius. In a volume there are too many distinct balls for cuts
 to converge: 50,000 new overloads turned up in every round. What works is to keep the weights smooth, solve for slightly larger
-balls than are proved, and cut only what still sticks out. A proof's cost rises steeply as that room shrinks, so
-the room is steered by the measured cost of proving samples. The two cases share the programme, its solver, the stages and the
-steering, and differ in `LpStrategy`.
+balls than are proved, and cut only what still sticks out. A proof's cost rises steeply as that margin shrinks, so
+the margin follows the measured cost of proving samples. The two cases share the programme, its solver, the stages and the `RadiusController`, and differ in `LpStrategy`.
 
-- Greedy dives to heavy balls fit the noise where rows are dense (0.0481, against 0.0484 with random balls as well), but are
-  needed where they are sparse: on Gaussian clumps, 3 dives for each unit of weight gave 0.0314 and 15 gave 0.0335.
-- Feeding the proof's own findings back took those clumps from 0.0346 to 0.0355; the shave's loss fell from 268 to 50, 19 and 10.
+- Greedy descents to heavy balls fit the noise where rows are dense (0.0481, against 0.0484 with random balls as well), but are
+  needed where they are sparse: on Gaussian clumps, 3 descents for each unit of weight gave 0.0314 and 15 gave 0.0335.
+- Feeding the proof's own findings back took those clumps from 0.0346 to 0.0355; the proof's loss fell from 268 to 50, 19 and 10.
 - Pricing new rows gained nothing in a volume (0.0335 either way).
 
 ## The last proof
@@ -104,17 +103,17 @@ A stage that fails its proof adds nothing, so the worst of five runs depends on 
 
 | | km |
 |---|---|
-| Growing for 62% of a stage (shipped) | 33.08 to 33.27 over five series |
-| For 70 to 80%, with fewer or quicker rounds of settling | No better when the proof held; in half of the runs it failed, leaving 28.9 to 32.1 |
+| Generation for 62% of a stage (shipped) | 33.08 to 33.27 over five series |
+| For 70 to 80%, with fewer or quicker rounds of convergence | No better when the proof held; in half of the runs it failed, leaving 28.9 to 32.1 |
 | A pool of 5, 16 or 60 cells for each row | 33.02, 33.12, 33.11 |
 | Less turnover, more sweeping, more steps, fewer rounds | Within 0.08 of the shipped settings |
 
-With three or four rounds of settling the shave took 9 to 16 of the weight, and with ten it took 1. So growing now stops in time for about six, and a proof that is under way may end 6% late (`Overtime`).
-Steering twice as hard gains 0.1 km in a one-second plan, but oscillates in a long stage, so only the first stage does.
+With three or four rounds of convergence the proof took 9 to 16 of the weight, and with ten it took 1. So generation now stops in time for about six, and a proof that is under way may end 6% late (`BoundSchedule`).
+Twice the gain on the radius gains 0.1 km in a one-second plan, but oscillates in a long stage, so only the first stage does.
 
 **A bug that this made.** When a first stage was cut short and failed, the search took that for an aim too high, and halved it: ten seconds then proved 29.7 to 30.2 km. It now retreats only after a stage that had all its rounds.
 
-**What failed in one second.** Fewer rows (12 or 8 for a site against 20) proved 29.8 and 29.5 km against 30.3 on starved cores. Starting from evenly spread rows saved no time. The first six rounds are wild either way.
+**What failed in one second.** Fewer rows (12 or 8 for a site against 20) proved 29.8 and 29.5 km against 30.3 on starved cores. Starting from evenly spread rows saved no time. The first six rounds are erratic either way.
 
 ## What is still weak
 

@@ -37,7 +37,7 @@ The targets are for the worst of five seeds, and only the rows with five figures
 | `5db9148` | 1.270 | 1.103, 1.100 | 37.80 km after 36.33 | |
 | `17a318d`: a scheduling bug in the search fixed, less time in reserve, a dry run | 1.233, 1.245 | 1.092 | 37.07 km after 35.94 | |
 | Up to `d2060d6`: [warm plans](warm-plans.md) use nets as remembered, and concede less | 1.235, 1.223, 1.216, 1.219, 1.201 | 1.092 to 1.095; as the very first plan 1.102, 1.094, 1.094 | 0.13 to 0.32% more, three runs | 1.27, 1.29, 1.33, 1.27 |
-| `96e7a83`: [easing](easing.md), and nets in steps | 1.233 to 1.286 | 1.088 to 1.092 | 0.01 to 1.12% more | 1.108 |
+| `96e7a83`: [projection repair](projection-repair.md), and nets in steps | 1.233 to 1.286 | 1.088 to 1.092 | 0.01 to 1.12% more | 1.108 |
 
 Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, no clear gain, and was not kept.
 

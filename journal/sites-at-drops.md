@@ -2,13 +2,13 @@
 
 **Problem.** On a map, sites at drops cost under 2% of the radius. They cost 18% on the 4-cube, and 5 to 25% on planted balls, although each
 ball's centre is a drop. Two things are wrong in a volume. The search knows a net, which seldom holds the best drop. And drops are far
-apart: among 10 million in the 4-cube the nearest is a tenth of the radius away, so rounding a good layout to drops spoils it.
+apart: among 10 million in the 4-cube the nearest is a tenth of the radius away, so rounding good sites to drops spoils it.
 
 Single runs of `lab/run radius --at-drops`, 5 million drops, k = 2,000, on a busy machine.
 
 | | Threads, seconds | 4-cube | Cube | Planted, 2-D | Planted, 4-D |
 |---|---|---|---|---|---|
-| Relax, round to the nearest known drop, cover search | 3, 12 | 0.1523 | 0.0665 | 1.049 | 1.42 |
+| Anneal, round to the nearest known drop, cover search | 3, 12 | 0.1523 | 0.0665 | 1.049 | 1.42 |
 | With `IteratedConditionalModes` after the rounding | 3, 12 | 0.1491 | 0.0626 | 1.049 | 1.41 |
 | The same | 6, 12 | 0.1352 | | 1.054 | 1.21 |
 | **With a survey for the nearest drops** | 6, 10 | 0.1363, 0.1361 | | **1.001** | **1.000** |
@@ -22,9 +22,9 @@ Single runs of `lab/run radius --at-drops`, 5 million drops, k = 2,000, on a bus
 
 On courier (30 million drops, 3 threads, 12 s) the survey changes nothing: 35.86 to 35.98 km with it, and 35.92 to 36.01 without.
 
-**Wrong guesses.** We thought that the survey alone would do. It settles planted balls, and gains nothing that we could see on the 4-cube,
+**Wrong guesses.** We thought that the survey alone would do. It solves planted balls, and gains nothing that we could see on the 4-cube,
 whose net already holds over half of these drops. For two runs it also seemed to do nothing for planted balls: the lab's wrapper round the auditor was not passing it on.
 
-**Missed.** The 4-cube is still 10% worse at drops. Most cells reach 0.127, and the rest is a tail of single sites that a few audits cannot mend.
+**Missed.** The 4-cube is still 10% worse at drops. Most cells reach 0.127, and the rest is a tail of single sites that a few audits cannot repair.
 Part of the gap is real, and the certificate cannot show it: its balls are centred anywhere.
 On a cluster with 10 million drops, planted balls reached 1.005 and 1.000 in two and three dimensions, but [only 1.20 in four](reach.md).

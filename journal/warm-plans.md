@@ -22,18 +22,18 @@ same cut, for 0.55 s, with 30 ms added to every audit. Each mean is of eight sea
 | | km |
 |---|---|
 | Conceding as a fresh search does | 35.67 |
-| At most 1% of gap open to concession, a quarter as much after a failure, twice the patience | 35.59 |
+| At most 1% of gap open to concession, a quarter as much after a failure, attempts twice as long | 35.59 |
 | ... and aiming 0.3% above the earlier radius | 35.57 |
 | ... and at most 0.4% of gap (shipped) | **35.55** |
-| The third row, with audits that reach farther below the rim | 35.56 |
+| The third row, with audits that reach farther below the radius | 35.56 |
 | The third row, with all of the bound's threads but one | 35.58 |
 
-Only the first row is clearly apart from the others. **What failed:** more rim points and more threads, our first two
+Only the first row is clearly apart from the others. **What failed:** more drops near the radius and more threads, our first two
 guesses, gained nothing that we could tell from noise, so the bound keeps its threads.
 
 ## Moves must pay
 
-`MovePenalty` reports a layout only if its radius, plus 1% of it times the share of sites moved, is the least so far. The search is not
+`MovePenalty` reports a solution only if its radius, plus 1% of it times the share of sites moved, is the least so far. The search is not
 held back, since only trying tells a poor plan from a good one. The price of 1% is a judgement, and was not tuned.
 
 ## Before and after
@@ -56,15 +56,15 @@ With 100 million drops on 16 nodes, after the change and every plan verified: fr
 and 36.25 (1); then warm 10 s, 35.96 (1,516).
 
 **Missed.** One warm second ends 0.3 to 0.6% above a fresh ten, not level with it. Ten warm seconds still move most sites when
-that gains about 0.8% over the best mending, as it did in two runs of four; in the others, staying put cost up to 0.7% of radius.
-A layout that `MovePenalty` withholds does not count towards a factor that the question asks for.
+that gains about 0.8% over the best local repair, as it did in two runs of four; in the others, staying put cost up to 0.7% of radius.
+A solution that `MovePenalty` withholds does not count towards a factor that the question asks for.
 Brief plans never refresh a net: it ages until a longer plan comes, or is forgotten at 25% growth. With no net remembered, as after a change
 of planner, one second is still too short for the fine one; we did not measure that case again.
 
-## With easing
+## With projection repair
 
-[ProjectionRepair](easing.md) moves sites by at most 4% of the radius a round, which counts as no move. So a warm start now covers the stray drops 0.3% above the earlier radius, and squeezes from there.
-Careful work may move 8% of the sites however long the plan, and gets 30% of a long one's time; the rest goes to a free search, whose moves now cost 2% for all the sites.
+[Projection repair](projection-repair.md) moves sites by at most 4% of the radius a round, which counts as no move. So a warm start now covers the stray drops 0.3% above the earlier radius, and tightens from there.
+The local phase may move 8% of the sites however long the plan, and gets 30% of a long one's time; the rest goes to a free search, whose moves now cost 2% for all the sites.
 
 One warm second in one process, with 15 ms added to each audit, on a busy machine. Each cell is six days after three fresh plans, as the change in radius:
 
@@ -72,8 +72,8 @@ One warm second in one process, with 15 ms added to each audit, on a busy machin
 |---|---|---|
 | As shipped, in two series | −0.03 to +0.07%; −0.03 to +0.32% | 0 to 16 |
 | Covering the strays at the earlier radius itself | +0.08 to +0.28% | 23 to 112 |
-| Easing straight to the earlier radius, which saves an audit | +0.01 to +0.65% | 1 to 99 |
-| Leaving shallow strain to the next round, not to the cover search | +0.00 to +0.23% | 0 to 4 |
+| Projecting straight to the earlier radius, which saves an audit | +0.01 to +0.65% | 1 to 99 |
+| Leaving small violations to the next round, not to the cover search | +0.00 to +0.23% | 0 to 4 |
 
-A fresh plan leaves no slack, so every quicker way down stirs up more than it wins. With no net remembered, one run of an earlier version ended 0.22% high, with 8 sites moved; before easing that case was 3.5% high.
+A fresh plan leaves no slack, so every quicker way down moves more sites than it is worth. With no net remembered, one run of an earlier version ended 0.22% high, with 8 sites moved; before projection repair that case was 3.5% high.
 [reach.md](reach.md) has the runs on a cluster.
