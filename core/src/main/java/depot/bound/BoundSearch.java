@@ -126,13 +126,15 @@ public final class BoundSearch {
       Scheduler scheduler) {
     Space space = problem.space();
     var schedule = new BoundSchedule(scheduler);
+    // The drops that audits have found lie at the edges of the data, which a net erodes.
     NetRefiner<PricingPool> nets =
         NetRefiner.forBound(
             workingSet,
             problem.k(),
             best.minRadius(),
             scheduler,
-            (net, radius) -> PricingPool.of(shift.apply(net), space.toChord(radius)));
+            (net, radius) ->
+                PricingPool.of(shift.apply(net.concat(workingSet.added())), space.toChord(radius)));
     if (nets.refine(scheduler)) {
       // In a volume a proof needs no overtime, since it adapts to the time that is left.
       Scheduler limit = space.axes() == 2 ? schedule.withOvertime() : scheduler;

@@ -79,7 +79,7 @@ public final class RadiusSearch {
 
   private static void search(SearchState state, Points start, boolean warm) {
     if (state.problem().siting() instanceof Siting.AtDrops) {
-      state.add(start);
+      state.addPositions(start);
     }
     // A spare site starts on top of another, so moving it uncovers nothing.
     double[][] given = Vec.unpack(start.embed());

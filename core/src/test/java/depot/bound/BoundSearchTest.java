@@ -126,6 +126,24 @@ class BoundSearchTest {
   }
 
   @Test
+  void dropsThatAuditsAddedBecomeRows() {
+    Points corners = Points.of(Space.EUCLIDEAN_2, 0, 0, 0, 1, 1, 0, 1, 1);
+    var workingSet = new WorkingSet(corners.space(), (_, _) -> new NetSource.Coreset(corners, 10));
+    workingSet.add(Points.of(corners.space(), 10, 0, 10, 0, 0, 0));
+    var found = new ArrayList<Certificate>();
+    BoundSearch.improve(
+        problem(corners, 1),
+        witnesses(corners, 1),
+        () -> 10,
+        workingSet,
+        Schedulers.ofTicks(100_000, 1, 1),
+        found::add);
+    Points rows = found.getLast().rows();
+    assertThat(found.getLast().lowerBound()).isBetween(4.9, Math.hypot(10, 1) / 2);
+    assertThat(distinct(rows.select(ZOrder.of(rows)))).hasSize(rows.size());
+  }
+
+  @Test
   void aNetThatNeverComesDoesNotHoldUpTheDeadline() {
     Points drops = square();
     var never = new CompletableFuture<NetSource.Coreset>();

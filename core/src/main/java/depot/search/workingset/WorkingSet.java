@@ -29,7 +29,7 @@ public final class WorkingSet implements AutoCloseable {
     this.nets = nets;
   }
 
-  /// Adds drops that an audit or another query of the cut has found.
+  /// Adds drops that a query of the cut has found. They may become rows of a certificate.
   public synchronized void add(Points drops) {
     if (!drops.isEmpty()) {
       added.addLast(drops);

@@ -40,6 +40,7 @@ public final class SearchState {
   private final NetRefiner<BucketIndex> nets;
   private final double[][] fixed;
   private BucketIndex drops;
+  private Points extraPositions;
 
   public SearchState(SharedState shared, Scheduler scheduler, ParallelLoop loop) {
     this.shared = shared;
@@ -48,6 +49,7 @@ public final class SearchState {
     nets = shared.nets().copy();
     fixed = Vec.unpack(problem().fixed().embed());
     drops = nets.current().copy();
+    extraPositions = Points.of(problem().space());
   }
 
   public Problem problem() {
@@ -132,7 +134,15 @@ public final class SearchState {
         .ifPresent(this::add);
   }
 
-  public void add(Points found) {
+  /// Adds points at which sites may stand to this search's index. They stay out of the working set,
+  /// in which a certificate's rows are chosen: only a query of the cut shows that a point is a
+  /// drop.
+  public void addPositions(Points points) {
+    drops.add(points, loop);
+    extraPositions = extraPositions.concat(points);
+  }
+
+  private void add(Points found) {
     drops.add(found, loop);
     shared.workingSet().add(found);
   }
@@ -159,7 +169,7 @@ public final class SearchState {
             && nets.current().netSize() > drops.netSize();
     if (finer) {
       drops = nets.current().copy();
-      drops.add(shared.workingSet().added(), loop);
+      drops.add(extraPositions.concat(shared.workingSet().added()), loop);
     }
     return finer;
   }

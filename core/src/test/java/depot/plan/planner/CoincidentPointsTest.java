@@ -10,7 +10,7 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.search.Siting;
-import depot.solver.FarthestFirst;
+import depot.solver.greedy.FarthestFirst;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ class CoincidentPointsTest {
   @ParameterizedTest
   @ValueSource(doubles = {0, 1e-13, 1e-7})
   void aPlanAmongManyCandidatesAtTwoPlaces(double spreadDegrees) {
-    Plan plan = plan(100, new Siting.Among(clusters(Siting.Among.MOST, spreadDegrees)), null);
+    Plan plan =
+        plan(100, new Siting.Among(clusters(Siting.Among.MAX_CANDIDATES, spreadDegrees)), null);
     assertThat(plan.radius()).isCloseTo(Shapes.radius(DROPS, TWO_PLACES), withinPercentage(0.001));
   }
 
