@@ -32,6 +32,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Ratis: transport, settings and footprint](ratis-settings.md) | Our own transport, with a stream for each follower |
 | [The restart gate](restart-gate.md) | A replica hears from all its peers before Ratis runs it |
 | [Catching up before voting](catching-up.md) | Copy from a peer's files, with no leader |
+| [Repair without loss](repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
 | [One command that founds, joins and rejoins](bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
 | [Which disk is foreign](cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Upgrades that lose nothing](format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |

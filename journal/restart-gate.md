@@ -61,5 +61,5 @@ above taken out together, 12 of the 17 tests in their three classes failed. `Ran
 (restarts, emptied and rolled-back disks, cuts, replacements) and lost nothing. It stops nodes gracefully, so it could not
 find the worst bug, which needed a power loss.
 
-**Not covered:** two damaged disks in one group can lose data. A group of one can't tell a flip in an entry's length from a torn
-tail; other flips in its log stop it until the operator gives up the rest.
+**Not covered then:** two damaged disks in one group could lose data, and the gate trusted a list of members that was not committed.
+See [repair without loss](repair-without-loss.md).

@@ -81,7 +81,7 @@ final class Scrubber implements AutoCloseable {
       if (running.equals(hosted.facade().running()) && !Thread.currentThread().isInterrupted()) {
         hosted.reportDamage(e.toString());
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | InternalError e) {
       LOG.atLevel(running.equals(hosted.facade().running()) ? Level.WARN : Level.DEBUG)
           .setCause(e)
           .log("a scrub was cut short, and will be repeated");

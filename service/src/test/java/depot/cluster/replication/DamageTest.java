@@ -241,6 +241,22 @@ class DamageTest {
   }
 
   @Test
+  void aReplicaWithReportedDamageStopsCountingAtOnce() throws Exception {
+    try (var trial = new Trial(root, 1, 1)) {
+      Node only = trial.node("a");
+      trial.write(1);
+      // The replica's own thread is held up in a checkpoint, and so can't stop it.
+      synchronized (only.diary) {
+        only.requestCheckpoint();
+        Trial.eventually(() -> Files.exists(only.home().directory().resolve("unfinished")));
+        only.replica().reportDamage("a bad sector");
+        assertThat(only.phase().running()).isFalse();
+      }
+      trial.assertNothingLost();
+    }
+  }
+
+  @Test
   void aReplicaThatCannotWriteSaysSoAndRecovers() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
       Node victim = trial.leader();

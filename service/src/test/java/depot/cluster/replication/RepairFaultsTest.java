@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Schedules in which a careless repair would give up acknowledged entries.
 @Execution(ExecutionMode.CONCURRENT)
@@ -61,8 +63,9 @@ class RepairFaultsTest {
   }
 
   /// Two faulty disks, which were the only ones to hold three entries.
-  @Test
-  void twoCorruptLogsWaitForAnOperatorAndSaySo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoCorruptLogsWaitForAnOperatorAndSaySo(boolean diskRestored) throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
       Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c");
       trial.makeLeader(a);
@@ -82,9 +85,15 @@ class RepairFaultsTest {
       Trial.eventually(() -> a.replica().status().detail().contains("operator: [a, c]"));
 
       a.stop();
-      Trial.flipBit(file, offset);
-      a.start();
-      trial.assertNothingLost();
+      if (diskRestored) {
+        Trial.flipBit(file, offset);
+        a.start();
+        trial.assertNothingLost();
+      } else {
+        c.replication().declareLost("a");
+        trial.write(1);
+        Trial.eventually(() -> c.diary.lines().equals(List.of("line1", "line2", "line5")));
+      }
     }
   }
 
