@@ -43,6 +43,7 @@ final class PlanRepair {
   private final String self;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private long nextRoundNanos;
+  private boolean noneListed;
 
   /// The plans that this node should hold, but for those of which no copy is left anywhere. Null
   /// until the catalog has answered this process.
@@ -86,7 +87,7 @@ final class PlanRepair {
 
   /// One round. Call it from one thread.
   void run() throws IOException {
-    if (List.of().equals(owed) && shelf.unused()) {
+    if (noneListed && shelf.unused()) {
       return;
     }
     shelf.scrub();
@@ -95,6 +96,7 @@ final class PlanRepair {
     List<Listing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
     var round = new Round(plans);
     owed = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
+    noneListed = plans.isEmpty();
     for (Listing plan : plans) {
       round.repair(plan);
     }

@@ -86,7 +86,7 @@ final class Hosting {
     if (!peer.equals(knownPeers.put(peer.member().id(), peer))
         && !peer.member().id().equals(self)) {
       replicas.locate(peer.member());
-      if (peer.usable()) {
+      if (peer.standing().member()) {
         replicas.noteActive(peer.member().id());
       }
     }

@@ -74,6 +74,7 @@ public final class LocalReplicas {
   }
 
   void noteActive(String node) {
+    replication.withdrawLoss(node);
     declaredLost.remove(node);
   }
 

@@ -6,14 +6,19 @@ import java.util.concurrent.ConcurrentHashMap;
 /// Which peers a starting replica need not wait for.
 ///
 /// "X is lost" is a statement about one moment: X may return, and acknowledge entries together with
-/// this node. So it covers a replica only if the replica has not run since that moment. Nothing has
-/// to withdraw a declaration, and no disk or cache can bring an old one back.
+/// this node. So it covers a replica only if the replica has not run since that moment. Those
+/// entries are then safe even if no withdrawal arrives, and no disk or cache can bring an old
+/// declaration back.
 final class DeclaredLosses {
   private final Map<String, Long> lostAsOfNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> stoppedAtNanos = new ConcurrentHashMap<>();
 
   void declare(String peer, long asOfNanos) {
     lostAsOfNanos.merge(peer, asOfNanos, (old, given) -> given - old > 0 ? given : old);
+  }
+
+  void withdraw(String peer) {
+    lostAsOfNanos.remove(peer);
   }
 
   /// Call it whenever a group's replica has stopped running.

@@ -183,6 +183,11 @@ final class RatisReplication implements Replication {
   }
 
   @Override
+  public void withdrawLoss(String peerId) {
+    engine.losses.withdraw(peerId);
+  }
+
+  @Override
   public void close() {
     scrubber.close();
     listener.close();

@@ -80,6 +80,9 @@ public interface Replication extends AutoCloseable {
     declareLost(peerId, System.nanoTime());
   }
 
+  /// The peer is active again, so replicas that have not started yet wait for it after all.
+  void withdrawLoss(String peerId);
+
   @Override
   void close();
 }

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -169,6 +170,28 @@ class PlanRepairTest {
 
     assertThat(count().lost()).containsExactly(plan.id());
     assertThat(archives.values()).allMatch(archive -> archive.problem().isEmpty());
+  }
+
+  @Test
+  void aLostPlanWhoseFileIsPutBackIsCopiedAgain() throws IOException {
+    var files = new HashMap<Path, byte[]>();
+    for (Listing plan : listings()) {
+      files.put(file("n0", plan), Files.readAllBytes(file("n0", plan)));
+    }
+    for (String node : List.of("n0", "n1", "n2")) {
+      damageAll(node, Damage.DELETED);
+      start(node);
+    }
+    tendAll();
+    tendAll();
+    assertThat(count().lost()).hasSize(PLANS);
+
+    for (var file : files.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    tendAll();
+
+    assertThreeSoundCopies();
   }
 
   private PlanCopies count() throws IOException {

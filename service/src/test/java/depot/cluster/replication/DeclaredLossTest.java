@@ -38,6 +38,22 @@ class DeclaredLossTest {
   }
 
   @Test
+  void aReplicaThatWasStillWaitingForAnotherPeerHeedsAWithdrawal() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      Node b = trial.node("b");
+      trial.write(2);
+      trial.stopAll();
+      b.start();
+      b.replication().declareLost("a");
+      b.replication().withdrawLoss("a");
+
+      trial.node("c").start();
+
+      Trial.forAWhile(() -> b.phase() == Phase.WAITING);
+    }
+  }
+
+  @Test
   void aMajorityFoundsTheGroupWithoutAMemberThatIsDeclaredLost() throws Exception {
     try (var trial = new Trial(root, 0, 4)) {
       Node a = trial.node("a"), b = trial.node("b"), d = trial.node("d");

@@ -110,7 +110,10 @@ public final class Recovery {
           status.nodes().stream().filter(node -> !node.state().equals("ready")).toList();
       if (!groups.isEmpty() || !nodes.isEmpty() || !status.state().equals("healthy")) {
         return Optional.of(
-            status.state() + " " + JsonMapper.shared().writeValueAsString(List.of(groups, nodes)));
+            status.state()
+                + " "
+                + JsonMapper.shared()
+                    .writeValueAsString(List.of(status.problems(), groups, nodes)));
       }
       healthy = Optional.of(status);
       return Optional.empty();
