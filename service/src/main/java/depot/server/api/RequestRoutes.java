@@ -18,6 +18,7 @@ import depot.server.http.Call;
 import depot.server.http.ProblemException;
 import depot.server.http.Reply;
 import depot.server.http.Router;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -29,6 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param maxSeconds the most that a question may ask for
 public record RequestRoutes(
     Requests requests, PlanRoutes plans, Drops drops, int maxSeconds, Supplier<UUID> randomIds) {
+  /// One for the process, whose heap and carrier threads it protects.
+  private static final ParseLimiter PARSING = new ParseLimiter(Duration.ofSeconds(5));
+
   private static final String KEY_HEADER = "Idempotency-Key";
 
   public void addTo(Router router) {
@@ -116,10 +120,12 @@ public record RequestRoutes(
     return Reply.of(204, "text/plain", new byte[0]);
   }
 
-  private Question question(Call call) {
+  private Question question(Call call) throws InterruptedException {
     try {
       Question question =
-          QuestionJson.read(call.body(Requests.LARGEST_QUESTION_BYTES), drops.space());
+          PARSING.parse(
+              call.body(Requests.LARGEST_QUESTION_BYTES),
+              json -> QuestionJson.read(json, drops.space()));
       question.requireSuits(drops.space(), drops.partitions());
       if (question.seconds() > maxSeconds) {
         throw new IllegalArgumentException(

@@ -33,9 +33,11 @@ final class Dispatcher extends Handler.Abstract {
   private final ConnectionTable connections;
   private final AccessLog accessLog;
 
-  /// Apart, so that a flood from clients leaves room for the calls that would clear it.
-  private final BodyBudget clientBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
+  /// Apart, so that a flood of batches, of questions or of calls between nodes leaves room for the
+  /// other two.
+  private final BodyBudget batchBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
 
+  private final BodyBudget questionBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final BodyBudget wireBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final Counter requests;
   private final Histogram seconds;
@@ -80,7 +82,10 @@ final class Dispatcher extends Handler.Abstract {
     String encoded = request.getHttpURI().getPath().replace(";", "%3B");
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = router.find(request.getMethod(), path);
-    BodyBudget budget = betweenNodes(match) ? wireBudget : clientBudget;
+    BodyBudget budget =
+        betweenNodes(match)
+            ? wireBudget
+            : match.pattern().equals("/v1/plans") ? questionBudget : batchBudget;
     Caller caller =
         credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));
     var call = new JettyCall(request, match.values(), caller, budget);

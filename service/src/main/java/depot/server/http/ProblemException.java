@@ -7,6 +7,9 @@ import org.eclipse.jetty.http.HttpStatus;
 /// Thrown by a route to answer with `application/problem+json` (RFC 9457). A 429 or a 503 carries
 /// `Retry-After`.
 public final class ProblemException extends RuntimeException {
+  /// A detail may quote a request, and a reply is charged to no budget while it is being sent.
+  private static final int MAX_DETAIL_CHARS = 10_000;
+
   private final int status;
   private final Map<String, Object> members = new LinkedHashMap<>();
 
@@ -16,7 +19,11 @@ public final class ProblemException extends RuntimeException {
     this.status = status;
     members.put("title", HttpStatus.getMessage(status));
     members.put("status", status);
-    members.put("detail", detail);
+    members.put(
+        "detail",
+        detail.length() > MAX_DETAIL_CHARS
+            ? detail.substring(0, MAX_DETAIL_CHARS) + "..."
+            : detail);
   }
 
   /// Adds a member for programs to read, such as `missing` or `row`.

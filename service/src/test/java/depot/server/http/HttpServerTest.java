@@ -56,6 +56,11 @@ class HttpServerTest {
           .put(
               "/v1/partitions/{p}/hash", call -> Reply.json(200, Arrays.hashCode(call.body(LIMIT))))
           .post("/wire/{node}/{method}", _ -> Reply.json(200, "peer"))
+          .put(
+              "/v1/plans",
+              call -> {
+                throw new ProblemException(400, new String(call.body(LIMIT), ISO_8859_1));
+              })
           .post("/v1/plans", this::awaitDeparture)
           .put(HOLD, this::hold);
   private final HttpServer server;
@@ -158,6 +163,9 @@ class HttpServerTest {
     assertProblem(429, refused);
     assertThat(refused).contains("Retry-After");
     assertThat(send(put("/v1/partitions/0/large", 1000))).endsWith("1000");
+    String question = head("PUT /v1/plans", TOKEN, "Content-Length: 100000") + "x".repeat(100_000);
+    assertProblem(400, send(question));
+    assertThat(send(question)).hasSizeLessThan(20_000);
 
     released.countDown();
     assertThat(held.join()).endsWith("" + LIMIT);
