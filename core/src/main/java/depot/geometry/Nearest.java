@@ -22,10 +22,15 @@ public final class Nearest {
 
   /// The index of the target nearest to one of some points. There must be a target.
   public int to(Points points, int point) {
+    return toExcept(points, point, -1);
+  }
+
+  /// The same among the targets other than `excluded`, of which there must be one.
+  public int toExcept(Points points, int point, int excluded) {
     Space space = points.space();
     var vector = new double[space.components()];
     space.embed(points.coordinates(), points.offset(point), vector, 0);
-    int[] nearest = {tree.nearest(vector, 0)};
+    int[] nearest = {tree.nearestExcept(vector, 0, excluded)};
     double[] least = {points.distance(point, targets, nearest[0])};
     double chord = space.toChord(least[0]);
     tree.within(
@@ -35,7 +40,7 @@ public final class Nearest {
         space.isBlurred(chord * chord) ? Integer.MAX_VALUE : MAX_TIES,
         rival -> {
           double distance = rival == nearest[0] ? least[0] : points.distance(point, targets, rival);
-          if (distance < least[0]) {
+          if (distance < least[0] && rival != excluded) {
             least[0] = distance;
             nearest[0] = rival;
           }

@@ -1,8 +1,7 @@
 package depot.plan;
 
-import depot.geometry.KdTree;
+import depot.geometry.Nearest;
 import depot.geometry.Points;
-import depot.geometry.Vectors;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,12 +24,11 @@ public record Suspect(int site, long drops, double isolation) {
     // Bad addresses repeat as good ones do; and where every site serves few, few is not odd.
     long meanLoad = plan.coverage().drops() / sites.size();
     long handful = Math.min(Math.max(HANDFUL, meanLoad / 1_000), meanLoad / 10);
-    Vectors vectors = sites.embed();
-    var tree = new KdTree(vectors);
+    var nearest = new Nearest(sites);
     return IntStream.range(plan.fixedSites(), sites.size())
         .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= handful)
         .mapToObj(site -> {
-          int neighbour = tree.nearestExcept(vectors.values(), vectors.offset(site), site);
+          int neighbour = nearest.toExcept(sites, site, site);
           return new Suspect(site, service.drops()[site], sites.distance(site, sites, neighbour));
         })
         .filter(suspect -> suspect.isolation() > 2 * plan.radius())

@@ -18,12 +18,21 @@ import org.jspecify.annotations.Nullable;
 /// and the halves look again at the rows in doubt, until they are so few that [FewRows] can tell.
 /// The radius is widened by the arithmetic's error, so a false certificate never passes; a true one
 /// does if it has a part in a billion to spare.
+///
+/// The centres of a ball that only just holds too much form a needle, which halving is slow to hit.
+/// So now and then the search also weighs the one ball that [FewRows] suggests. That can only
+/// reject.
 final class CentreSearch {
   private static final double FINEST = 1e-9;
+
+  /// Weighing one ball tests every row, so it waits until the search has made this many times as
+  /// many tests.
+  private static final int TESTS_PER_ROW_BETWEEN_GUESSES = 64;
 
   private final double[] vectors;
   private final long[] weights;
   private final long allowed;
+  private final boolean geo;
   private final Region everywhere;
   private final double radius;
   private final double settlingReach;
@@ -37,7 +46,7 @@ final class CentreSearch {
     // doubles.
     double bound = Math.clamp(certificate.lowerBound(), 1e-130, 1e30);
     var ruler = new Ruler(certificate.rows().space());
-    boolean geo = ruler.space() == Space.GEO;
+    geo = ruler.space() == Space.GEO;
     double[] given = ruler.vectors(certificate.rows());
     vectors = geo ? given : Box.closeGaps(given, bound);
     double error = (geo ? ruler.chordError() : Box.error(vectors)) + Ruler.ROUNDING * bound;
@@ -63,6 +72,8 @@ final class CentreSearch {
     /// The rows in doubt at each level of the descent, one list after another.
     private int[] stack;
 
+    private long testsSinceGuess;
+
     Descent(Region start, int[] doubtful, long inside) {
       this.start = start;
       this.stack = doubtful;
@@ -79,6 +90,7 @@ final class CentreSearch {
       if (2 * to - from > stack.length) {
         stack = Arrays.copyOf(stack, 2 * (2 * to - from));
       }
+      testsSinceGuess += to - from;
       int[] rows = stack;
       int end = to;
       long most = inside;
@@ -105,8 +117,15 @@ final class CentreSearch {
     }
 
     private boolean mayOutweigh(int from, int to, long room) {
-      return new FewRows(vectors, weights, Arrays.copyOfRange(stack, from, to), radius)
-          .mayOutweigh(room);
+      var few = new FewRows(vectors, weights, Arrays.copyOfRange(stack, from, to), radius);
+      if (!few.mayOutweigh(room)) {
+        return false;
+      }
+      if (testsSinceGuess >= (long) TESTS_PER_ROW_BETWEEN_GUESSES * weights.length) {
+        testsSinceGuess = 0;
+        weighBallAt(few.likeliestCentre());
+      }
+      return true;
     }
 
     private void split(Region region, int from, int to, long inside) {
@@ -119,6 +138,24 @@ final class CentreSearch {
         search(region.half(false), from, to, inside);
         upper.join();
       }
+    }
+  }
+
+  private void weighBallAt(double[] centre) {
+    if (geo) {
+      double length = Math.sqrt(Ruler.squaredChord(centre, 0, new double[Ruler.STRIDE], 0));
+      Arrays.setAll(centre, axis -> centre[axis] * Ruler.EARTH_METRES / length);
+    }
+    long weight = 0;
+    int held = -1;
+    for (int row = 0; row < weights.length; row++) {
+      if (Ruler.squaredChord(centre, 0, vectors, row) < radius * radius) {
+        weight += weights[row];
+        held = row;
+      }
+    }
+    if (weight > allowed) {
+      found = new Overload(held, weight);
     }
   }
 

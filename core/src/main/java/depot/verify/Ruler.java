@@ -29,6 +29,12 @@ record Ruler(Space space) {
       }
       return Math.sqrt(square);
     }
+    double[] seen = direction(these, a, those, b);
+    return EARTH_METRES * Math.atan2(Math.sqrt(seen[0] * seen[0] + seen[1] * seen[1]), seen[2]);
+  }
+
+  /// The unit vector of the sphere's point `b`, along the east, north and up of the point `a`.
+  static double[] direction(Points these, int a, Points those, int b) {
     double from = these.coordinate(a, 0);
     double to = those.coordinate(b, 0);
     double turn = shorterTurn(these.coordinate(a, 1), those.coordinate(b, 1));
@@ -37,7 +43,7 @@ record Ruler(Space space) {
     double east = cosine(to) * sine(turn);
     double north = sine(to - from) + sine(from) * sag;
     double up = cosine(to - from) - cosine(from) * sag;
-    return EARTH_METRES * Math.atan2(Math.sqrt(east * east + north * north), up);
+    return new double[] {east, north, up};
   }
 
   double[] vectors(Points points) {

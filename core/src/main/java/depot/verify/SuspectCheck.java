@@ -61,14 +61,18 @@ record SuspectCheck(Plan plan, List<Suspect> stated) {
     long handful = Math.min(Math.max(10, meanLoad / 1_000), meanLoad / 10);
     var ruler = new Ruler(plan.space());
     VantageTree.Search search =
-        new VantageTree(ruler.vectors(sites), 0).new Search(ruler.vectors(sites));
+        new VantageTree(ruler.vectors(sites), 2 * ruler.chordError())
+        .new Search(ruler.vectors(sites));
     return IntStream.range(plan.fixedSites(), sites.size())
         .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= handful)
         .mapToObj(site ->
             new Suspect(
                 site,
                 service.drops()[site],
-                ruler.distance(sites, site, sites, search.nearest(site, site)[0])))
+                IntStream.of(search.nearest(site, site))
+                    .mapToDouble(other -> ruler.distance(sites, site, sites, other))
+                    .min()
+                    .orElseThrow()))
         .toList();
   }
 }

@@ -7,14 +7,15 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CertificateCheckTest {
   private static final double QUARTER_TURN = 90 * Sphere.METRES_PER_DEGREE;
 
@@ -58,6 +59,30 @@ class CertificateCheckTest {
 
       assertProvesExactly(
           BruteForce.bestBound(rows.build(), weights, k), 1e-6, rows.build(), weights, k);
+    }
+  }
+
+  /// So small a part of the sphere is a plane, where brute force is exact.
+  @ParameterizedTest
+  @CsvSource({"0, 0, 1e-90", "0, 0, 1e-9", "60, 100, 0x1p-44", "-60, 180, 0x1p-44"})
+  void agreesWithBruteForceFarBelowAMillimetre(double latitude, double longitude, double step) {
+    double metres = step * Sphere.METRES_PER_DEGREE;
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new SplittableRandom(seed);
+      var rows = new Points.Builder(Space.GEO);
+      var plane = new Points.Builder(Space.EUCLIDEAN_2);
+      for (int row = 3 + random.nextInt(6); row > 0; row--) {
+        int north = random.nextInt(-9, 9);
+        int east = random.nextInt(-9, 9);
+        double wrapped = Math.IEEEremainder(longitude + east * step, 360);
+        rows.add(new double[] {latitude + north * step, wrapped}, 0);
+        plane.add(new double[] {north, east * Math.cos(Math.toRadians(latitude))}, 0);
+      }
+      long[] weights = random.longs(rows.size(), 1, 6).toArray();
+      int k = 1 + random.nextInt(3);
+      double best = metres * BruteForce.bestBound(plane.build(), weights, k);
+
+      assertProvesExactly(best, 1e-6, rows.build(), weights, k);
     }
   }
 
@@ -126,12 +151,8 @@ class CertificateCheckTest {
       double best, double margin, Points rows, long[] weights, int k) {
     String input =
         "%s, weights %s, k = %s, best %s".formatted(rows, Arrays.toString(weights), k, best);
-    // A ball that only just holds too much is a needle in three dimensions, and more so in four.
-    double excess = List.of(1e-6, 1e-4, 1e-2).get(rows.space().axes() - 2);
     assertThat(proves(best * (1 - margin), rows, weights, k)).as(input).isTrue();
-    assertThat(proves(best == 0 ? 1e-3 : best * (1 + excess), rows, weights, k))
-        .as(input)
-        .isFalse();
+    assertThat(proves(best == 0 ? 1e-3 : best * (1 + 1e-6), rows, weights, k)).as(input).isFalse();
   }
 
   private static boolean proves(double bound, Points rows, long[] weights, int k) {

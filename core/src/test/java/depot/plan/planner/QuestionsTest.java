@@ -86,6 +86,20 @@ class QuestionsTest {
     assertThat(score.radius()).isCloseTo(plan.radius(), withinPercentage(1e-5));
   }
 
+  @Property(seed = "4", tries = 200)
+  void suspectsThatAreNanometresApartVerify(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var all = new Points.Builder(Space.GEO);
+    for (int place = 0; place < 6; place++) {
+      double[] at = {
+        21 + random.nextInt(7) * Math.ulp(21.0), 17 + random.nextInt(7) * Math.ulp(17.0)
+      };
+      IntStream.range(0, place == 0 ? 500 : 1).forEach(_ -> all.add(at, 0));
+    }
+
+    verified(Question.of(random.nextInt(3, 7), 0), List.of(all.build()));
+  }
+
   @Test
   void aDropAtExactlyTheRadiusIsReached() {
     Points all = Points.of(Space.EUCLIDEAN_2, 3, 4, -5, 0, 100, 5);
