@@ -15,6 +15,8 @@ import depot.lab.faults.FaultsCommand;
 import depot.lab.faults.LoadCommand;
 import depot.lab.faults.ProceduresCommand;
 import depot.lab.faults.SabotageCommand;
+import depot.lab.faults.matrix.DiskMatrixCommand;
+import depot.lab.faults.matrix.PowerLossCommand;
 import depot.lab.files.CertificateBench;
 import depot.lab.files.FilesBench;
 import depot.lab.fuzz.FuzzCommand;
@@ -57,6 +59,8 @@ import picocli.CommandLine.Command;
       Fleet.class,
       FaultsCommand.class,
       ProceduresCommand.class,
+      DiskMatrixCommand.class,
+      PowerLossCommand.class,
       SabotageCommand.class,
       LoadCommand.class,
       CheckHistoryCommand.class,

@@ -156,10 +156,22 @@ final class NodeDirectory implements AutoCloseable {
       setAsideForeignParts(cluster);
     }
     var owner = new Owner(clusterName, cluster, node);
-    if (!recorded.equals(Optional.of(owner))) {
-      Disk.replace(directory.resolve(IDENTITY), Codec.encodeChecked(owner));
+    try {
+      if (!recorded.equals(Optional.of(owner))) {
+        Disk.replace(directory.resolve(IDENTITY), Codec.encodeChecked(owner));
+      }
+      Disk.sync(directory);
+    } catch (IOException e) {
+      if (!stored.equals(Optional.of(cluster))) {
+        throw new IOException(
+            "%s cannot be written: %s".formatted(directory.resolve(IDENTITY), e.getMessage()), e);
+      }
+      // The map and the replicas bear the identity too.
+      log.warn(
+          "{} cannot be written; the next start tries again: {}",
+          directory.resolve(IDENTITY),
+          e.toString());
     }
-    Disk.sync(directory);
   }
 
   private void setAsideForeignParts(UUID cluster) throws IOException {

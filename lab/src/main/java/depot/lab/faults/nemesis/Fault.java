@@ -240,8 +240,9 @@ enum Fault {
     for (int syncs = 1 + scene.random().nextInt(4); syncs > 0; syncs--) {
       String glob = scene.any(List.of("*", "*/log_*", "!(*/log_*)"));
       boolean failed = scene.await(2, victim.dials().failNextSync(glob));
-      scene.tally().note("  a sync of %s %s".formatted(glob, failed ? "failed" : "will fail"));
+      scene.tally().note("  a sync of %s %s".formatted(glob, failed ? "failed" : "did not come"));
     }
+    victim.dials().failNoSyncs();
     scene.waitSeconds(1, 4);
     if (scene.random().nextBoolean()) {
       powerLoss(scene, victim);

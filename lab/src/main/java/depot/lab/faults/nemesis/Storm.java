@@ -20,9 +20,7 @@ final class Storm {
   static void rage(Scene scene) throws IOException, InterruptedException {
     Deque<Blow> blows = new ArrayDeque<>();
     for (Fault fault : scene.shuffled(List.of(Fault.values()))) {
-      if (fault == Fault.FAILED_READS || fault == Fault.FAILED_SYNCS) {
-        continue; // Until replicas treat these as damage.
-      }
+
       Machine victim = fault.damagesDisk() ? scene.fragile() : scene.any(scene.rig().machines());
       blows.add(new Blow(fault, victim, scene.split()));
     }

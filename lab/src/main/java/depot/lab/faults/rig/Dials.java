@@ -52,7 +52,7 @@ public final class Dials {
     syncAsUsual();
     freeDisk();
     disarm();
-    slots(FAILING_SYNCS, FAILING_SYNC_BYTES).forEach(slot -> shared.putLong(slot, 0));
+    failNoSyncs();
   }
 
   public void offsetClock(Duration offset) {
@@ -95,12 +95,17 @@ public final class Dials {
   /// Fails the next sync of a file or directory whose path on the disk, such as `/map`, matches an
   /// extended glob in which `*` also matches a slash.
   ///
-  /// @return whether that sync has failed yet; valid until the next [#reset]
+  /// @return whether that sync has failed yet; valid until [#failNoSyncs]
   public synchronized BooleanSupplier failNextSync(String glob) {
     int slot = FAILING_SYNCS + syncsArmed++ % MAX_FAULTS * FAILING_SYNC_BYTES;
     int globBytes = FAILING_SYNC_BYTES - Long.BYTES - 1;
     shared.put(slot + Long.BYTES, Arrays.copyOf(glob.getBytes(UTF_8), globBytes)).putLong(slot, 1);
     return () -> shared.getLong(slot) == 0;
+  }
+
+  /// Takes back the failures that have not happened yet.
+  public void failNoSyncs() {
+    slots(FAILING_SYNCS, FAILING_SYNC_BYTES).forEach(slot -> shared.putLong(slot, 0));
   }
 
   /// Reads of the sector with this byte fail from now on, until the byte is written again.

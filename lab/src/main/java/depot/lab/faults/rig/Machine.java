@@ -22,6 +22,7 @@ public final class Machine {
   private final ProcessBuilder launcher;
   private final Dials dials;
   private final NodeDisk disk;
+  private final FileTrace trace;
   private final Network network;
   private @Nullable Process process;
   private volatile boolean switchedOn;
@@ -36,6 +37,7 @@ public final class Machine {
     laterClasses = hardware.resolve("later-version");
     dials = new Dials(Files.createDirectories(hardware).resolve("dials"));
     disk = new NodeDisk(Path.of(node.dir()), hardware, dials);
+    trace = new FileTrace(traceFile(node));
     launcher =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -83,6 +85,15 @@ public final class Machine {
     return Files.readString(Path.of(node.log()));
   }
 
+  /// Recorded only if [#traceFile] existed when the node started.
+  public FileTrace trace() {
+    return trace;
+  }
+
+  public static Path traceFile(Roster.Entry node) {
+    return Path.of(node.dir() + ".hardware", "trace");
+  }
+
   /// Starts the node, unless it runs.
   public synchronized void start() throws IOException {
     if (process == null || !process.isAlive()) {
@@ -103,10 +114,14 @@ public final class Machine {
   }
 
   /// SIGTERM, as for an upgrade; and SIGKILL if that takes too long.
-  public synchronized void stop() throws InterruptedException {
+  public void stop() throws InterruptedException {
+    stop(Duration.ofSeconds(5));
+  }
+
+  public synchronized void stop(Duration timeout) throws InterruptedException {
     if (process != null) {
       process.destroy();
-      process.waitFor(Duration.ofSeconds(5));
+      process.waitFor(timeout);
     }
     kill();
   }

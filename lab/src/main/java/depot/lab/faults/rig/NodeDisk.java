@@ -42,6 +42,12 @@ public final class NodeDisk {
     this.unsynced = new Unsynced(hardware.resolve("unsynced"), root);
   }
 
+  /// A disk on which no node runs.
+  public static NodeDisk detached(Path root) throws IOException {
+    Path hardware = Files.createDirectories(Path.of(root + ".hardware"));
+    return new NodeDisk(root, hardware, new Dials(hardware.resolve("dials")));
+  }
+
   public void wipe() throws IOException {
     FileTrees.empty(root);
     unsynced.keep();

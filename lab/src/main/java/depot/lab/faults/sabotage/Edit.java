@@ -9,6 +9,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -48,7 +49,8 @@ sealed interface Edit {
     }
   }
 
-  record Constant(String className, String method, long shipped, long instead) implements Edit {
+  record Constant(String className, String method, ConstantDesc shipped, ConstantDesc instead)
+      implements Edit {
     @Override
     public boolean replace(CodeBuilder code, CodeElement element) {
       if (!(element instanceof ConstantInstruction constant

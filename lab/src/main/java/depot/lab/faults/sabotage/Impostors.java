@@ -41,6 +41,10 @@ public final class Impostors {
     return List.of();
   }
 
+  public static Thread startIdle(Thread.Builder builder, Runnable task) {
+    return builder.start(Thread::yield);
+  }
+
   public static boolean never(Object position, Object other) {
     return false;
   }

@@ -19,17 +19,17 @@ public record Variant(boolean hasty, Optional<Sabotage> sabotage) {
 
   private static final List<Edit> HASTE =
       List.of(
-          new Edit.Constant(REPLICATION + "Trimmer", "tend", 16 << 20, 32 << 10),
-          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 4 << 20, 128 << 10));
+          new Edit.Constant(REPLICATION + "Trimmer", "tend", 16L << 20, 32L << 10),
+          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 128L << 10));
 
   public void writeClasses(Path directory) throws IOException {
     var edits = new ArrayList<Edit>(hasty ? HASTE : List.of());
     sabotage.ifPresent(bug -> edits.addAll(bug.edits));
-    copy(Impostors.class.getName(), directory);
     writeClasses(edits, directory);
   }
 
   static void writeClasses(List<Edit> edits, Path directory) throws IOException {
+    copy(Impostors.class.getName(), directory);
     for (Edit edit : edits) {
       Path file = copy(edit.className(), directory);
       Files.write(file, edit.applyTo(Files.readAllBytes(file)));

@@ -1,0 +1,138 @@
+package depot.lab.faults.matrix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import depot.lab.faults.history.Exchange;
+import depot.lab.faults.load.Clients;
+import depot.lab.faults.load.Clients.Request;
+import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.ReplicaFiles;
+import depot.store.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The catalog and the archive, which hold the named plans that this client has had published. The
+/// plans are about partition 0, which carries no cell.
+final class TrackedCatalog extends TrackedGroup {
+  private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
+  private final Clients clients;
+  private final List<Machine> machines;
+  private final AtomicInteger attempts = new AtomicInteger();
+  private final Map<Long, JsonNode> plansById = new ConcurrentSkipListMap<>();
+  private final Map<String, byte[]> bodiesByFileName = new ConcurrentSkipListMap<>();
+
+  TrackedCatalog(Clients clients, List<Machine> machines) {
+    super("catalog");
+    this.clients = clients;
+    this.machines = machines;
+  }
+
+  /// A read of the archive goes through the catalog's log.
+  @Override
+  boolean append(Machine via) {
+    return get(via, "/v1/plans?limit=1").succeeded();
+  }
+
+  @Override
+  boolean save(Machine via) {
+    String name = "\"plan-" + attempts.incrementAndGet() + "\"";
+    String question = "{\"k\": 2, \"seconds\": 0, \"only\": [0], \"name\": " + name + "}";
+    Exchange reply =
+        clients.send(via.url(), new Request("POST", "/v1/plans", question, PLAN_TIMEOUT));
+    if (reply.succeeded()) {
+      JsonNode plan = parse(reply);
+      if (plansById.putIfAbsent(plan.required("id").asLong(), plan) != null) {
+        noteWrongAnswer("a second plan got the id " + plan.get("id"));
+      }
+      rememberBody(name);
+    } else if (!reply.inconclusive()) {
+      noteWrongAnswer(reply + ": " + reply.response());
+    }
+    return !reply.inconclusive();
+  }
+
+  @Override
+  boolean read(Machine via) {
+    for (var published : plansById.entrySet()) {
+      Exchange reply = get(via, "/v1/plans/" + published.getKey());
+      if (reply.inconclusive()) {
+        return false;
+      }
+      if (!parse(reply).equals(published.getValue())) {
+        noteWrongAnswer(reply + " is not the plan that was published: " + reply.response());
+      }
+    }
+    return true;
+  }
+
+  @Override
+  JsonNode statusIn(JsonNode clusterStatus) {
+    return clusterStatus.path("catalog");
+  }
+
+  /// The catalog's files are hashed as they are written, and the plans are verified apart.
+  @Override
+  void verifyContent(ReplicaFiles replica) {}
+
+  /// @throws IOException unless every disk holds every published plan, byte for byte
+  void verifyBodies() throws IOException {
+    for (Machine machine : machines) {
+      for (var body : bodiesByFileName.entrySet()) {
+        Path file = archive(machine).resolve(body.getKey());
+        if (!Arrays.equals(machine.disk().read(file), body.getValue())) {
+          throw new IOException(file + " is not the plan that was published");
+        }
+      }
+    }
+  }
+
+  /// Those published so far, by file name.
+  Map<String, byte[]> bodies() {
+    return Map.copyOf(bodiesByFileName);
+  }
+
+  private void rememberBody(String quotedName) {
+    try {
+      for (Machine machine : machines) {
+        for (Path file : Disk.list(archive(machine))) {
+          String key = Disk.name(file);
+          if (key.matches("[0-9a-f]{64}") && !bodiesByFileName.containsKey(key)) {
+            byte[] body = Files.readAllBytes(file);
+            if (new String(body, ISO_8859_1).contains(quotedName)) {
+              bodiesByFileName.put(key, body);
+              return;
+            }
+          }
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    noteWrongAnswer(quotedName + " was published, but is on no disk");
+  }
+
+  private static Path archive(Machine machine) {
+    return machine.disk().root().resolve("plans");
+  }
+
+  private Exchange get(Machine via, String target) {
+    return clients.send(via.url(), new Request("GET", target, "", READ_TIMEOUT));
+  }
+
+  private static JsonNode parse(Exchange reply) {
+    return ((ObjectNode) JsonMapper.shared().readTree(reply.response())).without("superseded");
+  }
+}

@@ -1,0 +1,158 @@
+package depot.lab.faults.sabotage;
+
+import static depot.lab.faults.sabotage.Variant.REPLICATION;
+
+import depot.cli.local.LocalCluster;
+import depot.cli.local.Ports;
+import depot.cli.local.Roster;
+import depot.client.Connection;
+import depot.client.PartitionClient;
+import depot.client.Plans;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.lab.Depot;
+import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.Rig;
+import depot.plan.Question;
+import depot.store.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
+import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The shipped program with tiny files, so that a second of writes leaves every kind of file on a
+/// disk. Only sizes differ, the time for which a log is kept after a checkpoint, and the warm-up:
+/// scrubs, elections and retries take as long as they do in production.
+public final class SmallFileBuild {
+  public static final Space SPACE = Space.EUCLIDEAN_2;
+
+  private static final List<Edit> EDITS =
+      List.of(
+          new Edit.Constant(REPLICATION + "Trimmer", "tend", 16L << 20, 64L << 10),
+          new Edit.Constant(REPLICATION + "Trimmer", "tend", 1L << 20, 64L << 10),
+          new Edit.Constant(REPLICATION + "Trimmer", "<clinit>", 10L, 1L),
+          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 4L << 10),
+          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 128L << 10, 4L << 10),
+          // Merged runs then count as large, and are not hashed at a start.
+          new Edit.Constant(REPLICATION + "Checkpoint", "verify", 4L << 20, 12L << 10),
+          new Edit.Constant("depot.store.Tuning", "<clinit>", 16_384, 128),
+          // The warm-up takes seconds at every start, and its reads could reveal damage early.
+          new Edit.Call("depot.server.WarmUp", "<init>", "start", "startIdle"));
+
+  private static final int PORTS_PER_CLUSTER = 6;
+  private static final int MAX_RESERVED_PORTS = 3_000;
+
+  private final SequencedSet<Integer> reservedPorts = new LinkedHashSet<>();
+  private final Roster template;
+  private final Path jar;
+  private final Path classArchive;
+
+  /// Builds it in a directory.
+  public SmallFileBuild(Path directory) throws IOException, InterruptedException {
+    Disk.deleteTree(directory);
+    Path home = Files.createDirectories(directory).toRealPath();
+    jar = home.resolve("edits.jar");
+    classArchive = home.resolve("classes.jsa");
+    Path classes = home.resolve("classes");
+    Variant.writeClasses(EDITS, classes);
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.err, System.err, "-cf", jar.toString(), "-C", classes.toString(), ".");
+    Path training = home.resolve("training");
+    template = Depot.up(training, 3, 1, SPACE);
+    LocalCluster.down(training);
+    archiveClasses(training);
+  }
+
+  /// Starts three nodes on empty disks, and does not wait for them.
+  ///
+  /// @param traced whether the first records its file operations
+  public Rig startCluster(Path directory, int partitions, boolean traced)
+      throws IOException, InterruptedException {
+    Path home = Files.createDirectories(directory).toRealPath();
+    int firstPort = reservePorts();
+    String seeds =
+        "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(firstPort, firstPort + 2, firstPort + 4);
+    var nodes = new ArrayList<Roster.Entry>();
+    for (Roster.Entry model : template.nodes()) {
+      int port = firstPort + 2 * nodes.size();
+      String dir = Files.createDirectories(home.resolve(model.id())).toString();
+      var command = new ArrayList<>(model.command());
+      Map.of(
+              "--dir",
+              dir,
+              "--port",
+              port,
+              "--raft-port",
+              port + 1,
+              "--seeds",
+              seeds,
+              "--partitions",
+              partitions,
+              "--cluster",
+              "ports-" + firstPort)
+          .forEach((option, value) -> command.set(command.indexOf(option) + 1, value.toString()));
+      nodes.add(
+          new Roster.Entry(
+              model.id(), "http://127.0.0.1:" + port, port + 1, 0, dir, dir + ".log", command));
+    }
+    if (traced) {
+      Path trace = Machine.traceFile(nodes.getFirst());
+      Files.createDirectories(trace.resolveSibling(""));
+      Files.createFile(trace);
+    }
+    JsonMapper.shared()
+        .writeValue(Roster.file(home), new Roster(template.space(), partitions, List.of(), nodes));
+    return new Rig(home, shipped -> command(shipped, "-XX:SharedArchiveFile=" + classArchive), 0);
+  }
+
+  /// A stopped node's ports look free, so those of recent clusters are remembered.
+  private synchronized int reservePorts() throws IOException {
+    int first = Ports.freeRun(0, PORTS_PER_CLUSTER, reservedPorts, ThreadLocalRandom.current());
+    IntStream.range(first, first + PORTS_PER_CLUSTER).forEach(reservedPorts::add);
+    while (reservedPorts.size() > MAX_RESERVED_PORTS) {
+      reservedPorts.removeFirst();
+    }
+    return first;
+  }
+
+  private List<String> command(List<String> shipped, String archiveOption) {
+    var command = new ArrayList<>(new Variant(true, Optional.empty()).command(shipped, jar));
+    command.removeIf(option -> option.matches("-XX:(\\+UseG1GC|ActiveProcessorCount=.*)"));
+    command.addAll(
+        1,
+        List.of(archiveOption, "-Xlog:cds=off", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"));
+    return command;
+  }
+
+  /// Starting nodes is most of the cost of these tests, so one node records the classes that it
+  /// loads, for class-data sharing.
+  private void archiveClasses(Path training) throws IOException, InterruptedException {
+    String recorder = template.nodes().getLast().id();
+    UnaryOperator<List<String>> commands =
+        shipped ->
+            command(
+                shipped,
+                shipped.contains(recorder)
+                    ? "-XX:ArchiveClassesAtExit=" + classArchive
+                    : "-Xshare:auto");
+    try (var rig = new Rig(training, commands, 0);
+        var cluster = Connection.to(rig.machine(recorder).url())) {
+      new PartitionClient(cluster).save(0, "training", Points.of(SPACE, 0, 0, 1, 1));
+      new Plans(cluster).plan(Question.of(1, 0));
+      rig.machine(recorder).stop(Duration.ofMinutes(1));
+    }
+    Disk.deleteTree(training);
+  }
+}
