@@ -51,6 +51,9 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
 | [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
 | [The wait for the first plan](first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
+| [Who enforces the five seconds](five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
+| [Which plan is tonight's](latest-plan.md) | Recorded ids, a reserved name, marked replays, and the archive as the verifier's witness |
+| [Requests that end, and a nightly plan that does not wait](preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
 | [Sharing a planner](sharing-a-planner.md) | Seats with a fixed share of the heap |
 | [A nightly plan that runs once](nightly-schedule.md) | Every planner asks, under one id |
 | [The map is one document](map-page.md) | Vendored libraries, and no Node in the build |

@@ -7,6 +7,8 @@ Any node may pause for minutes at any point, and clocks may jump.
 expired ones included, and refuses a plan that is below it anywhere. Comparing with the previous plan alone would not do: a partial
 plan hides the partitions that it lacks. `latest` is a command in the same log, so no node can answer from the past.
 
+The chain also refuses a plan whose cut is over 5 s old: [five-seconds.md](five-seconds.md).
+
 **Fairness is apart from it.** With the comparison alone, a plan whose final audit is slow is overtaken for ever by quick ones. So
 planners queue for a turn, and pin their final cut in it. A turn guards nothing, so losing one wrongly costs a retry at most.
 

@@ -67,7 +67,7 @@ public final class Plans {
       }
     }
 
-    /// Frees the planner. A plan that is already being published may still appear.
+    /// Frees the planner. Unless the request has a plan already, it gets none.
     public void withdraw() throws IOException {
       connection.send(Request.of("DELETE", path, "text/plain", new byte[0]));
     }
@@ -88,10 +88,12 @@ public final class Plans {
     return new Pending("/v1/requests/" + json(connection.send(request)).get("request").asString());
   }
 
-  /// The newest complete plan; empty if there is none.
+  /// The newest complete plan that leaves no drop out, or that the schedule made; empty if there is
+  /// none. Any what-if may be that: [#latest(String)] finds the nightly plan.
   ///
   /// @throws ClusterException 409 if it is older than a plan that this object has returned and that
-  ///   cannot be the latest: a partial one, a score, or one of some partitions
+  ///   cannot be the latest: a partial one, a score, or one of some of the drops. 410 if it was
+  ///   deleted
   public Optional<Plan> latest() throws IOException {
     return latestWhere("");
   }
@@ -106,7 +108,7 @@ public final class Plans {
 
   /// Any plan of the archive.
   ///
-  /// @throws ClusterException 404 if there is none, and 410 if it has expired
+  /// @throws ClusterException 404 if there is none, and 410 if it has expired or was deleted
   public Plan get(long id) throws IOException {
     return withCertificate(connection.send(Request.get("/v1/plans/" + id)));
   }

@@ -115,6 +115,10 @@ class RequestsIT {
     assertThat(again.headers().firstValue(REPLAYED)).hasValue("true");
     assertThat(ask(question, KEY, "once", "Prefer", "respond-async").headers().firstValue(REPLAYED))
         .hasValue("true");
+
+    cluster.send(NODE, "DELETE", "/v1/plans/" + id(first), "");
+    assertThat(ask(question, KEY, "once").body())
+        .doesNotContain(json(first).get("issuedAt").asString());
   }
 
   @Test

@@ -105,7 +105,8 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Option(
       names = "--name",
-      description = "Such as 'nightly'. A cluster keeps named plans for good.")
+      description =
+          "A cluster keeps named plans until they are deleted. Its schedule's name is reserved.")
   private @Nullable String name;
 
   @Mixin private FileOptions reading;

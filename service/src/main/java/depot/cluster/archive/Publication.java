@@ -41,6 +41,7 @@ public final class Publication implements Publisher {
   private final String ticketPrefix;
   private final long unnamedLimitBytes;
   private int turnsTaken;
+  private boolean duplicate;
   private Optional<TurnStart> turnStart = Optional.empty();
   private Optional<LeaderTime> cutBegan = Optional.empty();
   private Optional<Listing> listing = Optional.empty();
@@ -101,6 +102,11 @@ public final class Publication implements Publisher {
   /// Where the plan stands in the chain, once it is published.
   public Optional<Listing> listing() {
     return listing;
+  }
+
+  /// Whether the [#listing] is that of a plan which the request had already.
+  public boolean wasDuplicate() {
+    return duplicate;
   }
 
   private static long[] versionsOf(Plan plan) {
@@ -175,9 +181,9 @@ public final class Publication implements Publisher {
         return Optional.empty();
       }
       Listing listed = listing.get();
-      boolean ours = listed.header().body().equals(header.body());
+      duplicate = !listed.header().body().equals(header.body());
       return Optional.of(
-          ours ? plan.published(listed.id(), listed.publishedAt()) : archive.read(listed));
+          duplicate ? archive.read(listed) : plan.published(listed.id(), listed.publishedAt()));
     }
 
     @Override

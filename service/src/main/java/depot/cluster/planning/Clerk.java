@@ -84,7 +84,9 @@ public final class Clerk implements Desk.Work {
       log.warn("Refused {}: {}", question, outcome);
     }
     return switch (outcome) {
-      case Outcome.Issued _ -> new RequestState.Published(publication.listing().orElseThrow());
+      case Outcome.Issued _ ->
+          new RequestState.Published(
+              publication.listing().orElseThrow(), publication.wasDuplicate());
       case Outcome.Unavailable(String reason, List<Integer> missing) ->
           new RequestState.Unavailable(reason, missing);
       case Outcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);

@@ -72,7 +72,7 @@ public final class Nightly {
     }
     String request = "nightly-" + day;
     RequestState end = attempt(request);
-    if (end instanceof RequestState.Published(Listing plan)) {
+    if (end instanceof RequestState.Published(Listing plan, _)) {
       log.info("{} is plan {}", request, plan.id());
       endDay();
     } else if (end instanceof RequestState.Withdrawn) {

@@ -19,8 +19,13 @@ public sealed interface RequestState {
     }
   }
 
+  /// @param duplicate the planner's own plan was not taken, since the request had this one already
   @JsonTypeName("published")
-  record Published(Listing plan) implements RequestState {
+  record Published(Listing plan, boolean duplicate) implements RequestState {
+    public Published(Listing plan) {
+      this(plan, false);
+    }
+
     public Published {
       Objects.requireNonNull(plan, "plan");
     }

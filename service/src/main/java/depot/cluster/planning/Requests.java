@@ -124,10 +124,10 @@ public final class Requests {
     try {
       RequestState first = follower.place();
       RequestState end = follower.follow(new Bulletin(first));
-      // A planner remembers a plan as it was when it was published, and never as superseded.
+      boolean duplicate = end instanceof RequestState.Published published && published.duplicate();
       return new SubmissionResult(
-          first instanceof RequestState.Published ? state(submission.id()).orElse(end) : end,
-          follower.joined());
+          first instanceof RequestState.Published ? asListedNow(submission.id()) : end,
+          submission.repeatable() && (duplicate || follower.joined()));
     } finally {
       room.release(shareOf(follower));
     }
@@ -240,6 +240,16 @@ public final class Requests {
     return new Admission(
         reserved || caller == Requester.SCHEDULE ? caller : Requester.USER,
         known.flatMap(Requests::stateIn));
+  }
+
+  /// A planner remembers a plan as it was when it was published. It may have been superseded since,
+  /// or deleted.
+  private RequestState asListedNow(String request) throws ArchiveUnavailableException {
+    return archive
+        .trace(request, null)
+        .first()
+        .<RequestState>map(RequestState.Published::new)
+        .orElse(new RequestState.Withdrawn());
   }
 
   private Optional<OpenRequest> findOpen(String request) {

@@ -69,7 +69,7 @@ public record RequestRoutes(
           .markedAsReplay(started.replayed());
     }
     Requests.SubmissionResult end = requests.answer(submission, call::clientHasLeft);
-    if (end.state() instanceof RequestState.Published(Listing plan)) {
+    if (end.state() instanceof RequestState.Published(Listing plan, _)) {
       return plans.created(plan).markedAsReplay(end.replayed());
     }
     throw refusal(end.state());
@@ -108,7 +108,7 @@ public record RequestRoutes(
     String request = call.path("id");
     RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
     ObjectNode description = describe(request, state);
-    return state instanceof RequestState.Published(Listing plan)
+    return state instanceof RequestState.Published(Listing plan, _)
         ? Reply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan.id()))
         : Reply.json(200, description).withHeader("Cache-Control", "no-store");
   }
@@ -150,7 +150,7 @@ public record RequestRoutes(
   private static ObjectNode describe(String request, RequestState state) {
     ObjectNode tree = JsonMapper.shared().createObjectNode().put("request", request);
     switch (state) {
-      case RequestState.Published(Listing plan) ->
+      case RequestState.Published(Listing plan, _) ->
           tree.put("state", "published").put("plan", plan.id());
       case RequestState.Working(String planner, Progress progress) -> {
         tree.put("state", "working").put("planner", planner);
@@ -175,7 +175,10 @@ public record RequestRoutes(
               new ProblemException(503, reason).with("missing", missing);
           case RequestState.Unanswerable(String reason) -> new ProblemException(422, reason);
           case RequestState.Busy(String reason) -> new ProblemException(429, reason);
-          case RequestState.Withdrawn() -> new ProblemException(410, "the request was withdrawn");
+          case RequestState.Withdrawn() ->
+              new ProblemException(
+                  410,
+                  "the request was cancelled, or its plan has left the archive; to ask again, use a new Idempotency-Key");
           case RequestState.Failed(String reason) -> new ProblemException(500, reason);
         };
     return problem.with("state", "refused");

@@ -178,8 +178,20 @@ class RequestsTest {
       Objects.requireNonNull(jobs.remove("a on n0")).outcome().complete(end);
       assertThat(answer.get()).isEqualTo(end);
     }
-    assertThat(answer(4, "a", () -> false)).isEqualTo(PUBLISHED);
+    // The planner remembers a plan that this test's chain does not list, as after a deletion.
+    assertThat(answer(4, "a", () -> false)).isEqualTo(new RequestState.Withdrawn());
     assertThat(jobs).isEmpty();
+  }
+
+  /// As when the catalog did not answer the lookup, and another planner had published the plan.
+  @Test
+  void aReplayThatOnlyTheChainRecognisesIsMarkedToo() throws Exception {
+    var submission = new Requests.Submission("a", true, LONG, USER);
+    var result = new FutureTask<>(() -> nodes.get(4).answer(submission, () -> false));
+    Thread.startVirtualThread(result);
+    job("a on n0").outcome().complete(new RequestState.Published(SamplePlans.listed(7), true));
+
+    assertThat(result.get().replayed()).isTrue();
   }
 
   @Test
