@@ -22,6 +22,8 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [A plan on billions in four dimensions](billions-in-four-dimensions.md) | Proofs by tubes, which give up radius rather than end late |
 | [Shapes that nothing was tuned to](shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Areas, and questions of many megabytes](scopes-and-large-questions.md) | Clip the index under the walks; send a large question once |
+| [Cancelling surveys, and sharing a node's cores](sharing-survey-cores.md) | A yield point in the segment reader, and fair queueing between plans |
+| [One caller must not stop the rest](hostile-callers.md) | Budgets for parsing, eviction of connections, and slow bodies on disk |
 | [From CSV to a first plan](parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
 | [Reading Parquet, gzip and dirty files](reading-other-formats.md) | One seam, and no trust in a library's checks |
 

@@ -46,12 +46,15 @@ g leave a sheet of centres in doubt, √g wide and only cleared by boxes of size
   True certificates of that test then all passed in under 0.1 s.
 - We had assumed that acceptance was the slow side. It was *rejection*, which has the same sheet to cross before it finds the
   one ball that is too heavy, and neither remedy helps there. In 4-D a bound that is false by 1e-4 took 0.9 to 2.6 s with at most
-  eight rows, in the cases that we waited for, and a smaller excess is worse. It is never accepted, but may take very long to reject. Trying the circle's centre
-  as soon as `FewRows` finds a heavy subset should cure that, and is not built.
+  eight rows, in the cases that we waited for, and a smaller excess is worse. A review kept one of two rows busy for over 120 s.
+  Now the search also weighs, now and then, the ball at the circle's centre that `FewRows` found. That can only reject. The test's 160 certificates in
+  3-D and 4-D, false by a part in a million, had not finished after 15 s in either space; its whole class now takes 2.5 s.
+- The sphere's vectors are good to some nanometres, so true certificates with bounds below a millimetre were rejected. A rejected bound below a metre is now
+  checked again in the tangent plane of each row. That projection lengthens no distance, so a false certificate still fails.
 
 ## Limits
 
-A true weighted certificate passes if it has a part in a billion to spare, plus 1e-7 m on the sphere. The planner leaves a
+A true weighted certificate passes if it has a part in a billion to spare, plus 1e-7 m on the sphere if its bound is a metre or more. The planner leaves a
 part in a million or more.
 
 ## Ties
