@@ -8,12 +8,12 @@ three cores with the attacker, once each.
 | A 2.3 MB polygon inside 490 nested features | The node died, out of memory | 400 |
 | A comb of 100,000 vertices, withdrawn | No plan for three minutes | The next plan is on time: see [sharing the cores](sharing-survey-cores.md) |
 | Three stars of 100,000 vertices | "No planner answers", for minutes | 400, and the next plan is on time |
-| 100,000 coincident depots; a million coincident candidates | No answer in 45 s | @COINCIDENT@ |
+| 100,000 coincident depots; a million coincident candidates | No answer in 45 s | Answered in 5.8 s and 1.2 s |
 | 4,400 connections to each node, with no token | Every batch and plan timed out | Batches in 0.04 to 0.10 s, and 0.28 to 0.64 s under TLS; the plan comes |
 | A 30 MB batch at 1 Mbit/s | 429 for a 25 kB batch throughout | All saved |
 | A listener on a stopped node's port | It was sent the secret | A node refuses to start like that beyond loopback, without `--no-tls`. On loopback it is still sent the secret, unless there is TLS |
 | A foreign `Origin` and `Host` | Published, read and administered | 403 for all three |
-| An export, 200 wrong tokens, an admin call | No line logged | @LOGGED@ |
+| An export, 200 wrong tokens, an admin call | No line logged | A line for each partition exported, two for the guesses, and two for the admin call |
 
 ## Questions
 
@@ -30,7 +30,7 @@ threads. Large questions are now parsed one at a time, under a budget of their o
 
 Removing duplicates would have changed the user's lists, and left points a nanometre apart just as slow. The causes were three:
 
-- The k-d tree pruned by its splitting planes alone, which tell a far query nothing about a tight cluster. Nodes of over 64 points now keep their bounding boxes.
+- The k-d tree pruned by its splitting planes alone, which tell a far query nothing about a tight cluster. Nodes of over 64 points now keep their bounding boxes. An ordinary look-up among 2,000 sites costs the same: 166 ns against 168.
 - `Nearest` measured every target whose chord tied. It now stops at 64, except within a metre; the rounding margins already allow for a choice by chords.
 - Farthest-first took the fixed depots one by one, and skipped no box when they lay together. With over 256, each point now looks up its nearest.
 

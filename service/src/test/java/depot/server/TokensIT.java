@@ -33,7 +33,13 @@ class TokensIT {
       """
       PUT /v1/partitions/0/batches/b ingest
       PUT /v1/partitions/0/%62atches/b ingest
-      GET /v1/partitions/0/batches ingest,export
+      PUT /v1/partitions/0/loads/l ingest
+      PUT /v1/partitions/0/loads/l/batches/0 ingest
+      POST /v1/partitions/0/loads/l/close ingest
+      POST /v1/partitions/0/loads/l/receipts ingest
+      POST /v1/partitions/0/loads/l/manifests ingest
+      GET /v1/partitions/0/receipts ingest,export
+      GET /v1/loads ingest,read,plan,export,admin
       GET /v1/partitions/0/drops export
       POST /v1/plans plan,admin
       GET /v1/plans read,plan,export,admin

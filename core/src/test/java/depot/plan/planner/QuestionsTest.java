@@ -90,14 +90,19 @@ class QuestionsTest {
   void suspectsThatAreNanometresApartVerify(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var all = new Points.Builder(Space.GEO);
+    double latitude = random.nextDouble(-89, 89);
+    double longitude = random.nextDouble(1, 179);
     for (int place = 0; place < 6; place++) {
       double[] at = {
-        21 + random.nextInt(7) * Math.ulp(21.0), 17 + random.nextInt(7) * Math.ulp(17.0)
+        latitude + random.nextInt(7) * Math.ulp(latitude),
+        longitude + random.nextInt(7) * Math.ulp(longitude)
       };
       IntStream.range(0, place == 0 ? 500 : 1).forEach(_ -> all.add(at, 0));
     }
 
-    verified(Question.of(random.nextInt(3, 7), 0), List.of(all.build()));
+    Plan plan = verified(Question.of(random.nextInt(3, 7), 0), List.of(all.build()));
+
+    assertThat(Verifier.checkSuspects(plan, Suspect.of(plan))).isEmpty();
   }
 
   @Test
