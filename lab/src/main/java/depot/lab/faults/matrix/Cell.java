@@ -47,6 +47,11 @@ record Cell(Owner owner, FileKind kind, DiskFault fault, Scenario scenario) {
     }
   }
 
+  /// Whether its group may wait for an operator: only if two disks have lost the group's data.
+  boolean mayWait() {
+    return scenario.victim == Victim.TWO_DISKS && owner != Owner.ARCHIVE && !kind.readOnlyAtStart();
+  }
+
   static List<Cell> all() {
     var cells = new ArrayList<Cell>();
     for (FileKind kind : FileKind.values()) {

@@ -5,7 +5,6 @@ import static depot.lab.faults.matrix.MatrixCluster.holds;
 import static depot.lab.faults.matrix.MatrixCluster.require;
 
 import depot.lab.faults.matrix.Cell.Owner;
-import depot.lab.faults.matrix.Cell.Victim;
 import depot.lab.faults.matrix.CellResult.Verdict;
 import depot.lab.faults.matrix.MatrixCluster.Condition;
 import depot.lab.faults.rig.Machine;
@@ -214,7 +213,7 @@ final class CellRun {
       } catch (IOException notYet) {
         problem = String.valueOf(notYet.getMessage());
       }
-      if (cell.scenario().victim() != Victim.TWO_DISKS || !saysWhyItWaits()) {
+      if (!cell.mayWait() || !saysWhyItWaits()) {
         notWaitingAtNanos = System.nanoTime();
       } else if (System.nanoTime() - notWaitingAtNanos > WAITING_TIME.toNanos()) {
         cluster.rig.machines().forEach(group::read);
@@ -248,7 +247,9 @@ final class CellRun {
     private boolean saysWhyItWaits() {
       JsonNode status = group.statusIn(clusterStatus.get());
       return !isHealthy(status)
-          && status.findValuesAsString("detail").stream().anyMatch(detail -> !detail.isBlank());
+          && !status.findValuesAsString("phase").contains("unreachable")
+          && status.findValuesAsString("detail").stream()
+              .anyMatch(detail -> detail.startsWith("waiting for "));
     }
 
     private static boolean isHealthy(JsonNode groupStatus) {

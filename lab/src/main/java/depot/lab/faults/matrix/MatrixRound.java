@@ -134,8 +134,11 @@ final class MatrixRound {
         }
       }
     }
-    take(cluster.catalog, cell -> cell.owner() == Owner.ARCHIVE);
-    take(cluster.catalog, cell -> cell.owner() == Owner.NODE);
+    // These are judged through the catalog, so it must be sure to recover.
+    if (runsOf(cell -> cell.owner() == Owner.CATALOG && cell.mayWait()).isEmpty()) {
+      take(cluster.catalog, cell -> cell.owner() == Owner.ARCHIVE);
+      take(cluster.catalog, cell -> cell.owner() == Owner.NODE);
+    }
     if (runsOf(first::equals).isEmpty()) {
       pending.putBack(first);
     }
