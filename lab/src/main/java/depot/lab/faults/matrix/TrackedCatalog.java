@@ -57,7 +57,7 @@ final class TrackedCatalog extends TrackedGroup {
       if (plansById.putIfAbsent(plan.required("id").asLong(), plan) != null) {
         noteWrongAnswer("a second plan got the id " + plan.get("id"));
       }
-      rememberBody(name);
+      rememberBody(plan.required("issuedAt").toString());
     } else if (!reply.inconclusive()) {
       noteWrongAnswer(reply + ": " + reply.response());
     }
@@ -104,14 +104,15 @@ final class TrackedCatalog extends TrackedGroup {
     return Map.copyOf(bodiesByFileName);
   }
 
-  private void rememberBody(String quotedName) {
+  /// The name would not do: an attempt to publish that failed can leave a body with the same one.
+  private void rememberBody(String issuedAt) {
     try {
       for (Machine machine : machines) {
         for (Path file : Disk.list(archive(machine))) {
           String key = Disk.name(file);
           if (key.matches("[0-9a-f]{64}") && !bodiesByFileName.containsKey(key)) {
             byte[] body = Files.readAllBytes(file);
-            if (new String(body, ISO_8859_1).contains(quotedName)) {
+            if (new String(body, ISO_8859_1).contains(issuedAt)) {
               bodiesByFileName.put(key, body);
               return;
             }
@@ -121,7 +122,7 @@ final class TrackedCatalog extends TrackedGroup {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    noteWrongAnswer(quotedName + " was published, but is on no disk");
+    noteWrongAnswer("the plan issued at " + issuedAt + " was published, but is on no disk");
   }
 
   private static Path archive(Machine machine) {
