@@ -239,7 +239,7 @@ enum Fault {
       throws IOException, InterruptedException {
     for (int syncs = 1 + scene.random().nextInt(4); syncs > 0; syncs--) {
       String glob = scene.any(List.of("*", "*/log_*", "!(*/log_*)"));
-      boolean failed = scene.await(2, victim.dials().failNextSync(glob));
+      boolean failed = scene.await(5, victim.dials().failNextSync(glob));
       scene.tally().note("  a sync of %s %s".formatted(glob, failed ? "failed" : "did not come"));
     }
     victim.dials().failNoSyncs();
