@@ -13,7 +13,7 @@ file is outvoted by the map and the replicas.
 
 | Option | Why not |
 |---|---|
-| Always exit, as etcd does on another cluster id | Safe, but one old disk would stall its groups after a power cut until an operator came |
+| Always refuse, and wait for an operator | Safe, but one old disk would stall its groups after a power cut |
 | Follow any peer, or any seed | One foreign seed would displace every node that restarts |
 | Follow a majority of the seeds or of the catalog | Two foreign disks of three would push out the only true copy |
 | Follow only a cluster whose catalog has a leader | Needs no clock, since foreign disks cannot pass the restart gate without the others. But after a power cut with one foreign disk, the true cluster cannot pass it either |

@@ -1,8 +1,8 @@
 # Upgrades that lose nothing
 
 **Problem.** A review followed the documented rolling upgrade between two of our own commits, and 1,000 acknowledged drops became 0, with
-`healthy` at every step. A replica answered an entry that it could not parse with a refusal, and went on. That was deliberate: fuzzing had shown
-that an entry which throws stops every replica at every start. We had cured that at the wrong end. Entries also bore their Java class names, so a
+`healthy` at every step. A replica answered an entry that it could not parse with a refusal, and went on. That was deliberate, since
+an entry that throws would stop every replica at every start; but it was the wrong place to prevent that. Entries also bore their Java class names, so a
 renaming would have been such an upgrade.
 
 **Choice: parse before appending, and stop after.** The leader runs the parser of `apply` on each command before it reaches the log, and the

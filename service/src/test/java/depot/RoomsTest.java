@@ -10,7 +10,11 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -157,6 +161,19 @@ class RoomsTest {
   void theStoreKnowsNoNetworkAndTheClusterNoSolver() {
     forbid(List.of("store"), "java.net..", "depot.client..");
     forbid(List.of("cluster"), "depot.solver..");
+  }
+
+  @Test
+  void noFormatUsesTheNameOfAClass() {
+    for (JavaClass type : SHIPPED) {
+      if (type.isAnnotatedWith(JsonTypeInfo.class)) {
+        assertThat(type.getAnnotationOfType(JsonTypeInfo.class).use())
+            .as(type.getName())
+            .isEqualTo(JsonTypeInfo.Id.NAME);
+        assertThat(type.getAllSubclasses())
+            .allMatch(leaf -> leaf.isInterface() || leaf.isAnnotatedWith(JsonTypeName.class));
+      }
+    }
   }
 
   @Test

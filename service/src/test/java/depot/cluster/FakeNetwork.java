@@ -43,6 +43,7 @@ public final class FakeNetwork implements ClusterMap {
   private final List<Member> members;
   private final int partitions;
   private final Map<String, Wire.Handler> handlers = new ConcurrentHashMap<>();
+  private volatile int formatLevel = FormatLevels.supported().newest();
 
   public FakeNetwork(int nodes, int partitions) {
     this.members = IntStream.range(0, nodes).mapToObj(FakeNetwork::numbered).toList();
@@ -130,7 +131,11 @@ public final class FakeNetwork implements ClusterMap {
 
   @Override
   public int formatLevel() {
-    return FormatLevels.supported().newest();
+    return formatLevel;
+  }
+
+  public void setFormatLevel(int level) {
+    formatLevel = level;
   }
 
   @Override

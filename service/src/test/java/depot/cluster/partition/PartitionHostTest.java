@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.Answer.Kind;
 import depot.cluster.replication.Reply;
 import depot.geometry.Points;
@@ -144,6 +145,19 @@ class PartitionHostTest {
     byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, command, PATIENCE);
     assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.REFUSED);
     assertThat(save("a", 5).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aCommandAboveTheClustersFormatLevelReachesNoLog() throws Exception {
+    network.setFormatLevel(FormatLevels.FIRST - 1);
+    assertThat(save("a", 5).text()).contains("needs format level 1");
+    var leader = network.replicas(0).getFirst().endpoint();
+    byte[] pin = new Command.Pin(0).encode();
+    byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, pin, PATIENCE);
+    assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.ELSEWHERE);
+
+    network.setFormatLevel(FormatLevels.FIRST);
+    assertThat(save("b", 5).version()).isEqualTo(1);
   }
 
   @Test
