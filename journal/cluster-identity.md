@@ -33,5 +33,8 @@ process, and its start would already have changed the foreign disk. The price is
 - One old disk among emptied seeds is taken for the last survivor. The two cases cannot be told apart.
 - A single foreign log file inside a good replica is not recognised as foreign: Ratis's files bear no identity.
 
-**Evidence.** `IdentityPollTest` walks every mix of true, foreign, empty and silent disks on three and five nodes, in both orders of founding:
-a foreign minority is never followed.
+**Evidence.** On 8e57a56 `ForeignDiskIT` fails at its first foreign disk: the status shows the former cluster's 40 drops in place of 4, and stays
+`unavailable`. The review's own reproduction, with five nodes and 5 million former drops, now ends with exactly the 1,000 new ones.
+`IdentityPollTest` walks every mix of true, foreign, empty and silent disks on three and five nodes, in both orders of founding:
+a foreign minority is never followed. Four trials of the fault suite, on three to five nodes, had 122 faults, of which 14 were foreign disks and 8 of those
+in a blackout; 13,782 batches and 455 plans showed no violation.

@@ -27,4 +27,9 @@ operator could upgrade the last other node and raise the level past it. It is no
 
 **Names.** Every stored type has an explicit name, and `formats.txt` has a literal sample of each entry and message, which must be read and written back unchanged.
 
-**Evidence.** There is no second level yet, so the lab makes later versions by editing copies of three classes.
+**Evidence.** There is no second level yet, so the lab makes later versions by editing copies of three classes. Four trials on three to five nodes each had
+a rolling upgrade under traffic, a node that was too old, and a storm on mixed versions, with no violation. With the level raised as soon as one node
+supports it, the suite fails: old replicas stop at the first new entry and say so, and the checker finds stalls but no lost batch. The four tests of
+unknown entries and files in `CatalogStateTest`, `PartitionHostTest` and `UnknownEntryTest` fail on 8e57a56.
+
+**Not tested:** a later level of the catalog's entries or of files, on real processes; and an upgrade between two real releases, since there is none.
