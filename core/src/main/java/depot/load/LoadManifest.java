@@ -10,7 +10,7 @@ package depot.load;
 public record LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
-  public static final int MAX_BATCHES = 1 << 20;
+  public static final int MAX_BATCHES = 1 << 18;
 
   public LoadManifest {
     requireValidId(id);

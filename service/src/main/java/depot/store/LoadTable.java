@@ -43,6 +43,9 @@ final class LoadTable {
 
   List<Load> list(LoadQuery query) {
     NavigableMap<String, Load> among = query.state().equals(State.OPEN.toString()) ? open : all;
+    if (!query.id().isEmpty()) {
+      among = new TreeMap<>(among.subMap(query.id(), true, query.id(), true));
+    }
     return among.tailMap(query.afterId(), false).values().stream()
         .filter(query::matches)
         .limit(LoadQuery.PAGE_LOADS)

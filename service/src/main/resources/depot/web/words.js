@@ -55,6 +55,11 @@ function warnings(plan) {
     found.push(['alarm', `PARTIAL PLAN: the drops of partition${plan.missing.length === 1 ? '' : 's'} ` +
       `${plan.missing.join(', ')} are left out, and may be far from every depot.`]);
   }
+  if (plan.openLoads?.length) {
+    const unsaved = plan.openLoads.reduce((sum, load) => sum + load.rows - load.savedRows, 0);
+    found.push(['alarm', `UNFINISHED: it covers only a part of ${counted(plan.openLoads.length, 'load')}, ` +
+      `with ${counted(unsaved, 'row')} not yet saved.`]);
+  }
   if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
   if (plan.leftOut) found.push(['', `${counted(plan.leftOut, 'drop')} outside the area that was asked for ${plan.leftOut === 1 ? 'is' : 'are'} left out.`]);
   if (plan.superseded) found.push(['', `SUPERSEDED: there is a newer plan${plan.name ? ` named “${plan.name}”` : ''}.`]);

@@ -64,6 +64,9 @@ final class Ingestion {
   private final Map<Share, LoadManifest> manifests = new HashMap<>();
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
+  /// For each file that has the same rows and partitions as an earlier one of this run, that one.
+  private final Map<DropFile, DropFile> copies = new HashMap<>();
+
   /// @param files to be read in order, and more than once
   /// @param router gives a chunk's rows by partition, or throws if the cluster cannot take them
   Ingestion(
@@ -85,6 +88,11 @@ final class Ingestion {
     List<Share> distinct = scan();
     check(distinct);
     Map<Share, Load> unfinished = open(distinct);
+    copies.forEach((copy, original) -> {
+      if (refusals.containsKey(original)) {
+        refusals.put(copy, "%s has the same rows as %s".formatted(copy, original));
+      }
+    });
     long newRows = send(unfinished, batchesInFlight);
     long rows =
         manifests.entrySet().stream()
@@ -132,6 +140,8 @@ final class Ingestion {
           throw new IllegalArgumentException(
               "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
                   .formatted(earlier.file(), file, partition));
+        } else {
+          copies.put(file, earlier.file());
         }
       });
     }
@@ -148,9 +158,14 @@ final class Ingestion {
             checks.put(
                 share, LoadCheck.of(share.file(), share.partition(), manifestOf(share), client)));
     Map<Share, Load> prefixes = findPrefixes(checks);
+    Set<DropFile> unfinished =
+        checks.values().stream()
+            .filter(LoadCheck::isUnfinished)
+            .map(LoadCheck::file)
+            .collect(Collectors.toSet());
     for (Share share : shares) {
       Objects.requireNonNull(checks.get(share))
-          .refusal(Optional.ofNullable(prefixes.get(share)))
+          .refusal(Optional.ofNullable(prefixes.get(share)), unfinished.contains(share.file()))
           .ifPresent(reason -> refusals.putIfAbsent(share.file(), reason));
     }
     checks.values().stream()

@@ -51,36 +51,44 @@ record LoadCheck(
   /// Why the file must not be sent, and what to do about it.
   ///
   /// @param prefix a load whose rows are exactly the first rows of this one
-  Optional<String> refusal(Optional<Load> prefix) {
-    return prefix.map(this::beginsWith).or(() -> conflict().map(this::differsFrom));
+  /// @param unfinishedElsewhere whether the file's id names an unfinished load in any partition
+  Optional<String> refusal(Optional<Load> prefix, boolean unfinishedElsewhere) {
+    Predicate<Load> finished = load -> load.hasAllRows() && !unfinishedElsewhere;
+    return prefix
+        .map(load -> beginsWith(load, finished.test(load)))
+        .or(() -> conflict().map(load -> differsFrom(load, finished.test(load))));
+  }
+
+  boolean isUnfinished() {
+    return sameId.filter(load -> !load.hasAllRows()).isPresent();
   }
 
   private Optional<Load> conflict() {
     return sameId.filter(load -> !load.manifest().hasSameRowsAs(manifest));
   }
 
-  private String beginsWith(Load earlier) {
+  private String beginsWith(Load earlier, boolean finished) {
     String rows = Wording.count(earlier.manifest().rows(), "row");
     if (earlier.manifest().rows() == manifest.rows()) {
       return "%s has the rows of %s. To finish that load, give --load '%s'; if these are new deliveries, give a new id with --load"
           .formatted(file, describe(earlier), earlier.id());
     }
     String advice =
-        earlier.hasAllRows()
+        finished
             ? "Ingest only the rows after those, in a file of their own, under a new id"
-            : "Finish that load first: ingest the file as it was, with just those rows, and --load '%s'. Then ingest the later rows in a file of their own, under a new id"
+            : "The earlier file is not all saved. Finish that load first: ingest the file as it was, without the later rows, with --load '%s'. Then ingest the later rows in a file of their own, under a new id"
                 .formatted(earlier.id());
     return "%s begins with the %s of %s. %s".formatted(file, rows, describe(earlier), advice);
   }
 
-  private String differsFrom(Load earlier) {
+  private String differsFrom(Load earlier, boolean finished) {
     return "%s has other rows than %s. %s. Under a new id every row counts, so use one only for rows that were not in that load"
         .formatted(
             file,
             describe(earlier),
-            earlier.hasAllRows()
+            finished
                 ? "A saved load cannot be changed"
-                : "Only the file that began that load can finish it; if it is gone, see 'depot loads --close'");
+                : "The earlier file is not all saved, and only it can finish that load; if it is gone, see 'depot loads --close'");
   }
 
   private static String describe(Load load) {

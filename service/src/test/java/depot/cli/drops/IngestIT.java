@@ -54,7 +54,7 @@ class IngestIT {
 
   @BeforeAll
   static void start(@TempDir Path directory) throws IOException {
-    cluster = TestCluster.up(directory, 1, 16, "--single-copy");
+    cluster = TestCluster.up(directory, 1, 20, "--single-copy");
     connection = cluster.connect();
   }
 
@@ -235,6 +235,24 @@ class IngestIT {
       }
     }
     assertThat(held()).isEqualTo(2);
+  }
+
+  @Test
+  void aGrownFileMustFirstFinishItsLoadsInEveryPartition() throws IOException {
+    int other = NEXT_PARTITION.getAndIncrement();
+    ingest(Points.of(Space.GEO, 40, -74), "--load=night").exits(0);
+    loads.open(other, new LoadManifest("night", 1, 1, hash(Points.of(Space.GEO, 41, -75)), false));
+    Path grown =
+        Files.writeString(
+            root.resolve("night.csv"),
+            "lat,lon,region\n40,-74,%s\n41,-75,%s\n42,-76,%s\n"
+                .formatted(partition, other, partition));
+
+    Run run =
+        Run.depot(
+            "ingest", grown, "--partition-column=region", "--load=night", "--url", cluster.url());
+
+    assertThat(run.exits(Exit.FAILED).err()).contains("Finish that load first");
   }
 
   @Test
