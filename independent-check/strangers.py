@@ -55,8 +55,8 @@ class Strangers:
                                               ("a foreign certificate", directory / "foreign/127.0.0.1", secret, False),
                                               ("no secret", own, self.access.tokens["admin"], False)]:
             context = self.access.new_context(identity)
-            status = exchange(node.url, "POST", f"/wire/{node.id}/hello", b"", {"Authorization": f"Bearer {token}"},
-                              context=context)["status"]
+            headers = {"Authorization": f"Bearer {token}", "Depot-Cluster": "any/"}  # A node states its cluster.
+            status = exchange(node.url, "POST", f"/wire/{node.id}/hello", b"", headers, context=context)["status"]
             self.record.expect("S2", f"a call between nodes with {what} is let in", wanted, status not in (0, 401, 403), status)
             if token == secret:
                 self.record.expect("S2", f"replication with {what} is let in", wanted, stays_open(node.ports[1], context))

@@ -191,8 +191,9 @@ final class JettyCall implements Call, AutoCloseable {
       }
     }
     if (Content.Chunk.isFailure(chunk)) {
-      throw new ProblemException(
-          chunk.isLast() ? 400 : 408, "the body broke off after %s bytes".formatted(received));
+      // Not a 400, which tells a client not to send it again: this node's own stop may be the
+      // cause.
+      throw new ProblemException(408, "the body broke off after %s bytes".formatted(received));
     }
     broken = false;
     return chunk;

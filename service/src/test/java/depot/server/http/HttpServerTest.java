@@ -188,6 +188,14 @@ class HttpServerTest {
   }
 
   @Test
+  void aBodyThatBreaksOffIsWorthSendingAgain() throws IOException {
+    Socket socket =
+        open(head("PUT /v1/partitions/0/large", TOKEN, "Content-Length: 100") + "a few");
+    socket.shutdownOutput();
+    assertProblem(408, reply(socket));
+  }
+
+  @Test
   void slowUploadsLeaveRoomForOthersAndStillArriveWhole() throws IOException {
     String body = "0123456789abcdefghijklmnopqrstu".repeat(1 << 20);
     int sentFirst = 25 << 20;
