@@ -19,7 +19,7 @@ planners queue for a turn, and pin their final cut in it. A turn guards nothing,
 
 **The body comes first**, to two machines, then the header; a third copy follows at once, so that a partial plan can be published
 and read with any two nodes down. A body is named by its checksums. The first holder that has it replaces lost, damaged and draining
-copies, and a node cannot be removed while a plan needs it.
+copies, and a node cannot be removed while a plan needs it. [Counting real copies](counting-copies.md) has the present form of both.
 
 **Deleting without a clock.** A body that is not listed may belong to a planner that has paused just before listing it, so no age
 makes it safe to delete. The chain refuses a plan once 16 others have been published since its turn began. A body that stays unlisted
