@@ -25,6 +25,7 @@ earlier `publishedAt`. No reader gets any answer in between. A second phase woul
 `issuedAt` is now the leader's time of day in the stamp, and `publishedAt` is that plus the measured age. So their difference is true even if a clock jumps.
 
 **Measured,** on five nodes with the planner frozen for 10 s: the catalog refused the plan at an age of 10.6 s, and the next attempt included Hawaii.
+One run of the independent check (seed 1, its drills and 120 s of faults, on overloaded cores) held 300 plans to the rule, and found no breach.
 
 **The cost.** A searched plan uses the stamp that began its turn, and pays nothing. A plan with no search pays one more commit in the catalog, and a request with a key or a name
 another, for its replay or the reserved name. Medians of 60 such plans on three warm nodes, on four cores of a busy machine: 69 ms before and 70 ms after without a key,
