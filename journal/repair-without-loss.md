@@ -65,3 +65,11 @@ two restarts under load, or a damaged replica ahead of its only donor. And it ju
 The tests named in [the guarantees](../docs/guarantees.md#five-rules-for-recovery) were run on the code before these changes. All failed, but for the one that shows that a
 finished removal ends the wait, which guards the new rule. On real processes, the review's schedule for the flipped bit ended with three identical, good segments and one repair. With a bad sector in the log or in a
 segment, the cluster was healthy again, and stayed available through a peer's restart.
+
+The cost, from one run each of `lab/run replication` on four cores of a busy machine, so small differences mean nothing:
+
+| Three groups | Before | After |
+|---|---|---|
+| Idle | 122 MiB, 2.3% of a core | 124 MiB, 3.7% |
+| 8 KiB entries, 64 in flight | 4,194 /s | 3,818 /s |
+| 1 MB entries, 6 in flight | 110 MiB/s | 110 MiB/s |

@@ -48,9 +48,13 @@ final class CatchUp {
   private final StoredReplica stored;
   private final String donor;
   private final String group;
+  private final Runnable onProgress;
 
   /// @param transfers bounds the node's pieces in flight, and so their memory
-  CatchUp(Dialer dialer, Semaphore transfers, StoredReplica stored, String donor) {
+  /// @param onProgress is run whenever entries or a manifest have arrived
+  CatchUp(
+      Dialer dialer, Semaphore transfers, StoredReplica stored, String donor, Runnable onProgress) {
+    this.onProgress = onProgress;
     this.dialer = dialer;
     this.transfers = transfers;
     this.stored = stored;
@@ -59,6 +63,9 @@ final class CatchUp {
   }
 
   void reach(Position target) throws IOException, InterruptedException {
+    if (target.precedes(stored.checkpointPosition())) {
+      throw new DonorException("the log of %s ends at entry %d".formatted(donor, target.index()));
+    }
     if (!stored.whole() || checkpointIsCheaper()) {
       copyCheckpoint();
     }
@@ -107,6 +114,7 @@ final class CatchUp {
           throw new DonorException("%s has fallen back to %s".formatted(donor, donorLast));
         }
         if (reply.getEntriesCount() > 0) {
+          onProgress.run();
           log.merge(reply.getEntriesList());
           at = Position.of(reply.getEntriesList().getLast());
           continue;
@@ -133,6 +141,7 @@ final class CatchUp {
     if (stored.whole() && !stored.checkpointPosition().precedes(manifest.position())) {
       throw new DonorException(donor + " has neither the entries nor a newer checkpoint");
     }
+    onProgress.run();
     Files.createDirectories(stored.home().incoming());
     if (manifest.position().index() + 1 < stored.log().firstIndex()) {
       extendLogBackTo(manifest.position());

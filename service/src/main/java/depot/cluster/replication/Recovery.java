@@ -90,9 +90,11 @@ final class Recovery {
     for (Map.Entry<String, Standing> holder : gate.holders()) {
       Position theirs = holder.getValue().last();
       if (!stored.whole() || stored.log().last().precedes(theirs)) {
-        facade.show(held(ReplicaStatus.Phase.COPYING, "copying from " + holder.getKey()));
+        String donor = holder.getKey();
+        Held copying = held(ReplicaStatus.Phase.COPYING, "copying from " + donor);
         try {
-          new CatchUp(engine.dialer, engine.transfers, stored, holder.getKey()).reach(theirs);
+          new CatchUp(engine.dialer, engine.transfers, stored, donor, () -> facade.show(copying))
+              .reach(theirs);
         } catch (CatchUp.DonorException e) {
           refusals.add(e.getMessage());
         } catch (IOException e) {
