@@ -16,8 +16,7 @@ public final class AngularSweep {
   /// could swap its ends, and turn the one into the other.
   private static final double DEGENERATE = 1e-12;
 
-  /// The pseudo-angles of the positive axes.
-  private static final double X_AXIS = 1;
+  /// The pseudo-angle of the positive y-axis.
 
   private static final double Y_AXIS = 2;
 
@@ -85,7 +84,10 @@ public final class AngularSweep {
 
   /// The unit vector that was last found to be above the floor.
   public double[] direction() {
-    return unitVector(bestAngle);
+    double y = 1 - Math.abs(2 - bestAngle);
+    double x = Math.copySign(1 - Math.abs(y), 2 - bestAngle);
+    double length = Math.sqrt(x * x + y * y);
+    return new double[] {x / length, y / length};
   }
 
   /// The unit vector with a positive x that has the greatest weight less the cost of turning to it
@@ -96,49 +98,53 @@ public final class AngularSweep {
   ///   nearest to the x-axis, to 1 in the middle
   public double[] bestNearXAxis(double turnCost, double centring) {
     int count = sortEndsBelow(Y_AXIS);
-    double best = X_AXIS;
+    // On this half circle a direction is given by its y, which rises with the angle.
+    double best = 0;
     double bestValue = Double.NEGATIVE_INFINITY;
-    double from = 0;
     double weight = weightAtZero;
     for (int i = 0; i <= count; i++) {
-      double to = i < count ? angles[sorted[i]] : Y_AXIS;
-      double nearest = to < X_AXIS ? to : Math.max(from, X_AXIS);
-      double angle = nearest + centring * ((from + to) / 2 - nearest);
-      double value = weight - turnCost * Math.abs(angle - X_AXIS);
-      if (to > from && value > bestValue) {
-        bestValue = value;
-        best = angle;
+      if (weight > bestValue) {
+        double from = i > 0 ? unitY(angles[sorted[i - 1]]) : -1;
+        double to = i < count ? unitY(angles[sorted[i]]) : 1;
+        double nearest = to < 0 ? to : from > 0 ? from : 0;
+        double y = nearest + centring * ((from + to) / 2 - nearest);
+        double value = weight - turnCost * Math.abs(y);
+        if (to > from && value > bestValue) {
+          bestValue = value;
+          best = y;
+        }
       }
       weight += i < count ? changes[sorted[i]] : 0;
-      from = to;
     }
-    return unitVector(best);
+    return new double[] {Math.sqrt(1 - best * best), best};
   }
 
   /// A bucket sort into [#sorted]. Returns the number of ends.
   private int sortEndsBelow(double limit) {
-    int buckets = ends + 1;
-    fillBuckets(buckets);
+    int buckets = ends / 2 + 1;
+    Arrays.fill(firstInBucket, 0, buckets, -1);
+    for (int end = 0; end < ends; end++) {
+      if (angles[end] < limit) {
+        link(end, (buckets - 1) / limit);
+      }
+    }
     int count = 0;
-    for (int bucket = 0; bucket <= (buckets - 1) * limit / 4; bucket++) {
+    for (int bucket = 0; bucket < buckets; bucket++) {
       for (int end = firstInBucket[bucket]; end >= 0; end = nextInBucket[end]) {
-        if (angles[end] < limit) {
-          int at = count++;
-          for (; at > 0 && angles[sorted[at - 1]] > angles[end]; at--) {
-            sorted[at] = sorted[at - 1];
-          }
-          sorted[at] = end;
+        int at = count++;
+        for (; at > 0 && angles[sorted[at - 1]] > angles[end]; at--) {
+          sorted[at] = sorted[at - 1];
         }
+        sorted[at] = end;
       }
     }
     return count;
   }
 
-  private static double[] unitVector(double angle) {
+  private static double unitY(double angle) {
     double y = 1 - Math.abs(2 - angle);
-    double x = Math.copySign(1 - Math.abs(y), 2 - angle);
-    double length = Math.sqrt(x * x + y * y);
-    return new double[] {x / length, y / length};
+    double x = 1 - Math.abs(y);
+    return y / Math.sqrt(x * x + y * y);
   }
 
   private void fillBuckets(int buckets) {

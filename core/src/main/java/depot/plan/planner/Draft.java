@@ -25,9 +25,9 @@ import java.util.stream.IntStream;
 /// Sites and a certificate on their way to being a plan.
 ///
 /// @param source every certificate row, and every site that must be a drop, is a drop of this
-/// @param seasoned a search has worked on the sites, tonight or on an earlier night
+/// @param searched a search has worked on the sites, tonight or on an earlier night
 record Draft(
-    Problem problem, Points sites, Certificate certificate, Coverage source, boolean seasoned) {
+    Problem problem, Points sites, Certificate certificate, Coverage source, boolean searched) {
 
   private static final int PACKING_THREADS = 4;
 
@@ -120,7 +120,7 @@ record Draft(
   /// partition has gone missing, or has lost batches.
   Draft movedTo(Cut cut, Scheduler scheduler) {
     if (cut.descendsFrom(source)) {
-      return new Draft(problem, sites, certificate, cut.coverage(), seasoned);
+      return new Draft(problem, sites, certificate, cut.coverage(), searched);
     }
     BitSet rows = cut.ask(new RollCallSurvey(certificate.rows()));
     Certificate proved = BoundSearch.reprove(problem, certificate, rows::get, scheduler);
@@ -131,17 +131,17 @@ record Draft(
     if (allowed.isEmpty()) {
       return solve(problem, coarseNet(problem, new Nets(cut)), cut);
     }
-    return new Draft(problem, allowed, proved, cut.coverage(), seasoned);
+    return new Draft(problem, allowed, proved, cut.coverage(), searched);
   }
 
-  Draft with(Solution searched) {
-    return new Draft(problem, searched.sites(), certificate, source, true);
+  Draft with(Solution solution) {
+    return new Draft(problem, solution.sites(), certificate, source, true);
   }
 
   /// Keeps the stronger of the two certificates.
   Draft with(Certificate other) {
     return other.lowerBound() > certificate.lowerBound()
-        ? new Draft(problem, sites, other, source, seasoned)
+        ? new Draft(problem, sites, other, source, searched)
         : this;
   }
 

@@ -20,23 +20,23 @@ import org.jspecify.annotations.Nullable;
 /// The work on a question of k sites: a draft that outlives any one cut, so that a lost partition
 /// or a lost turn costs only the step that it interrupted.
 final class Inquiry implements Approach {
-  /// A searched layout has no slack, so drops that arrived during the search can cost it several
+  /// Searched sites have no slack, so drops that arrived during the search can cost them several
   /// per cent. A little more search on the final cut wins that back, within the tenth that a plan
   /// may be late.
-  private static final double WORTH_MENDING = 1.003;
+  private static final double MIN_GROWTH_TO_REPAIR = 1.003;
 
-  private static final double MENDING_SHARE = 0.05;
-  private static final double MOST_MENDING_SECONDS = 1;
+  private static final double REPAIR_SHARE = 0.05;
+  private static final double MAX_REPAIR_SECONDS = 1;
 
   /// A warm start with less time than this would spend most of it on bringing nets up to date.
-  private static final double BRIEF_SECONDS = 3;
+  private static final double MIN_SECONDS_TO_UPDATE_NETS = 3;
 
   /// A slower pin waited for an election or for cold code, which the next will not.
   private static final double USUAL_PIN_SECONDS = 0.1;
 
-  private static final double ROWS_PUBLISHED_A_SECOND = 2e6;
+  private static final double PUBLISHED_ROWS_PER_SECOND = 2e6;
   private static final double CERTIFICATE_SHARE = 0.01;
-  private static final double MOST_CERTIFICATE_SECONDS = 0.5;
+  private static final double MAX_CERTIFICATE_SECONDS = 0.5;
 
   private final Question question;
   private final Problem problem;
@@ -83,9 +83,9 @@ final class Inquiry implements Approach {
     if (deadline.passed()) {
       return;
     }
-    boolean brief = start.seasoned() && deadline.secondsLeft() < BRIEF_SECONDS;
+    boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     Nets nets = brief ? Nets.asRemembered(cut, memory, mostCells) : nets(cut);
-    // A rehearsal of the final audit tells how much time to leave for it.
+    // A trial of the final audit tells how much time to leave for it.
     Verdict tally = cut.tally(start.network());
     double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
     var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
@@ -101,8 +101,8 @@ final class Inquiry implements Approach {
   /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one
   /// that grows with the time given. Its few fixed hundredths of a second may make the plan late.
   private double secondsToPinAndPublish(double pinSeconds, Draft start) {
-    double earlier = start.certificate().rows().size() / ROWS_PUBLISHED_A_SECOND;
-    double grown = Math.min(CERTIFICATE_SHARE * question.seconds(), MOST_CERTIFICATE_SECONDS);
+    double earlier = start.certificate().rows().size() / PUBLISHED_ROWS_PER_SECOND;
+    double grown = Math.min(CERTIFICATE_SHARE * question.seconds(), MAX_CERTIFICATE_SECONDS);
     return Math.min(pinSeconds, USUAL_PIN_SECONDS) + Math.max(earlier, grown);
   }
 
@@ -110,15 +110,15 @@ final class Inquiry implements Approach {
   @Override
   public Assessment assess(Cut cut) {
     Draft last = draftOn(cut);
-    Deadline forMending = deadline.fromNow(MOST_MENDING_SECONDS / 2);
+    Deadline repairWindow = deadline.fromNow(MAX_REPAIR_SECONDS / 2);
     Verdict tally = cut.tally(last.network());
     // After a slow tally no audit would end in time, and the next tally would queue behind it.
-    if (tally.radius() > WORTH_MENDING * searchedRadius && !forMending.passed()) {
-      var mending = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
-      mending.shrinkRadius(
-          scheduler(Math.min(MOST_MENDING_SECONDS, MENDING_SHARE * question.seconds())));
-      if (mending.radius() < tally.radius()) {
-        last = mending.best();
+    if (tally.radius() > MIN_GROWTH_TO_REPAIR * searchedRadius && !repairWindow.passed()) {
+      var repair = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
+      repair.shrinkRadius(
+          scheduler(Math.min(MAX_REPAIR_SECONDS, REPAIR_SHARE * question.seconds())));
+      if (repair.radius() < tally.radius()) {
+        last = repair.best();
         draft = last;
         tally = cut.tally(last.network());
       }

@@ -74,7 +74,7 @@ final class Searches {
       RadiusSearch.improve(
           start.problem(),
           new Solution(start.sites(), radius),
-          start.seasoned(),
+          start.searched(),
           workingSet,
           cut.beside(start.problem().fixed()),
           scheduler,
