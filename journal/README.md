@@ -45,7 +45,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Counting real copies](counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
 | [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through deputies |
 | [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |
-| [Loads](loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
+| [ReplicaCounts](loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Hints after batches are lost](lost-batches.md) | A digest of its batches beside each version |
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges all but ignore pins, and one file serves many |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |

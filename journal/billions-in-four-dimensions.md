@@ -15,7 +15,7 @@ All figures are single runs, for k = 2,000, on six cores of a busy 32-core machi
 
 We had expected the tally to be the trouble, and planned a faster kernel. Its profile is flat, and it was not needed. Bytes were
 the trouble: every partition fills every cell, so an inner node would receive 16 copies of a net of 110 MB, which takes a minute.
-Such nets now come from one partition (`Delegates`). An audit's 32,000 findings still cost about two seconds on the links.
+Such nets now come from one partition (`PartitionSampling`). An audit's 32,000 findings still cost about two seconds on the links.
 
 ## A model of the whole plan
 

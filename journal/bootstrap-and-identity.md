@@ -28,7 +28,7 @@ is paused or cut off at that moment.
 
 **A wrong guess: that addresses could simply be recorded in the catalog.** If its members all move, as when `depot up` finds a
 stopped cluster's ports taken, the catalog cannot meet to record it. A moved node now also tells the seeds, and hears who else
-has moved, until its record is right (`Relocations`).
+has moved, until its record is right (`AddressAnnouncements`).
 
 **Measured**, on 16 cores of a shared machine. `depot up` returns in 5.9 s for 5 nodes at a load of 10, and in 52 s for 12
 nodes with 600 partitions at a load of nearly 200. Applying 3,000 joins to the map costs 0.13 s of CPU in all.

@@ -8,7 +8,7 @@ and separate machines from the map at the time of placement. The fault suite bel
 
 | | A copy is | Decided in |
 |---|---|---|
-| A plan, on one node | A file that this process has synced, or read back against its key, and whose size and time are unchanged | `Shelf.holds` |
+| A plan, on one node | A file that this process has synced, or read back against its key, and whose size and time are unchanged | `PlanBodyStore.holds` |
 | A plan, in the cluster | Such a file on a listed member, by its own answer, once for each machine | `BodyLocations` |
 | A group | A running member that has applied all that any replica had when the status was asked for, once for each machine | `ReplicaCopies` |
 
@@ -33,7 +33,7 @@ second cluster was using.
 ## Separate machines
 
 - **A node restarted on a peer's machine** was accepted, and batches were acknowledged with one machine running. The catalog now refuses any change that gives a group
-  two replicas on a machine (`Atlas.with`), and a node whose machine differs from its record runs no partition until the catalog agrees.
+  two replicas on a machine (`CatalogMap.with`), and a node whose machine differs from its record runs no partition until the catalog agrees.
   *The first design, in which it ran nothing, could not work:* when every machine gets a new name at once, the catalog would wait for itself. So such a node runs its replica of the
   catalog once each other member has said that it is elsewhere. Two nodes that exchange labels are both refused, and must be given their old ones.
 - **A move that is called off** can leave its newcomer in the group. With C, D and E on one machine, {A,B,C,D} then became {A,B,C,D,E}. Recording the stray member in

@@ -35,7 +35,7 @@ The results are in [performance.md](../docs/performance.md). The changes were no
 Its tally took 170 to 320 ms, its second 70 to 170, and its third 50 to 70, while every node's optimising compiler worked throughout.
 
 - *A drill.* The rehearsal had run that very code, so we had thought it compiled. But its drops were made up and on the heap, and the code was evidently being compiled again for real ones.
-  Each node now puts nets, tallies and audits to its own replicas, in five rounds a second apart, without pinning anything (`Drill`). First tallies then took 48 to 90 ms in six runs.
+  Each node now puts nets, tallies and audits to its own replicas, in five rounds a second apart, without pinning anything (`QueryWarmUp`). First tallies then took 48 to 90 ms in six runs.
   Forbidding the compiler's speculation altogether (`PerMethodTrapLimit=0`) gained nothing beyond that, and cost it a quarter more time.
 - *The scale is remembered.* Finding the net's level took a probe, and then overshot: 1.3 MB in two trips, 112 to 144 ms. A net that the drops have outgrown, or the dry run's, now names the level: 0.7 MB in one trip, 57 to 72 ms.
   The dry run's net itself is not kept: using it would still take a trip, to check its ancestry.
@@ -71,5 +71,5 @@ took 1.05 to 1.11 s in eight runs on 8 quiet cores. The first timed plan of a cl
 
 **A tally that outlasts its cut.** A plan must be published within 5 s of its cut. Where a tally takes longer, as it will on billions of drops in four
 dimensions, each new cut would need a new tally, and while drops arrive the plan would never be published. Tallying just the difference of two cuts needs runs that end
-at the first, which merges do not respect. So a node remembers a slow tally's result for its large runs, and reads only the others when it meets the same sites again (`Recall`). A test
+at the first, which merges do not respect. So a node remembers a slow tally's result for its large runs, and reads only the others when it meets the same sites again (`QueryResultCache`). A test
 holds it equal to a plain tally; no plan of that size has been run.

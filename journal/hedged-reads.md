@@ -34,7 +34,7 @@ a replica: one that is alive and at work gets two minutes more. That run has not
 A ping cannot see that, since the node answers. A counter in the index walks could, but every walk would have to keep it, and the
 mathematics would know of the cluster. The thread's processor time needs neither: a read that is heavy, starved of cores or waiting on a
 slow disk still uses some, and one that is deadlocked or waiting on a dead disk uses none. A node gives up on its own read after 3 s without any
-(`Surveyors`), and a queued read counts the progress of those ahead. Nothing changes on the wire, since the leaf just reports without that
+(`QueryExecutor`), and a queued read counts the progress of those ahead. Nothing changes on the wire, since the leaf just reports without that
 partition. The planner asks twice, and each time may try three replicas, so such a refusal can still come up to about 10 s late; that is
 arithmetic, and only the tree's part has a test. A read that spins for ever still gets its two minutes.
 

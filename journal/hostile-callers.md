@@ -31,7 +31,7 @@ threads. Large questions are now parsed one at a time, under a budget of their o
 Removing duplicates would have changed the user's lists, and left points a nanometre apart just as slow. The causes were three:
 
 - The k-d tree pruned by its splitting planes alone, which tell a far query nothing about a tight cluster. Nodes of over 64 points now keep their bounding boxes. An ordinary look-up among 2,000 sites costs the same: 166 ns against 168.
-- `Nearest` measured every target whose chord tied. It now stops at 64, except within a metre; the rounding margins already allow for a choice by chords.
+- `NearestNeighbourIndex` measured every target whose chord tied. It now stops at 64, except within a metre; the rounding margins already allow for a choice by chords.
 - Farthest-first took the fixed depots one by one, and skipped no box when they lay together. With over 256, each point now looks up its nearest.
 
 ## Connections

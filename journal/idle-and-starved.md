@@ -10,7 +10,7 @@ threads: 240 wakes a second, at about 0.2 ms each with cold caches. A fifth was 
 
 | Source | Before | Now |
 |---|---|---|
-| A heartbeat | About a dozen wakes, for each group and follower | `Pulse`: one message for each peer, sent, answered and read on the network's thread |
+| A heartbeat | About a dozen wakes, for each group and follower | `HeartbeatBatcher`: one message for each peer, sent, answered and read on the network's thread |
 | Ratis's applying thread | Ten looks a second for each group, to make up for a signal that it can miss | A signal that is kept |
 | Our timers | Each at its own moment | On multiples of their period, so they wake together |
 | The heap's watcher | Ten looks a second | After each collection |
@@ -36,18 +36,18 @@ waste, and kept itself going. A group's first election was the worst, with 0.15 
 | Stretched by the median round trip | Formed in 80 s |
 
 The median was replaced before it was committed. A node that only follows makes no calls and so has no median, and it is the stalls, not the middle, that start elections.
-`Tempo` counts waits of over 0.3 s **that ended in an answer**, overlapping ones once, and from the third in a minute stretches timeouts to match, by eight at most.
+`AdaptiveTimeout` counts waits of over 0.3 s **that ended in an answer**, overlapping ones once, and from the third in a minute stretches timeouts to match, by eight at most.
 We considered backing off after elections instead. That cannot tell a slow leader from three deaths in a minute, and would slow the third failover.
 
-A slow follower also no longer costs a leader its office after 1.2 s, nor does a stall of its own: only `Watchdog` decides that. With all of this, 45 nodes and
+A slow follower also no longer costs a leader its office after 1.2 s, nor does a stall of its own: only `RatisWatchdog` decides that. With all of this, 45 nodes and
 45 partitions on those 5 cores formed in 53 s, and no term changed during a backfill of 55 million drops. The 200 nodes formed in 59 s, though the map was also
-being saved less often by then. The tree's pings have a `Tempo` of their own.
+being saved less often by then. The tree's pings have a `AdaptiveTimeout` of their own.
 
 **The price:** where live peers do stall, a real death is noticed up to 2.8 s later, and a split vote lasts up to eight times as long. At first a follower both bore with its leader and had its timeout
 stretched. On busy cores, three of eight frozen nodes then stalled writes for 5.7 to 7.8 s. With only the first, the worst of eight was 4.08 s, and the 45 nodes formed in 65 s.
 
 **Not shown: that the fault suite passes with all this.** With the pulse alone, two trials passed (163 faults). A third, seed 1799088539, twice took over 60 s to recover, at a load of 100.
-With `Tempo`, every trial ran on saturated cores, about a third of one for each node, and none got through without missing that bound: seeds 1799091079 to 1799091082, and replays of
+With `AdaptiveTimeout`, every trial ran on saturated cores, about a third of one for each node, and none got through without missing that bound: seeds 1799091079 to 1799091082, and replays of
 1799088539, 1799091079 and 1799091080. The last recovered within 5 s from each of five rounds while the cores were free. Those that ran to their end broke no other promise.
 When starved, plans queue for turns until all are refused, and that passes only slowly.
 

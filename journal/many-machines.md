@@ -61,7 +61,7 @@ plan without it.
 ## Verifying twelve billion drops
 
 One 32-core machine would need about five minutes for each plan; 989 machines took 90 s for thirteen. The verifier's state is a count and a radius for each site, and a bit for each row of the certificate,
-so any number of verifiers can each see a share and one can join their `Evidence`. The shares are cut from the list of chunks, and not by partition,
+so any number of verifiers can each see a share and one can join their `PartialVerification`. The shares are cut from the list of chunks, and not by partition,
 so they are equal and can be dealt to whichever machines survive. `VerifierTest` puts every false plan to both forms. On ten machines we also
 withheld one share, and the verdict failed.
 

@@ -21,9 +21,9 @@ A group took 1,024 commands before it said 429, and a node any number, so hardly
 
 | Now | |
 |---|---|
-| `Admission` | A node has 384 batches under way at most, and 256 for one partition. The rest get 429 at once |
-| `Rumours` | Batches that wait for one election share one question about it |
-| `Door` | A log holds three large batches or 256 small ones. Others queue outside it, and pins pass them |
+| `BatchAdmission` | A node has 384 batches under way at most, and 256 for one partition. The rest get 429 at once |
+| `LeaderHints` | Batches that wait for one election share one question about it |
+| `WriteQueue` | A log holds three large batches or 256 small ones. Others queue outside it, and pins pass them |
 
 The door alone, with the lazier commits, did not stop the collapse. With all three, a flood of ten times the traffic was answered with 429s, a plan in it came on time, and waits were back to normal
 within 20 s: see [the figures](../docs/performance.md).
@@ -34,7 +34,7 @@ took a minute to clear, though no write failed. The Java client then opens a con
 ## Refusals that came late
 
 A refusal once came 22 s after its seconds, where 10 are promised. That run's logs are gone, but the code shows how it can happen: each wait had its own patience whatever the time, and a late plan
-always got three tries. With the catalog away, that is the 10 s and then two more waits of 10 s for a turn. Now `Limit` ends every wait at the limit, or after one second if that is later, and no turn is final.
+always got three tries. With the catalog away, that is the 10 s and then two more waits of 10 s for a turn. Now `RefusalDeadline` ends every wait at the limit, or after one second if that is later, and no turn is final.
 A plan that is far overdue was hard to compute, and its waits grow by a quarter of that. The limit also counts from the request, not from when a seat came free.
 
 A refusal can still be some seconds late: 3.5 if another planner had to take over, and 2 if the catalog is lost while the plan is being listed.

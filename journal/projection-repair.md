@@ -41,7 +41,7 @@ On courier with the same delay, 36.45 and 36.49 km became 36.02 to 36.35.
 - **Nets come in steps**, each at most eight times the last, and the next is sent for only if the last was quick (`NetRefiner`). In courier-mixed the search used to wait
   for two fine nets in a row, of which it used the second. On 12 cores the factor went from 1.204 to 1.111.
 - **The bound takes a fine net only if it is at hand.** A pool of 60 cells for each row proved no more than one of 16 (33.11 and 33.12 km), and one of 5 proved 33.02.
-- **A few partitions speak for all** only if their net is solid and fills the coarse one (`Delegates`), as with uniform drops. We did not try that on courier, where the
+- **A few partitions speak for all** only if their net is solid and fills the coarse one (`PartitionSampling`), as with uniform drops. We did not try that on courier, where the
   drops that decide the radius are the rare ones that a sample lacks.
 
 ## What failed

@@ -10,7 +10,7 @@ load of 14 to 120, with one disk. Rates swing severalfold with that load, so the
 
 Ratis's gRPC transport can't carry a secret without TLS, and opens its client and administration protocols. We needed calls
 of our own for the gate anyway. So Ratis gets ours through its transport interface: one port, one check of the secret, and a
-`Feeder` that sends one batch and waits for the reply. There is no pipelining, so a group moves at most 1 MiB a round trip:
+`LogSender` that sends one batch and waits for the reply. There is no pipelining, so a group moves at most 1 MiB a round trip:
 about 20 MiB/s at 50 ms. Ratis's transport was not measured beside it; an earlier trial got 75 to 97 MiB/s from it.
 
 gRPC backs off for up to two minutes after a failure, so a connection that fails is dropped and dialled afresh.
@@ -47,7 +47,7 @@ What bounds the rest:
 
 - A leader takes 8 MiB and 1,024 commands a group, and an eighth of the heap for all groups. Beyond that it says "overloaded".
 - Ratis caches about two log files a group, so their size is the heap's share: 128 KiB to 4 MiB.
-- It also keeps each unapplied entry of a follower, and each file that it replays after a start. `Applier` strips the first.
+- It also keeps each unapplied entry of a follower, and each file that it replays after a start. `RatisStateMachineAdapter` strips the first.
   `RatisInternals` lifts the second by reflection. Both are from reading its source.
 - A checkpoint comes every 16 MiB of log, or after 1 MiB and 20 s.
 

@@ -35,7 +35,7 @@ declares it lost.
 ## The other three guards
 
 2. There is no way to read but to submit an entry.
-3. `Intake` takes one append at a time, and withholds a success beyond the synced index.
+3. `AppendHandler` takes one append at a time, and withholds a success beyond the synced index.
 4. A leader resigns if a follower lacks what it acknowledged. The gate's copy leaves this one case, a waiver of the
    leader itself. Its first version also fired, wrongly, 9 times in 120 random faults: a follower that had fetched a newer
    checkpoint no longer had the entry that the leader compared. It now counts what the follower has committed; then 0 in 120.
@@ -44,14 +44,14 @@ declares it lost.
 
 | | Found by | Our answer |
 |---|---|---|
-| A late duplicate of an append undoes a later change of members | Reading; a test confirms it | `Intake` passes on only new entries |
+| A late duplicate of an append undoes a later change of members | Reading; a test confirms it | `AppendHandler` passes on only new entries |
 | A change of members that replaces a conflicting entry is forgotten at once | The same | Such entries go in twice |
 | A newcomer that starts during a joint change refuses to vote, though its vote may be needed | The same | An empty append wakes it |
 | A leader elected during a joint change drops the old list before that is committed. `{A,B,C}` and `{A,B,D}` could then have two leaders | Reading only | One member changes at a time |
 | With no previous entry in an append, the follower may commit one entry too many | Reading only | Every log begins with a checkpoint |
-| One failed write of the term leaves a candidate with no election, for good | Filling three disks: a group stayed leaderless | `Watchdog` starts it over |
-| A leader elected during a removal keeps the removed member's appender, and can never add it again | The fault suite, seed 2408 | That `Feeder` drops itself |
-| A leader checks its majority only when idle | Reading only | `Watchdog` resigns after 3 s |
+| One failed write of the term leaves a candidate with no election, for good | Filling three disks: a group stayed leaderless | `RatisWatchdog` starts it over |
+| A leader elected during a removal keeps the removed member's appender, and can never add it again | The fault suite, seed 2408 | That `LogSender` drops itself |
+| A leader checks its majority only when idle | Reading only | `RatisWatchdog` resigns after 3 s |
 | No directory is ever synced, nor a truncation | The fault suite, for the truncation | See [catching up](catching-up.md) |
 
 ## Evidence

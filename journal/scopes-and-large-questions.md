@@ -7,7 +7,7 @@ every drop. We weighed three places for the test, and built only the last:
 
 - *At the planner.* A net's point may be outside while its cell has drops inside, and counts would be wrong.
 - *In each walk.* Three walks would each need it, and a net needs the least drop *inside* a box, which the tree does not hold.
-- *Under the walks.* `Clipping` visits the nodes that the area's edge crosses, and replaces just those. The result is a valid tree
+- *Under the walks.* `SegmentClipper` visits the nodes that the area's edge crosses, and replaces just those. The result is a valid tree
   of the drops inside, so no walk changed; the main job pays one null check for each reader. A property test holds the clipped
   segment to the bytes of one built from the drops inside.
 

@@ -11,7 +11,7 @@ More methods for sites and for bounds are planned, and each would have added to 
 | Reading the clock | Every controller, and several kernels | The package `search.schedule`. An algorithm gets a `Scheduler`, which tells it only whether its span is over and what share has gone |
 | Threads | Two pools, a shared loop, and a class to run both searches | `Scheduler` and `ParallelLoop` |
 | The drops in memory | A series of nets for each search; audits fed only the sites | One `WorkingSet`, which each search indexes through a `NetRefiner` |
-| The size of a net | Six classes | `NetSizes`. `Nets` still turns a size into a level of the grid, within the planner's memory |
+| The size of a net | Six classes | `NetSizes`. `NetFetcher` still turns a size into a level of the grid, within the planner's memory |
 | Constraint generation | Two repairs interleaved in one loop | `ConstraintGeneration`, with a `SiteRepair` that is chosen once |
 | Angular sweep | One with a sort, one with buckets | `AngularSweep` |
 | Vector arithmetic, rounding slacks | Scattered | `Vec` and `Vectors`; `Slack` |

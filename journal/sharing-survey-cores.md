@@ -19,7 +19,7 @@ The losers of a hedge now stop too. A parent that is frozen or cut off closes no
 ## Sharing
 
 A deadline alone would not do, since a heavy survey that is still wanted may take minutes. A thread pool for each plan (not built) leaves the sharing to
-the kernel, but then ten what-ifs take ten times the processor from ingestion, and the nightly plan gets an eleventh. So `Surveyors` keeps one slot for each
+the kernel, but then ten what-ifs take ten times the processor from ingestion, and the nightly plan gets an eleventh. So `QueryExecutor` keeps one slot for each
 core, and gives them out by weighted fair queueing between plans, in slices of 5 ms. The nightly plan weighs 64. Strict priority could starve a what-if, and
 would gain the nightly plan little. A paused survey keeps its thread and its memory; a plan has at most as many as there are slots.
 

@@ -15,7 +15,7 @@ Single runs of `lab/run radius --at-drops`, 5 million drops, k = 2,000, on a bus
 | For scale: sites anywhere | 6, 12 | 0.1237 | | | |
 
 **Choice: both.**
-- `NearestSurvey` brings the nearest drop in each orthant around some points. It is asked once, at the places where sites would stand if they
+- `NearestDropsQuery` brings the nearest drop in each orthant around some points. It is asked once, at the places where sites would stand if they
   were free. It reuses an audit's findings and their merge, by reporting how far a drop lies *inside* a reach.
 - `IteratedConditionalModes` lets each site in turn pick the best of its 16 nearest drops, given where its neighbours stand, so that they make up
   for each other. A cost of the eighth power left the worst known drop at 0.1313, and the fourth at 0.1332 and 0.1362.

@@ -30,7 +30,7 @@ merge took 737 ms, which looked like a win for the tree. Merging like with like,
 
 **A net too large for a node.** A long search asks for up to 4 million cells: 128 MB in four dimensions, for each partition on a
 leaf and each child of an inner node, and twice the largest message. Limiting how many run at once would not have helped, since one
-is too many. `SlicedNet` fetches it in runs of the Z-order, each of at most 262,144 cells, cut where a coarser net says that the
+is too many. `SlicedNetFetcher` fetches it in runs of the Z-order, each of at most 262,144 cells, cut where a coarser net says that the
 cells are; a run that overflows is cut again. A property test holds the result equal to that of one survey.
 
 **Left as it is.** Every node gets all the sites, though a regional partition needs few of them. Those are nearly all of an audit's

@@ -8,7 +8,7 @@ it publishes. The verifier must check it again by other means, on the sphere and
 Witnesses, of which no ball may hold two, need only each row's nearest neighbour, from a vantage-point tree. That is exact
 at any margin.
 
-Everything else is one branch and bound over regions of centres (`CentreSearch`). A row is in all of a region's balls, in none,
+Everything else is one branch and bound over regions of centres (`HeavyBallSearch`). A row is in all of a region's balls, in none,
 or in doubt. The region is cleared if the first and last kinds are light enough together, and is otherwise halved. Sums are
 of integers, and L is widened by the rounding error, so error can only reject. A space supplies just its regions:
 
@@ -42,12 +42,12 @@ g leave a sheet of centres in doubt, √g wide and only cleared by boxes of size
 
 - Discounting the lighter of two rows that are a diameter apart was the first remedy. It does nothing for three rows that
   only just miss.
-- Shipped: once at most eight rows are in doubt, `FewRows` tries their subsets, with each triangle's smallest enclosing circle.
+- Shipped: once at most eight rows are in doubt, `SubsetEnumeration` tries their subsets, with each triangle's smallest enclosing circle.
   True certificates of that test then all passed in under 0.1 s.
 - We had assumed that acceptance was the slow side. It was *rejection*, which has the same sheet to cross before it finds the
   one ball that is too heavy, and neither remedy helps there. In 4-D a bound that is false by 1e-4 took 0.9 to 2.6 s with at most
   eight rows, in the cases that we waited for, and a smaller excess is worse. A review kept one of two rows busy for over 120 s.
-  Now the search also weighs, now and then, the ball at the circle's centre that `FewRows` found. That can only reject. The test's 160 certificates in
+  Now the search also weighs, now and then, the ball at the circle's centre that `SubsetEnumeration` found. That can only reject. The test's 160 certificates in
   3-D and 4-D, false by a part in a million, had not finished after 15 s in either space; its whole class now takes 2.5 s.
 - The sphere's vectors are good to some nanometres, so true certificates with bounds below a millimetre were rejected. A rejected bound below a metre is now
   checked again in the tangent plane of each row. That projection lengthens no distance, so a false certificate still fails.

@@ -2,7 +2,7 @@ package depot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.LoadJson;
+import depot.formats.LoadJson;
 import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -22,11 +22,11 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LoadClient {
   private static final String JSON = "application/json";
 
-  private final Connection connection;
+  private final ClusterConnection connection;
   private final PartitionClient partitions;
   private final String sender = UUID.randomUUID().toString();
 
-  public LoadClient(Connection connection) {
+  public LoadClient(ClusterConnection connection) {
     this.connection = connection;
     this.partitions = new PartitionClient(connection);
   }
@@ -37,11 +37,12 @@ public final class LoadClient {
   /// @throws ClusterException with status 409 if the id belongs to other rows
   public Load open(int partition, LoadManifest manifest) throws IOException {
     byte[] body = JsonMapper.shared().writeValueAsBytes(manifest);
-    return load(Request.of("PUT", path(partition, manifest.id()), JSON, body));
+    return load(ApiRequest.of("PUT", path(partition, manifest.id()), JSON, body));
   }
 
   /// Saves one batch of an open load, exactly once. The last one to arrive completes the load.
-  public Saved save(int partition, String id, int index, Points drops) throws IOException {
+  public BatchAcknowledgment save(int partition, String id, int index, Points drops)
+      throws IOException {
     return partitions.put(
         partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
   }
@@ -53,7 +54,7 @@ public final class LoadClient {
 
   /// Ends an open load as it stands. Its saved rows stay, and its batches are refused from now on.
   public Load close(int partition, String id) throws IOException {
-    return load(Request.of("POST", path(partition, id) + "/close", JSON, new byte[0]));
+    return load(ApiRequest.of("POST", path(partition, id) + "/close", JSON, new byte[0]));
   }
 
   public Optional<Load> find(int partition, String id) throws IOException {
@@ -90,21 +91,23 @@ public final class LoadClient {
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
   public byte[] receipts(int partition, long version, String after) throws IOException {
     String path = "/v1/partitions/%s/receipts?version=%s".formatted(partition, version);
-    return connection.send(Request.get(after.isEmpty() ? path : path + "&after=" + after)).body();
+    return connection
+        .send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after))
+        .body();
   }
 
   /// Gives a partition a page of a backup's [#receipts], once the load `restoreId` has saved all of
   /// the backup's drops.
   public void restoreReceipts(int partition, String restoreId, byte[] page) throws IOException {
     String path = path(partition, restoreId) + "/receipts";
-    connection.send(Request.of("POST", path, "application/octet-stream", page));
+    connection.send(ApiRequest.of("POST", path, "application/octet-stream", page));
   }
 
   /// Gives a partition up to 500 of a backup's loads, after all of its receipts.
   public void restoreLoads(int partition, String restoreId, List<Load> loads) throws IOException {
     byte[] body =
         JsonMapper.shared().writeValueAsBytes(loads.stream().map(LoadJson::write).toList());
-    connection.send(Request.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
+    connection.send(ApiRequest.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
   }
 
   private List<Load> list(OptionalInt partition, String filter) throws IOException {
@@ -112,7 +115,7 @@ public final class LoadClient {
     var loads = new ArrayList<Load>();
     var next = Optional.of("/v1/loads" + query.replaceFirst("&", "?"));
     while (next.isPresent()) {
-      HttpResponse<byte[]> page = connection.send(Request.get(next.get()));
+      HttpResponse<byte[]> page = connection.send(ApiRequest.get(next.get()));
       for (JsonNode load : JsonMapper.shared().readTree(page.body()).path("loads")) {
         loads.add(LoadJson.read(load));
       }
@@ -121,7 +124,7 @@ public final class LoadClient {
     return loads;
   }
 
-  private Load load(Request request) throws IOException {
+  private Load load(ApiRequest request) throws IOException {
     return LoadJson.read(JsonMapper.shared().readTree(connection.send(request).body()));
   }
 

@@ -2,7 +2,7 @@ package depot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.DropBlock;
+import depot.formats.DropBinary;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Saves batches in a cluster's partitions, and reads their drops back. Safe for any number of
-/// threads; [Backfill] keeps many batches in flight.
+/// threads; [BatchUploader] keeps many batches in flight.
 public final class PartitionClient {
   /// On the reply to a batch: the URL of the partition's leader, where the next is best sent.
   public static final String LEADER_HEADER = "Depot-Leader";
@@ -42,10 +42,10 @@ public final class PartitionClient {
   /// @param currentVersion includes every batch acknowledged before the call
   public record VersionInfo(int partition, long version, String digest, long currentVersion) {}
 
-  private final Connection connection;
+  private final ClusterConnection connection;
   private final Map<Integer, URI> leaders = new ConcurrentHashMap<>();
 
-  public PartitionClient(Connection connection) {
+  public PartitionClient(ClusterConnection connection) {
     this.connection = connection;
   }
 
@@ -59,15 +59,15 @@ public final class PartitionClient {
   /// @param id of the caller's choosing, and never used for other drops in this partition
   /// @throws ClusterException with status 409 if it was
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
-  public Saved save(int partition, String id, Points drops) throws IOException {
+  public BatchAcknowledgment save(int partition, String id, Points drops) throws IOException {
     return put(
         partition, "/v1/partitions/%s/batches/%s".formatted(partition, pathSegment(id)), drops);
   }
 
-  Saved put(int partition, String path, Points drops) throws IOException {
-    byte[] block = DropBlock.encode(drops);
-    Request request =
-        Request.of("PUT", path, DropBlock.MEDIA_TYPE, block)
+  BatchAcknowledgment put(int partition, String path, Points drops) throws IOException {
+    byte[] block = DropBinary.encode(drops);
+    ApiRequest request =
+        ApiRequest.of("PUT", path, DropBinary.MEDIA_TYPE, block)
             .withTimeout(
                 SMALL_BATCH_TIMEOUT.plusMillis(block.length / SLOWEST_BYTES_A_MILLISECOND));
     URI leader = leaders.get(partition);
@@ -78,7 +78,8 @@ public final class PartitionClient {
         .firstValue(LEADER_HEADER)
         .ifPresent(url -> leaders.put(partition, URI.create(url)));
     JsonNode saved = JsonMapper.shared().readTree(reply.body());
-    return new Saved(partition, saved.path("version").asLong(), saved.path("drops").asLong());
+    return new BatchAcknowledgment(
+        partition, saved.path("version").asLong(), saved.path("drops").asLong());
   }
 
   static String pathSegment(String text) {
@@ -115,7 +116,7 @@ public final class PartitionClient {
     var next = Optional.of(firstPage);
     while (next.isPresent()) {
       HttpResponse<byte[]> page =
-          connection.send(Request.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
+          connection.send(ApiRequest.get(next.get()).withHeader("Accept", SEGMENT_MEDIA_TYPE));
       pages.accept(Segment.open(MemorySegment.ofArray(page.body())));
       next = nextPage(page);
       version = page.headers().firstValueAsLong("Depot-Version").orElse(version);

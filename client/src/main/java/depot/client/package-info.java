@@ -1,3 +1,3 @@
-/// The Java client: a [Connection], and over it [PartitionClient], [LoadClient], [Backfill] and
-/// [Plans].
+/// The Java client: a [ClusterConnection], and over it [PartitionClient], [LoadClient],
+/// [BatchUploader] and [PlanClient].
 package depot.client;

@@ -49,9 +49,9 @@ class PartitionClientTest {
             default -> reply(exchange, 200, SAVED);
           }
         });
-    try (var connection = Connection.to(node)) {
+    try (var connection = ClusterConnection.to(node)) {
       assertThat(new PartitionClient(connection).save(0, "a b+c", DROPS))
-          .isEqualTo(new Saved(0, 7, 1));
+          .isEqualTo(new BatchAcknowledgment(0, 7, 1));
     }
     assertThat(heard).hasSize(4).containsOnly(heard.getFirst());
     assertThat(heard.getFirst()).startsWith("/v1/partitions/0/batches/a%20b%2Bc[");
@@ -61,7 +61,7 @@ class PartitionClientTest {
   void goesStraightToTheLeaderUntilItDies() throws IOException {
     URI leader = serve(acknowledge("leader", Optional.empty()));
     URI seed = serve(acknowledge("seed", Optional.of(leader)));
-    try (var connection = Connection.to(seed)) {
+    try (var connection = ClusterConnection.to(seed)) {
       var client = new PartitionClient(connection);
       client.save(0, "a", DROPS);
       client.save(0, "b", DROPS);
@@ -76,9 +76,9 @@ class PartitionClientTest {
   void givesUpAtOnceOnAConflictAndInTheEndOnAnOutage() throws IOException {
     URI conflicting = serve(exchange -> reply(exchange, 409, "{\"detail\": \"other drops\"}"));
     URI unavailable = serve(exchange -> reply(exchange, 503, "{\"detail\": \"no leader\"}"));
-    try (var patient = Connection.to(conflicting);
+    try (var patient = ClusterConnection.to(conflicting);
         var hasty =
-            new Connection(List.of(unavailable), Optional.empty(), Duration.ofMillis(100))) {
+            new ClusterConnection(List.of(unavailable), Optional.empty(), Duration.ofMillis(100))) {
       assertThatThrownBy(() -> new PartitionClient(patient).save(0, "a", DROPS))
           .hasMessage("other drops (HTTP 409)");
       assertThatThrownBy(() -> new PartitionClient(hasty).save(0, "a", DROPS))
@@ -92,8 +92,8 @@ class PartitionClientTest {
         serve(exchange ->
             reply(exchange, exchange.getRequestURI().getPath().endsWith("/9") ? 400 : 200, SAVED));
     var saved = new AtomicInteger();
-    try (var connection = Connection.to(node);
-        var backfill = new Backfill(4, _ -> saved.incrementAndGet())) {
+    try (var connection = ClusterConnection.to(node);
+        var backfill = new BatchUploader(4, _ -> saved.incrementAndGet())) {
       var client = new PartitionClient(connection);
       for (int batch = 0; batch < 10; batch++) {
         String id = "" + batch;

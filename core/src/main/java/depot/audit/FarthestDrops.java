@@ -22,7 +22,7 @@ final class FarthestDrops {
 
   private final long[] drops;
 
-  FarthestDrops(Audit audit) {
+  FarthestDrops(AuditRequest audit) {
     sites = audit.sites();
     space = sites.space();
     axes = space.axes();
@@ -63,8 +63,8 @@ final class FarthestDrops {
     }
   }
 
-  Verdict verdict(int partition) {
-    var findings = new ArrayList<Verdict.Finding>();
+  AuditResult verdict(int partition) {
+    var findings = new ArrayList<AuditResult.Finding>();
     for (int site = 0; site < records.length; site++) {
       double[] ofSite = records[site];
       for (int sector = 0; ofSite != null && sector < sectors; sector++) {
@@ -73,12 +73,12 @@ final class FarthestDrops {
           double[] drop = Arrays.copyOfRange(ofSite, at + 1, at + 1 + axes);
           double distance = space.distance(drop, 0, sites.coordinates(), sites.offset(site));
           findings.add(
-              new Verdict.Finding(
+              new AuditResult.Finding(
                   site, sector, distance, drop, partition, drops.length > 0 ? drops[site] : 0));
         }
       }
     }
-    return new Verdict(findings);
+    return new AuditResult(findings);
   }
 
   /// Sectors only spread the findings around a site, so their edges need not be exact.

@@ -3,9 +3,9 @@ package depot.audit;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
-import depot.index.Leaf;
-import depot.index.Node;
 import depot.index.Segment;
+import depot.index.SegmentLeaf;
+import depot.index.SegmentNode;
 import depot.index.SegmentReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /// Finds the nearest drop in each orthant around some points, as far as a *reach*. Those are the
 /// drops that a site could stand at instead of the point.
 ///
-/// A finding's distance is how far it lies *inside* the reach, as a chord. So [Verdict#merge],
+/// A finding's distance is how far it lies *inside* the reach, as a chord. So [AuditResult#merge],
 /// which keeps the greatest, keeps the nearest.
 public final class NearestDrops {
   private final Points points;
@@ -42,7 +42,8 @@ public final class NearestDrops {
     Arrays.fill(squares, reach * reach);
   }
 
-  public static Verdict of(Points points, double within, int partition, List<Segment> segments) {
+  public static AuditResult of(
+      Points points, double within, int partition, List<Segment> segments) {
     var nearest = new NearestDrops(points, points.space().toChord(within));
     int[] all = IntStream.range(0, points.size()).toArray();
     for (Segment segment : segments) {
@@ -52,8 +53,8 @@ public final class NearestDrops {
     return nearest.verdict(partition);
   }
 
-  private void visit(SegmentReader reader, Node node, int[] inherited) {
-    int[] near = near(Ball.around(node, space), inherited);
+  private void visit(SegmentReader reader, SegmentNode node, int[] inherited) {
+    int[] near = near(BoundingBall.around(node, space), inherited);
     if (near.length == 0) {
       return;
     }
@@ -65,7 +66,7 @@ public final class NearestDrops {
     }
   }
 
-  private int[] near(Ball ball, int[] inherited) {
+  private int[] near(BoundingBall ball, int[] inherited) {
     double limit = (reach + ball.chord()) * (reach + ball.chord());
     var near = new int[inherited.length];
     int count = 0;
@@ -76,7 +77,7 @@ public final class NearestDrops {
     return Arrays.copyOf(near, count);
   }
 
-  private void scan(Leaf leaf, int[] near) {
+  private void scan(SegmentLeaf leaf, int[] near) {
     double[] places = leaf.coordinates();
     for (int offset = 0; offset < leaf.size() * axes; offset += axes) {
       space.embed(places, offset, place, 0);
@@ -100,16 +101,16 @@ public final class NearestDrops {
     }
   }
 
-  private Verdict verdict(int partition) {
-    var findings = new ArrayList<Verdict.Finding>();
+  private AuditResult verdict(int partition) {
+    var findings = new ArrayList<AuditResult.Finding>();
     for (int slot = 0; slot < squares.length; slot++) {
       if (squares[slot] < reach * reach) {
         double depth = Math.max(0, reach - Math.sqrt(squares[slot]));
         double[] drop = Arrays.copyOfRange(drops, slot * axes, (slot + 1) * axes);
         int orthant = slot & ((1 << axes) - 1);
-        findings.add(new Verdict.Finding(slot >> axes, orthant, depth, drop, partition, 0));
+        findings.add(new AuditResult.Finding(slot >> axes, orthant, depth, drop, partition, 0));
       }
     }
-    return new Verdict(findings);
+    return new AuditResult(findings);
   }
 }

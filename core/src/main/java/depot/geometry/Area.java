@@ -6,7 +6,7 @@ import java.util.List;
 /// polygons bound longitude and latitude, or x and y. Safe to share between threads.
 public final class Area {
   /// How much of a box is in the area. [#SOME] is also what is said when in doubt.
-  public enum Share {
+  public enum Overlap {
     NONE,
     SOME,
     ALL
@@ -15,8 +15,8 @@ public final class Area {
   private final Space space;
   private final List<Polygon> within;
   private final List<Polygon> exclude;
-  private final Outline wanted;
-  private final Outline unwanted;
+  private final PolygonEdgeIndex wanted;
+  private final PolygonEdgeIndex unwanted;
   private final int xAxis;
   private final int yAxis;
 
@@ -24,8 +24,8 @@ public final class Area {
     this.space = space;
     this.within = List.copyOf(within);
     this.exclude = List.copyOf(exclude);
-    this.wanted = new Outline(within);
-    this.unwanted = new Outline(exclude);
+    this.wanted = new PolygonEdgeIndex(within);
+    this.unwanted = new PolygonEdgeIndex(exclude);
     this.xAxis = space == Space.GEO ? 1 : 0;
     this.yAxis = 1 - xAxis;
   }
@@ -49,20 +49,20 @@ public final class Area {
   }
 
   /// @param box the least coordinate on each axis, then the greatest
-  public Share shareOf(double[] box) {
-    Share in = within.isEmpty() ? Share.ALL : shareOf(box, wanted);
-    Share out = shareOf(box, unwanted);
-    if (in == Share.NONE || out == Share.ALL) {
-      return Share.NONE;
+  public Overlap shareOf(double[] box) {
+    Overlap in = within.isEmpty() ? Overlap.ALL : shareOf(box, wanted);
+    Overlap out = shareOf(box, unwanted);
+    if (in == Overlap.NONE || out == Overlap.ALL) {
+      return Overlap.NONE;
     }
-    return out == Share.NONE ? in : Share.SOME;
+    return out == Overlap.NONE ? in : Overlap.SOME;
   }
 
-  private Share shareOf(double[] box, Outline outline) {
+  private Overlap shareOf(double[] box, PolygonEdgeIndex outline) {
     if (outline.meets(
         box[xAxis], box[yAxis], box[space.axes() + xAxis], box[space.axes() + yAxis])) {
-      return Share.SOME;
+      return Overlap.SOME;
     }
-    return outline.contains(box[xAxis], box[yAxis]) ? Share.ALL : Share.NONE;
+    return outline.contains(box[xAxis], box[yAxis]) ? Overlap.ALL : Overlap.NONE;
   }
 }

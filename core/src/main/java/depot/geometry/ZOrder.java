@@ -2,7 +2,7 @@ package depot.geometry;
 
 import java.util.Arrays;
 
-/// Sorts points in the [Grid]'s Z-order.
+/// Sorts points in the [NestedGrid]'s Z-order.
 ///
 /// A range is sorted by one long for each point: the next few dozen halvings below the cell that
 /// holds the whole range, then the point's index. Points that tie are sorted again, further down.
@@ -43,7 +43,7 @@ public final class ZOrder {
     while (low <= high) {
       int middle = (low + high) >>> 1;
       int order =
-          Grid.compare(
+          NestedGrid.compare(
               sorted.coordinates(), sorted.offset(middle), point, offset, sorted.space().axes());
       if (order == 0) {
         return middle;
@@ -56,7 +56,7 @@ public final class ZOrder {
 
   private boolean isSorted() {
     for (int offset = axes; offset < coordinates.length; offset += axes) {
-      if (Grid.compare(coordinates, offset - axes, coordinates, offset, axes) > 0) {
+      if (NestedGrid.compare(coordinates, offset - axes, coordinates, offset, axes) > 0) {
         return false;
       }
     }
@@ -64,15 +64,15 @@ public final class ZOrder {
   }
 
   private void sort(int from, int to) {
-    int level = Grid.NEVER;
+    int level = NestedGrid.NEVER;
     for (int slot = from + 1; slot < to; slot++) {
       level =
           Math.min(
               level,
-              Grid.splitLevel(
+              NestedGrid.splitLevel(
                   coordinates, pointAt(from) * axes, coordinates, pointAt(slot) * axes, axes));
     }
-    if (level == Grid.NEVER) {
+    if (level == NestedGrid.NEVER) {
       return;
     }
     int sharedHalvings = (level - 1) / axes;
@@ -91,7 +91,7 @@ public final class ZOrder {
 
   private long key(int point, int sharedHalvings) {
     int digits = (Long.SIZE - 1 - indexBits) / axes;
-    int lastExponent = Grid.SIGN_EXPONENT + 1 - sharedHalvings - digits;
+    int lastExponent = NestedGrid.SIGN_EXPONENT + 1 - sharedHalvings - digits;
     long key = 0;
     for (int axis = 0; axis < axes; axis++) {
       double value = coordinates[point * axes + axis];

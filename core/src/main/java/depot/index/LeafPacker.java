@@ -1,16 +1,16 @@
 package depot.index;
 
-import depot.geometry.Grid;
+import depot.geometry.NestedGrid;
 import depot.geometry.Space;
 
-/// Packs the first places of a [Leaf] into its bytes. Every drop passes here on each replica and in
-/// each merge, so a coordinate is turned into its code once, and all else is done on codes.
+/// Packs the first places of a [SegmentLeaf] into its bytes. Every drop passes here on each replica
+/// and in each merge, so a coordinate is turned into its code once, and all else is done on codes.
 final class LeafPacker {
   private static final double LARGEST_DECIMAL = 1e8;
 
   private final Space space;
   private final int axes;
-  private final Leaf leaf;
+  private final SegmentLeaf leaf;
   private final long[][] columns;
 
   /// The bits that do not yet fill a long, and how many have been packed in all.
@@ -18,30 +18,30 @@ final class LeafPacker {
 
   private int bits;
 
-  LeafPacker(Space space, Leaf leaf) {
+  LeafPacker(Space space, SegmentLeaf leaf) {
     this.space = space;
     this.axes = space.axes();
     this.leaf = leaf;
-    this.columns = new long[axes][Leaf.CAPACITY];
+    this.columns = new long[axes][SegmentLeaf.CAPACITY];
   }
 
   /// Returns their node, which has no position and no checksum yet.
   ///
   /// @throws IllegalArgumentException if the space does not allow one of them
-  Node pack(int places) {
-    Node node = describe(places);
+  SegmentNode pack(int places) {
+    SegmentNode node = describe(places);
     pending = 0;
     bits = 0;
     for (int axis = 0; axis < axes; axis++) {
-      long base = Leaf.code(node.low(axis), Leaf.isDecimal(node, axis));
-      put(columns[axis], places, base, Leaf.width(node, axis));
+      long base = SegmentLeaf.code(node.low(axis), SegmentLeaf.isDecimal(node, axis));
+      put(columns[axis], places, base, SegmentLeaf.width(node, axis));
     }
-    put(leaf.counts, places, 1, Leaf.countWidth(node));
-    Format.LONG.set(leaf.bytes, bits / Long.SIZE * Long.BYTES, pending);
+    put(leaf.counts, places, 1, SegmentLeaf.countWidth(node));
+    SegmentFormat.LONG.set(leaf.bytes, bits / Long.SIZE * Long.BYTES, pending);
     return node;
   }
 
-  private Node describe(int places) {
+  private SegmentNode describe(int places) {
     var box = new double[2 * axes];
     int decimalAxes = 0;
     for (int axis = 0; axis < axes; axis++) {
@@ -58,15 +58,15 @@ final class LeafPacker {
         high = Math.max(high, columns[axis][place]);
       }
       // Between two decimals that are allowed, all are.
-      box[axis] = allowed(axis, Leaf.value(low, decimal));
-      box[axes + axis] = allowed(axis, Leaf.value(high, decimal));
+      box[axis] = allowed(axis, SegmentLeaf.value(low, decimal));
+      box[axes + axis] = allowed(axis, SegmentLeaf.value(high, decimal));
     }
     long drops = 0;
     for (int place = 0; place < places; place++) {
       drops += leaf.counts[place];
     }
-    int splitLevel = Grid.splitLevel(box, 0, box, axes, axes);
-    return new Node(0, 0, splitLevel, places, decimalAxes, drops, 0, box);
+    int splitLevel = NestedGrid.splitLevel(box, 0, box, axes, axes);
+    return new SegmentNode(0, 0, splitLevel, places, decimalAxes, drops, 0, box);
   }
 
   /// Says whether the whole column survives that.
@@ -74,8 +74,8 @@ final class LeafPacker {
     long[] column = columns[axis];
     for (int place = 0; place < places; place++) {
       double value = leaf.coordinates[place * axes + axis];
-      long code = Leaf.code(value, true);
-      if (Math.abs(value) > LARGEST_DECIMAL || Leaf.value(code, true) != value) {
+      long code = SegmentLeaf.code(value, true);
+      if (Math.abs(value) > LARGEST_DECIMAL || SegmentLeaf.value(code, true) != value) {
         return false;
       }
       column[place] = code;
@@ -86,7 +86,7 @@ final class LeafPacker {
   private void codeInBits(int axis, int places) {
     for (int place = 0; place < places; place++) {
       double value = allowed(axis, leaf.coordinates[place * axes + axis]);
-      columns[axis][place] = Leaf.code(value + 0.0, false);
+      columns[axis][place] = SegmentLeaf.code(value + 0.0, false);
     }
   }
 
@@ -105,7 +105,7 @@ final class LeafPacker {
       long value = column[place] - base;
       int shift = bit % Long.SIZE;
       word |= value << shift;
-      Format.LONG.set(leaf.bytes, bit / Long.SIZE * Long.BYTES, word);
+      SegmentFormat.LONG.set(leaf.bytes, bit / Long.SIZE * Long.BYTES, word);
       word = shift + width < Long.SIZE ? word : value >>> 1 >>> (63 - shift);
     }
     pending = word;

@@ -1,7 +1,7 @@
 package depot.index;
 
 import depot.geometry.Area;
-import depot.geometry.Grid;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
@@ -13,7 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// An immutable multiset of drops: distinct *places* with their counts, in Z-order, under the
-/// binary tree of the [Grid]'s cells. The same bytes serve on the heap and in a mapped file.
+/// binary tree of the [NestedGrid]'s cells. The same bytes serve on the heap and in a mapped file.
 ///
 /// Coordinates are kept without loss, except that -0.0 becomes 0.0. Whatever is read is checked
 /// against its checksum first, so any reader may throw [DamagedSegmentException].
@@ -26,15 +26,15 @@ public final class Segment {
   private final MemorySegment bytes;
   private final Space space;
   private final long drops;
-  private final @Nullable Clipping clipping;
+  private final @Nullable SegmentClipper clipping;
   private final Runnable yieldPoint;
 
-  private Segment(MemorySegment bytes, @Nullable Clipping clipping, Runnable yieldPoint) {
+  private Segment(MemorySegment bytes, @Nullable SegmentClipper clipping, Runnable yieldPoint) {
     this.bytes = bytes;
     this.clipping = clipping;
     this.yieldPoint = yieldPoint;
-    this.space = Format.readTrailer(bytes);
-    this.drops = reader().root().map(Node::drops).orElse(0L);
+    this.space = SegmentFormat.readTrailer(bytes);
+    this.drops = reader().root().map(SegmentNode::drops).orElse(0L);
   }
 
   /// Reads only the end of the bytes; [#check] reads all of them.
@@ -83,24 +83,24 @@ public final class Segment {
 
   private static void merge(
       Space space, List<Segment> parts, Optional<double[]> after, long mostPlaces, Sink sink) {
-    var started = new ArrayList<Places>();
+    var started = new ArrayList<PlaceCursor>();
     for (Segment part : parts) {
       if (part.space != space) {
         throw new IllegalArgumentException(
             "a segment of %s among those of %s".formatted(part.space, space));
       }
-      Places places = part.places();
+      PlaceCursor places = part.places();
       if (after.isPresent() ? places.firstAfter(after.get()) : places.next()) {
         started.add(places);
       }
     }
     var writer = new SegmentWriter(space, sink);
     long room = mostPlaces;
-    for (var merged = new Tournament(started, space.axes()); !merged.isOver(); merged.advance()) {
-      if (merged.splitBefore() != Grid.NEVER && room-- == 0) {
+    for (var merged = new LoserTree(started, space.axes()); !merged.isOver(); merged.advance()) {
+      if (merged.splitBefore() != NestedGrid.NEVER && room-- == 0) {
         break;
       }
-      Places least = merged.least();
+      PlaceCursor least = merged.least();
       writer.add(least.coordinates(), least.offset(), least.count(), merged.splitBefore());
     }
     writer.finish();
@@ -125,7 +125,7 @@ public final class Segment {
 
   /// A view of the drops in an area, for reading: its [#bytes] are still those of the whole.
   public Segment clippedTo(Area area) {
-    return new Segment(bytes, new Clipping(bytes, area, yieldPoint), yieldPoint);
+    return new Segment(bytes, new SegmentClipper(bytes, area, yieldPoint), yieldPoint);
   }
 
   /// A view whose readers call `yieldPoint` before each small piece of work. It may block to pause
@@ -138,19 +138,19 @@ public final class Segment {
   }
 
   /// Every place, in Z-order.
-  public Places places() {
-    return new Places(reader(), space.axes());
+  public PlaceCursor places() {
+    return new PlaceCursor(reader(), space.axes());
   }
 
   /// Reads every byte against its checksum, and holds the places to their order and their total.
   public void check() {
-    Format.readTrailer(bytes);
+    SegmentFormat.readTrailer(bytes);
     long counted = 0;
     double[] last = null;
     int axes = space.axes();
-    for (Places places = places(); places.next(); ) {
+    for (PlaceCursor places = places(); places.next(); ) {
       int at = places.offset();
-      if (last != null && Grid.compare(last, 0, places.coordinates(), at, axes) >= 0) {
+      if (last != null && NestedGrid.compare(last, 0, places.coordinates(), at, axes) >= 0) {
         throw new DamagedSegmentException(
             "a place is out of order after %s drops".formatted(counted));
       }

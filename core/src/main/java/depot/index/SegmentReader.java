@@ -2,7 +2,7 @@ package depot.index;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import depot.geometry.Grid;
+import depot.geometry.NestedGrid;
 import depot.geometry.Space;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
@@ -11,56 +11,56 @@ import java.util.Optional;
 ///
 /// Children occupy disjoint bytes and split at finer levels than their parent. Both are checked, so
 /// even forged bytes cannot make a walk run long or deep. Nor can they yield a coordinate that the
-/// space does not allow, which the [Grid] has no level for.
+/// space does not allow, which the [NestedGrid] has no level for.
 public class SegmentReader {
   private final MemorySegment bytes;
   private final Space space;
   private final Runnable yieldPoint;
   private final byte[] record;
-  private final Leaf leaf;
+  private final SegmentLeaf leaf;
 
   SegmentReader(MemorySegment bytes, Space space, Runnable yieldPoint) {
     this.bytes = bytes;
     this.space = space;
     this.yieldPoint = yieldPoint;
-    this.record = new byte[Format.recordBytes(space.axes())];
-    this.leaf = new Leaf(space.axes());
+    this.record = new byte[SegmentFormat.recordBytes(space.axes())];
+    this.leaf = new SegmentLeaf(space.axes());
   }
 
   /// Empty for a segment with no drops.
-  public Optional<Node> root() {
-    long end = bytes.byteSize() - Format.TRAILER_BYTES;
+  public Optional<SegmentNode> root() {
+    long end = bytes.byteSize() - SegmentFormat.TRAILER_BYTES;
     return end == 0 ? Optional.empty() : Optional.of(read(0, end, 0));
   }
 
   /// The child that comes first in Z-order.
-  public Node left(Node parent) {
+  public SegmentNode left(SegmentNode parent) {
     return read(parent.start(), parent.link() + record.length, parent.splitLevel());
   }
 
-  public Node right(Node parent) {
+  public SegmentNode right(SegmentNode parent) {
     return read(parent.link() + record.length, parent.offset(), parent.splitLevel());
   }
 
   /// The places of a leaf, valid until the next call.
-  public Leaf places(Node node) {
+  public SegmentLeaf places(SegmentNode node) {
     return unpack(node, node.places());
   }
 
   /// The coordinates of the least place under a node, valid until the next call.
-  public double[] leastPlace(Node node) {
+  public double[] leastPlace(SegmentNode node) {
     while (!node.isLeaf()) {
       node = left(node);
     }
     return unpack(node, 1).coordinates();
   }
 
-  Leaf unpack(Node node, int places) {
-    int length = Leaf.packedBytes(node);
+  SegmentLeaf unpack(SegmentNode node, int places) {
+    int length = SegmentLeaf.packedBytes(node);
     require(node.start() + length == node.offset(), node, "has the wrong length");
     MemorySegment.copy(bytes, JAVA_BYTE, node.start(), leaf.bytes, 0, length);
     require(
-        Format.checksum(leaf.bytes, 0, length) == node.link(),
+        SegmentFormat.checksum(leaf.bytes, 0, length) == node.link(),
         node,
         "has places that fail their checksum");
     leaf.unpack(node, places);
@@ -80,15 +80,15 @@ public class SegmentReader {
     return true;
   }
 
-  private Node read(long start, long end, int parentLevel) {
+  private SegmentNode read(long start, long end, int parentLevel) {
     yieldPoint.run();
-    Node node = Format.readRecord(bytes, start, end, record);
+    SegmentNode node = SegmentFormat.readRecord(bytes, start, end, record);
     require(
-        node.splitLevel() > parentLevel && node.splitLevel() <= Grid.NEVER,
+        node.splitLevel() > parentLevel && node.splitLevel() <= NestedGrid.NEVER,
         node,
         "has an impossible level");
     require(
-        node.places() <= Leaf.CAPACITY && node.drops() >= node.places(),
+        node.places() <= SegmentLeaf.CAPACITY && node.drops() >= node.places(),
         node,
         "has impossible counts");
     require(
@@ -99,7 +99,7 @@ public class SegmentReader {
     return node;
   }
 
-  private static void require(boolean holds, Node node, String fault) {
+  private static void require(boolean holds, SegmentNode node, String fault) {
     if (!holds) {
       throw new DamagedSegmentException("the node at offset %s %s".formatted(node.offset(), fault));
     }

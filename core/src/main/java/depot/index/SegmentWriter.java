@@ -1,6 +1,6 @@
 package depot.index;
 
-import depot.geometry.Grid;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.ArrayDeque;
@@ -9,15 +9,15 @@ import java.util.ArrayDeque;
 ///
 /// The levels that part neighbouring places determine the whole tree: it is their Cartesian tree.
 final class SegmentWriter {
-  private record Subtree(Node root, int splitBefore) {}
+  private record Subtree(SegmentNode root, int splitBefore) {}
 
   private final Space space;
   private final int axes;
   private final Segment.Sink sink;
   private final byte[] record;
-  private final Leaf waiting;
+  private final SegmentLeaf waiting;
   private final LeafPacker packer;
-  private final int[] splitBefore = new int[Leaf.CAPACITY + 1];
+  private final int[] splitBefore = new int[SegmentLeaf.CAPACITY + 1];
   private final ArrayDeque<Subtree> path = new ArrayDeque<>();
   private long written;
 
@@ -25,28 +25,30 @@ final class SegmentWriter {
     this.space = space;
     this.axes = space.axes();
     this.sink = sink;
-    this.record = new byte[Format.recordBytes(axes)];
-    this.waiting = new Leaf(axes);
+    this.record = new byte[SegmentFormat.recordBytes(axes)];
+    this.waiting = new SegmentLeaf(axes);
     this.packer = new LeafPacker(space, waiting);
   }
 
   void add(double[] coordinates, int offset, long count) {
     int last = waiting.size - 1;
     int split =
-        last < 0 ? 0 : Grid.splitLevel(waiting.coordinates, last * axes, coordinates, offset, axes);
+        last < 0
+            ? 0
+            : NestedGrid.splitLevel(waiting.coordinates, last * axes, coordinates, offset, axes);
     add(coordinates, offset, count, split);
   }
 
   /// For a caller that knows the level that parts this place from the last.
   void add(double[] coordinates, int offset, long count, int split) {
-    if (split == Grid.NEVER) {
+    if (split == NestedGrid.NEVER) {
       waiting.counts[waiting.size - 1] += count;
       return;
     }
     Points.copy(coordinates, offset, waiting.coordinates, waiting.size * axes, axes);
     waiting.counts[waiting.size] = count;
     splitBefore[waiting.size++] = split;
-    if (waiting.size > Leaf.CAPACITY) {
+    if (waiting.size > SegmentLeaf.CAPACITY) {
       writeLeaf();
     }
   }
@@ -56,18 +58,18 @@ final class SegmentWriter {
       writeLeaf();
     }
     joinFinerThan(0);
-    sink.append(Format.trailer(space, written), Format.TRAILER_BYTES);
+    sink.append(SegmentFormat.trailer(space, written), SegmentFormat.TRAILER_BYTES);
   }
 
   private void writeLeaf() {
     joinFinerThan(splitBefore[0]);
     int places = largestCellThatFits();
-    Node shape = packer.pack(places);
-    int length = Leaf.packedBytes(shape);
+    SegmentNode shape = packer.pack(places);
+    int length = SegmentLeaf.packedBytes(shape);
     sink.append(waiting.bytes, length);
-    long checksum = Format.checksum(waiting.bytes, 0, length);
+    long checksum = SegmentFormat.checksum(waiting.bytes, 0, length);
     push(
-        new Node(
+        new SegmentNode(
             written,
             written + length,
             shape.splitLevel(),
@@ -93,7 +95,7 @@ final class SegmentWriter {
       }
       coarsest = splitBefore[place] < splitBefore[coarsest] ? place : coarsest;
     }
-    return waiting.size > Leaf.CAPACITY ? coarsest : waiting.size;
+    return waiting.size > SegmentLeaf.CAPACITY ? coarsest : waiting.size;
   }
 
   private void joinFinerThan(int level) {
@@ -107,7 +109,7 @@ final class SegmentWriter {
       }
       long drops = left.root().drops() + right.root().drops();
       push(
-          new Node(
+          new SegmentNode(
               left.root().start(),
               written,
               right.splitBefore(),
@@ -120,8 +122,8 @@ final class SegmentWriter {
     }
   }
 
-  private void push(Node node, int split) {
-    Format.writeRecord(node, record);
+  private void push(SegmentNode node, int split) {
+    SegmentFormat.writeRecord(node, record);
     sink.append(record, record.length);
     written = node.offset() + record.length;
     path.push(new Subtree(node, split));

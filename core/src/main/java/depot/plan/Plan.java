@@ -34,7 +34,7 @@ public record Plan(
     Points sites,
     double radius,
     Certificate certificate,
-    @Nullable Service service,
+    @Nullable SiteStatistics service,
     @Nullable Movement movement,
     List<Step> steps,
     SortedMap<Integer, Long> leftOut,
@@ -42,7 +42,7 @@ public record Plan(
     @Nullable Instant publishedAt) {
 
   /// What the final audit found: the farthest drop of all, and each site's drops and radius.
-  public record Service(
+  public record SiteStatistics(
       double[] farthestDrop, int farthestPartition, long[] drops, double[] radii) {}
 
   /// How far the sites stand from the nearest site of the plan that this one started from.
@@ -69,7 +69,7 @@ public record Plan(
       Points sites,
       double radius,
       Certificate certificate,
-      @Nullable Service service,
+      @Nullable SiteStatistics service,
       @Nullable Movement movement,
       List<Step> steps,
       SortedMap<Integer, Long> leftOut,

@@ -35,9 +35,9 @@ public record Question(
     @Nullable Points fixed,
     double radius,
     Scope scope) {
-  public static final int MOST_SITES = 100_000;
-  public static final int MOST_SECONDS = 86_400;
-  public static final int MOST_THREADS = 1_024;
+  public static final int MAX_SITES = 100_000;
+  public static final int MAX_SECONDS = 86_400;
+  public static final int MAX_THREADS = 1_024;
   public static final double DEFAULT_SECONDS = 10;
   public static final double DEFAULT_EPSILON = 0.1;
 
@@ -67,20 +67,18 @@ public record Question(
     require(radius >= 0 && radius <= Space.LARGEST, "radius", radius, "above 0 and at most 1e18");
     refuse(k != 0 && radius > 0, "give either k or a radius, not both");
     int leastK = radius > 0 || fixed != null ? 0 : 1;
-    require(k >= leastK && k <= MOST_SITES, "k", k, "from 1 to " + MOST_SITES);
-    require(
-        seconds >= 0 && seconds <= MOST_SECONDS, "seconds", seconds, "from 0 to " + MOST_SECONDS);
+    require(k >= leastK && k <= MAX_SITES, "k", k, "from 1 to " + MAX_SITES);
+    require(seconds >= 0 && seconds <= MAX_SECONDS, "seconds", seconds, "from 0 to " + MAX_SECONDS);
     require(factor >= 1 && Double.isFinite(factor), "factor", factor, "at least 1");
     require(epsilon >= 1e-4 && epsilon <= 100, "epsilon", epsilon, "from 0.0001 to 100");
-    require(
-        threads >= 0 && threads <= MOST_THREADS, "threads", threads, "from 1 to " + MOST_THREADS);
+    require(threads >= 0 && threads <= MAX_THREADS, "threads", threads, "from 1 to " + MAX_THREADS);
     require(
         name == null || name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}"),
         "name",
         name,
         "1 to 64 letters, digits, dots, dashes and underscores");
     int depots = fixed == null ? 1 : fixed.size();
-    require(depots >= 1 && depots <= MOST_SITES, "the given depots", depots, "1 to " + MOST_SITES);
+    require(depots >= 1 && depots <= MAX_SITES, "the given depots", depots, "1 to " + MAX_SITES);
     refuse(
         k == 0 && radius == 0 && !(siting instanceof Siting.Anywhere),
         "a score chooses no sites, so it cannot say where they may stand");

@@ -14,7 +14,7 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
   public static final Scope EVERYTHING = new Scope(List.of(), List.of(), List.of());
 
   /// The polygons travel with every survey, at 16 bytes a vertex.
-  public static final int MOST_VERTICES = 100_000;
+  public static final int MAX_VERTICES = 100_000;
 
   public Scope {
     only = only.stream().distinct().sorted().toList();
@@ -22,10 +22,10 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
     exclude = List.copyOf(exclude);
     int vertices =
         Stream.concat(within.stream(), exclude.stream()).mapToInt(Polygon::vertices).sum();
-    if (vertices > MOST_VERTICES) {
+    if (vertices > MAX_VERTICES) {
       throw new IllegalArgumentException(
           "within and exclude have %s vertices; simplify them to at most %s"
-              .formatted(vertices, MOST_VERTICES));
+              .formatted(vertices, MAX_VERTICES));
     }
   }
 

@@ -1,7 +1,7 @@
 package depot.search;
 
 import depot.geometry.KdTree;
-import depot.geometry.Nearest;
+import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
 import depot.geometry.Vectors;
 import java.util.Arrays;
@@ -52,13 +52,13 @@ public sealed interface Siting {
       return tree;
     }
 
-    public Nearest nearest() {
-      return new Nearest(candidates, tree());
+    public NearestNeighbourIndex nearest() {
+      return new NearestNeighbourIndex(candidates, tree());
     }
 
     /// The candidate nearest to each point.
     public Points nearestTo(Points points) {
-      Nearest index = nearest();
+      NearestNeighbourIndex index = nearest();
       return candidates.select(
           IntStream.range(0, points.size()).map(point -> index.to(points, point)).toArray());
     }

@@ -45,7 +45,7 @@ public final class CertificateCheck {
     var weights = Arrays.stream(certificate.weights()).summaryStatistics();
     Optional<Overload> overload =
         siting instanceof Siting.Among among
-            ? new CandidateBalls(certificate, among.candidates()).overload(allowed, threads)
+            ? new CandidateBallCheck(certificate, among.candidates()).overload(allowed, threads)
             : weights.getMax() <= allowed && weights.getMin() > allowed / 2
                 ? closePair(certificate)
                 : heavyBall(certificate, allowed, threads);
@@ -63,7 +63,7 @@ public final class CertificateCheck {
   record Overload(int row, long weight) {}
 
   private static Optional<Overload> heavyBall(Certificate certificate, long allowed, int threads) {
-    Optional<Overload> overload = new CentreSearch(certificate, allowed).run(threads);
+    Optional<Overload> overload = new HeavyBallSearch(certificate, allowed).run(threads);
     boolean small =
         certificate.rows().space() == Space.GEO && certificate.lowerBound() < SMALL_BOUND_METRES;
     return overload.isPresent() && small
@@ -78,22 +78,23 @@ public final class CertificateCheck {
       Certificate certificate, long allowed) {
     Points rows = certificate.rows();
     double bound = certificate.lowerBound() * (1 + PROJECTION_MARGIN);
-    var ruler = new Ruler(Space.GEO);
+    var ruler = new ReferenceGeometry(Space.GEO);
     double[] vectors = ruler.vectors(rows);
-    VantageTree.Search search =
-        new VantageTree(vectors, 2 * ruler.chordError()).new Search(vectors);
+    VantagePointTree.Search search =
+        new VantagePointTree(vectors, 2 * ruler.chordError()).new Search(vectors);
     for (int row = 0; row < rows.size(); row++) {
       var projected = new Points.Builder(Space.EUCLIDEAN_2);
       LongStream.Builder weights = LongStream.builder();
       for (int other : search.within(row, 2 * bound)) {
         if (ruler.distance(rows, row, rows, other) <= 2 * bound) {
-          double[] seen = Ruler.direction(rows, row, rows, other);
-          projected.add(Arrays.stream(seen).map(part -> part * Ruler.EARTH_METRES).toArray(), 0);
+          double[] seen = ReferenceGeometry.direction(rows, row, rows, other);
+          projected.add(
+              Arrays.stream(seen).map(part -> part * ReferenceGeometry.EARTH_METRES).toArray(), 0);
           weights.add(certificate.weights()[other]);
         }
       }
       var local = new Certificate(projected.build(), weights.build().toArray(), bound);
-      Optional<Overload> overload = new CentreSearch(local, allowed).run(1);
+      Optional<Overload> overload = new HeavyBallSearch(local, allowed).run(1);
       if (overload.isPresent()) {
         return Optional.of(new Overload(row, overload.get().weight()));
       }
@@ -105,13 +106,14 @@ public final class CertificateCheck {
   /// when they are less than twice its radius apart.
   private static Optional<Overload> closePair(Certificate certificate) {
     Points rows = certificate.rows();
-    var ruler = new Ruler(rows.space());
+    var ruler = new ReferenceGeometry(rows.space());
     double[] vectors = ruler.vectors(rows);
-    VantageTree.Search search =
-        new VantageTree(vectors, 2 * ruler.chordError()).new Search(vectors);
+    VantagePointTree.Search search =
+        new VantagePointTree(vectors, 2 * ruler.chordError()).new Search(vectors);
     for (int row = 0; row < rows.size(); row++) {
       for (int other : search.nearest(row, row)) {
-        if (!Faults.covers(ruler.distance(rows, row, rows, other), 2 * certificate.lowerBound())) {
+        if (!VerificationErrors.covers(
+            ruler.distance(rows, row, rows, other), 2 * certificate.lowerBound())) {
           return Optional.of(
               new Overload(row, certificate.weights()[row] + certificate.weights()[other]));
         }

@@ -43,7 +43,7 @@ final class CoverageCheck {
     return Map.copyOf(leftOutByPartition);
   }
 
-  void report(Set<Integer> partitions, Faults faults) {
+  void report(Set<Integer> partitions, VerificationErrors faults) {
     var unaccounted = new TreeSet<>(only.isEmpty() ? partitions : only);
     unaccounted.addAll(dropsByPartition.keySet());
     unaccounted.removeAll(missing);

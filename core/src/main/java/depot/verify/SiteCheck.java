@@ -9,20 +9,20 @@ import java.util.Map;
 /// Checks each site's count of drops and its radius, whichever way ties were broken.
 ///
 /// @param groups the drops, by their set of nearest sites
-record SiteCheck(Plan.Service stated, Map<List<Integer>, Tally.Group> groups) {
-  void report(Faults faults) {
+record SiteCheck(Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCounts.Group> groups) {
+  void report(VerificationErrors faults) {
     checkCounts(faults);
     checkRadii(faults);
   }
 
-  private void checkCounts(Faults faults) {
-    long seen = groups.values().stream().mapToLong(Tally.Group::drops).sum();
+  private void checkCounts(VerificationErrors faults) {
+    long seen = groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum();
     faults.require(
         Arrays.stream(stated.drops()).allMatch(drops -> drops >= 0 && drops <= seen)
             && Arrays.stream(stated.drops()).sum() == seen,
         "the sites' drops do not add up to %s",
         seen);
-    var assignment = new Assignment(stated.drops());
+    var assignment = new TieAssignment(stated.drops());
     // Drops with no choice go first, so that they never have to displace others.
     groups.entrySet().stream()
         .sorted(
@@ -40,11 +40,12 @@ record SiteCheck(Plan.Service stated, Map<List<Integer>, Tally.Group> groups) {
   }
 
   /// A site's radius must reach the drops that are surely its own, and not pass all that may be.
-  private void checkRadii(Faults faults) {
+  private void checkRadii(VerificationErrors faults) {
     var greatest = new double[stated.radii().length];
     groups.forEach((sites, group) -> {
       faults.require(
-          sites.stream().anyMatch(site -> Faults.covers(stated.radii()[site], group.radius())),
+          sites.stream()
+              .anyMatch(site -> VerificationErrors.covers(stated.radii()[site], group.radius())),
           "a drop is %s from the sites numbered %s, which is beyond their radius",
           group.radius(),
           sites);
@@ -53,7 +54,7 @@ record SiteCheck(Plan.Service stated, Map<List<Integer>, Tally.Group> groups) {
     for (int site = 0; site < greatest.length; site++) {
       double radius = stated.radii()[site];
       faults.require(
-          radius >= 0 && Faults.isTight(radius, greatest[site]),
+          radius >= 0 && VerificationErrors.isTight(radius, greatest[site]),
           "site %s has a radius of %s, but its farthest drop is at %s",
           site,
           radius,

@@ -2,29 +2,29 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.plan.Plan;
-import depot.plan.Suspect;
+import depot.plan.SuspectSite;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /// Checks that a plan's suspects are all its isolated new sites with a handful of drops, and no
 /// others. It relies on the sites' counts, which [SiteCheck] holds against the drops.
-record SuspectCheck(Plan plan, List<Suspect> stated) {
+record SuspectCheck(Plan plan, List<SuspectSite> stated) {
   /// A site that is this nearly twice the radius from the next may be listed or not.
   private static final double DOUBT = 1e-6;
 
-  void report(Faults faults) {
-    var unexplained = new HashMap<Integer, Suspect>();
+  void report(VerificationErrors faults) {
+    var unexplained = new HashMap<Integer, SuspectSite>();
     for (int rank = 0; rank < stated.size(); rank++) {
-      Suspect suspect = stated.get(rank);
+      SuspectSite suspect = stated.get(rank);
       boolean inOrder = rank == 0 || suspect.isolation() <= stated.get(rank - 1).isolation();
       faults.require(
           unexplained.put(suspect.site(), suspect) == null && inOrder,
           "the suspect site %s is listed twice, or after a less lonely one",
           suspect.site());
     }
-    for (Suspect found : withAHandful()) {
-      Suspect listed = unexplained.remove(found.site());
+    for (SuspectSite found : withAHandful()) {
+      SuspectSite listed = unexplained.remove(found.site());
       double least = 2 * plan.radius();
       if (listed == null) {
         faults.require(
@@ -51,22 +51,22 @@ record SuspectCheck(Plan plan, List<Suspect> stated) {
                 false, "the suspect site %s is no new site with a handful of drops", site));
   }
 
-  private List<Suspect> withAHandful() {
-    Plan.Service service = plan.service();
+  private List<SuspectSite> withAHandful() {
+    Plan.SiteStatistics service = plan.service();
     Points sites = plan.sites();
     if (service == null || sites.size() < 2) {
       return List.of();
     }
     long meanLoad = plan.coverage().drops() / sites.size();
     long handful = Math.min(Math.max(10, meanLoad / 1_000), meanLoad / 10);
-    var ruler = new Ruler(plan.space());
-    VantageTree.Search search =
-        new VantageTree(ruler.vectors(sites), 2 * ruler.chordError())
+    var ruler = new ReferenceGeometry(plan.space());
+    VantagePointTree.Search search =
+        new VantagePointTree(ruler.vectors(sites), 2 * ruler.chordError())
         .new Search(ruler.vectors(sites));
     return IntStream.range(plan.fixedSites(), sites.size())
         .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= handful)
         .mapToObj(site ->
-            new Suspect(
+            new SuspectSite(
                 site,
                 service.drops()[site],
                 IntStream.of(search.nearest(site, site))

@@ -4,7 +4,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Scope;
-import depot.plan.Suspect;
+import depot.plan.SuspectSite;
 import depot.search.Siting;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,33 +25,34 @@ public final class Verifier {
   private static final int ERRORS_IN_A_TIE = 5;
 
   private final Plan plan;
-  private final Ruler ruler;
-  private final VantageTree sites;
-  private final Territory within;
-  private final Territory exclude;
-  private final Sought certificateRows;
-  private final Sought sitesAtDrops;
-  private final Sought farthestDrop;
+  private final ReferenceGeometry ruler;
+  private final VantagePointTree sites;
+  private final ReferencePointInPolygon within;
+  private final ReferencePointInPolygon exclude;
+  private final ClaimedDrops certificateRows;
+  private final ClaimedDrops sitesAtDrops;
+  private final ClaimedDrops farthestDrop;
   private final CoverageCheck coverage;
 
   /// One for each thread that has been here at once.
-  private final Queue<Tally> idleTallies = new ConcurrentLinkedQueue<>();
+  private final Queue<NearestSiteCounts> idleTallies = new ConcurrentLinkedQueue<>();
 
   public Verifier(Plan plan) {
     this.plan = plan;
-    ruler = new Ruler(plan.space());
-    sites = new VantageTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
+    ruler = new ReferenceGeometry(plan.space());
+    sites = new VantagePointTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
     coverage = new CoverageCheck(plan);
     Scope scope = plan.question().scope();
-    within = new Territory(scope.within());
-    exclude = new Territory(scope.exclude());
+    within = new ReferencePointInPolygon(scope.within());
+    exclude = new ReferencePointInPolygon(scope.exclude());
     Points none = Points.of(plan.space());
-    Plan.Service service = plan.service();
-    certificateRows = new Sought(plan.certificate().rows());
+    Plan.SiteStatistics service = plan.service();
+    certificateRows = new ClaimedDrops(plan.certificate().rows());
     sitesAtDrops =
-        new Sought(plan.question().siting() instanceof Siting.AtDrops ? plan.newSites() : none);
+        new ClaimedDrops(
+            plan.question().siting() instanceof Siting.AtDrops ? plan.newSites() : none);
     farthestDrop =
-        new Sought(service == null ? none : Points.of(plan.space(), service.farthestDrop()));
+        new ClaimedDrops(service == null ? none : Points.of(plan.space(), service.farthestDrop()));
   }
 
   /// Takes some drops of a partition, one at each point.
@@ -69,8 +70,8 @@ public final class Verifier {
   }
 
   /// Takes the drops that another verifier of the same plan has seen.
-  public void accept(Evidence other) {
-    var tally = new Tally(plan.sites().size());
+  public void accept(PartialVerification other) {
+    var tally = new NearestSiteCounts(plan.sites().size());
     other.served().forEach(tally::add);
     idleTallies.add(tally);
     other.drops().forEach(coverage::addServed);
@@ -81,11 +82,12 @@ public final class Verifier {
   }
 
   /// What has been seen so far, for another verifier to finish with.
-  public Evidence evidence() {
-    return new Evidence(
+  public PartialVerification evidence() {
+    return new PartialVerification(
         groups().entrySet().stream()
             .map(it ->
-                new Evidence.Served(it.getKey(), it.getValue().drops(), it.getValue().radius()))
+                new PartialVerification.Served(
+                    it.getKey(), it.getValue().drops(), it.getValue().radius()))
             .toList(),
         coverage.served(),
         coverage.leftOut(),
@@ -97,13 +99,14 @@ public final class Verifier {
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
   ///   it is missing
   /// @param threads for the check of the certificate
-  public Verdict finish(Set<Integer> partitions, int threads) {
-    Map<List<Integer>, Tally.Group> groups = groups();
-    double radius = groups.values().stream().mapToDouble(Tally.Group::radius).max().orElse(0);
-    var faults = new Faults();
+  public VerificationResult finish(Set<Integer> partitions, int threads) {
+    Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
+    double radius =
+        groups.values().stream().mapToDouble(NearestSiteCounts.Group::radius).max().orElse(0);
+    var faults = new VerificationErrors();
     coverage.report(partitions, faults);
     checkRadius(radius, faults);
-    Plan.Service service = plan.service();
+    Plan.SiteStatistics service = plan.service();
     if (service != null && !plan.sites().isEmpty()) {
       checkFarthestDrop(service, faults);
       new SiteCheck(service, groups).report(faults);
@@ -114,8 +117,8 @@ public final class Verifier {
             faults.require(
                 false, "the site at %s is not at a covered drop", text(plan.newSites(), site)));
     checkRows(faults);
-    new AnswerCheck(plan, threads).report(faults);
-    return new Verdict(
+    new QuestionConformanceCheck(plan, threads).report(faults);
+    return new VerificationResult(
         coverage.served().values().stream().mapToLong(drops -> drops).sum(),
         radius,
         faults.lines());
@@ -123,8 +126,8 @@ public final class Verifier {
 
   /// The faults in the suspects that a plan's document lists. They follow from the plan, so it does
   /// not hold them, and checking them needs no drops.
-  public static List<String> checkSuspects(Plan plan, List<Suspect> stated) {
-    var faults = new Faults();
+  public static List<String> checkSuspects(Plan plan, List<SuspectSite> stated) {
+    var faults = new VerificationErrors();
     new SuspectCheck(plan, stated).report(faults);
     return faults.lines();
   }
@@ -150,8 +153,8 @@ public final class Verifier {
     serve(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
   }
 
-  private Map<List<Integer>, Tally.Group> groups() {
-    var groups = new HashMap<List<Integer>, Tally.Group>();
+  private Map<List<Integer>, NearestSiteCounts.Group> groups() {
+    var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
     idleTallies.forEach(tally -> tally.addTo(groups));
     return groups;
   }
@@ -164,9 +167,9 @@ public final class Verifier {
   }
 
   private void serve(int partition, Points places, IntToLongFunction counts) {
-    Tally idle = idleTallies.poll();
-    Tally tally = idle == null ? new Tally(plan.sites().size()) : idle;
-    VantageTree.Search search = sites.new Search(ruler.vectors(places));
+    NearestSiteCounts idle = idleTallies.poll();
+    NearestSiteCounts tally = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
+    VantagePointTree.Search search = sites.new Search(ruler.vectors(places));
     long drops = 0;
     for (int place = 0; place < places.size(); place++) {
       int[] nearest = search.nearest(place, -1);
@@ -177,7 +180,7 @@ public final class Verifier {
     coverage.addServed(partition, drops);
     certificateRows.crossOff(places);
     sitesAtDrops.crossOff(places);
-    Plan.Service service = plan.service();
+    Plan.SiteStatistics service = plan.service();
     if (service != null && service.farthestPartition() == partition) {
       farthestDrop.crossOff(places);
     }
@@ -191,20 +194,20 @@ public final class Verifier {
     return least;
   }
 
-  private void checkRadius(double radius, Faults faults) {
+  private void checkRadius(double radius, VerificationErrors faults) {
     faults.require(
-        Faults.covers(plan.radius(), radius),
+        VerificationErrors.covers(plan.radius(), radius),
         "the radius is %s, but a drop is %s from its nearest site",
         plan.radius(),
         radius);
     faults.require(
-        plan.service() == null || Faults.isTight(plan.radius(), radius),
+        plan.service() == null || VerificationErrors.isTight(plan.radius(), radius),
         "the radius is %s, but no drop is over %s from its nearest site",
         plan.radius(),
         radius);
   }
 
-  private void checkFarthestDrop(Plan.Service service, Faults faults) {
+  private void checkFarthestDrop(Plan.SiteStatistics service, VerificationErrors faults) {
     Points drop = Points.of(plan.space(), service.farthestDrop());
     faults.require(
         farthestDrop.unmatched().findAny().isEmpty(),
@@ -213,13 +216,13 @@ public final class Verifier {
         service.farthestPartition());
     double distance = leastDistance(drop, 0, sites.new Search(ruler.vectors(drop)).nearest(0, -1));
     faults.require(
-        Faults.isTight(plan.radius(), distance),
+        VerificationErrors.isTight(plan.radius(), distance),
         "the farthest drop %s is only %s from its nearest site",
         text(drop, 0),
         distance);
   }
 
-  private void checkRows(Faults faults) {
+  private void checkRows(VerificationErrors faults) {
     Points rows = plan.certificate().rows();
     certificateRows
         .unmatched()

@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 
 /// Drops that repeat at a fixed pool of addresses. No pool is stored: an address's number seeds its
 /// place.
-record AddressPool(Distribution addresses, long seed) implements Distribution {
+record AddressPool(DropDistribution addresses, long seed) implements DropDistribution {
   private static final int DROPS_AT_AN_ADDRESS = 70;
 
   @Override
@@ -24,6 +24,6 @@ record AddressPool(Distribution addresses, long seed) implements Distribution {
     long address = random.nextLong(1 + drops(partition) / DROPS_AT_AN_ADDRESS);
     // Negative columns keep these streams apart from those of the chunks.
     addresses.draw(
-        partition, address, Seeds.random(seed, partition, ~address), coordinates, offset);
+        partition, address, RandomStreams.random(seed, partition, ~address), coordinates, offset);
   }
 }

@@ -18,8 +18,8 @@ public final class Workload {
   /// The drops in every chunk but a partition's last.
   public static final int CHUNK_DROPS = 65_536;
 
-  public static final int MOST_PARTITIONS = 1_000_000;
-  public static final long MOST_DROPS = 10_000_000_000_000L;
+  public static final int MAX_PARTITIONS = 1_000_000;
+  public static final long MAX_DROPS = 10_000_000_000_000L;
   public static final List<String> NAMES =
       List.of(
           "courier",
@@ -35,13 +35,13 @@ public final class Workload {
 
   private static final int USUAL_K = 2_000;
 
-  private final Distribution distribution;
+  private final DropDistribution distribution;
   private final int partitions;
   private final long seed;
   private final String label;
   private final int k;
 
-  private Workload(String name, Distribution distribution, int partitions, long seed, int k) {
+  private Workload(String name, DropDistribution distribution, int partitions, long seed, int k) {
     this.k = k;
     this.distribution = distribution;
     this.partitions = partitions;
@@ -51,7 +51,8 @@ public final class Workload {
 
   /// One of [#NAMES]; `planted` is made for k = 2,000 and `drift` for k = 11.
   public static Workload named(String name, long drops, int partitions, long seed) {
-    return named(name, drops, partitions, seed, name.equals("drift") ? Drift.LEAST_K : USUAL_K);
+    return named(
+        name, drops, partitions, seed, name.equals("drift") ? DriftDistribution.MIN_K : USUAL_K);
   }
 
   /// One of [#NAMES].
@@ -59,18 +60,20 @@ public final class Workload {
   /// @param drops the total over all partitions; `drift` has a size of its own, and ignores it
   /// @param k the number of sites for which `planted` and `drift` know their [#optimum]
   public static Workload named(String name, long drops, int partitions, long seed, int k) {
-    requireFromOne("points", drops, MOST_DROPS);
-    requireFromOne("partitions", partitions, MOST_PARTITIONS);
-    var deal = new EvenDeal(drops, partitions);
-    Distribution distribution =
+    requireFromOne("points", drops, MAX_DROPS);
+    requireFromOne("partitions", partitions, MAX_PARTITIONS);
+    var deal = new RoundRobinDistribution(drops, partitions);
+    DropDistribution distribution =
         switch (name) {
-          case "courier" -> Courier.regional(drops, partitions);
-          case "courier-mixed" -> Courier.mixed(deal);
-          case "courier-repeat" -> new AddressPool(Courier.regional(drops, partitions), seed);
-          case "uniform-2d", "uniform-3d", "uniform-4d" -> new Uniform(spaceOf(name), deal);
+          case "courier" -> CourierDistribution.regional(drops, partitions);
+          case "courier-mixed" -> CourierDistribution.mixed(deal);
+          case "courier-repeat" ->
+              new AddressPool(CourierDistribution.regional(drops, partitions), seed);
+          case "uniform-2d", "uniform-3d", "uniform-4d" ->
+              new UniformDistribution(spaceOf(name), deal);
           case "planted-2d", "planted-3d", "planted-4d" ->
-              new Planted(spaceOf(name), deal, k, seed);
-          case "drift" -> new Drift(partitions, k);
+              new PlantedDistribution(spaceOf(name), deal, k, seed);
+          case "drift" -> new DriftDistribution(partitions, k);
           default ->
               throw new IllegalArgumentException(
                   "unknown workload '%s'; expected one of %s".formatted(name, NAMES));
@@ -112,7 +115,7 @@ public final class Workload {
   public Points chunk(int partition, int chunk) {
     long first = (long) Objects.checkIndex(chunk, chunkCount(partition)) * CHUNK_DROPS;
     int count = (int) Math.min(CHUNK_DROPS, drops(partition) - first);
-    return draw(partition, first, count, Seeds.random(seed, partition, chunk));
+    return draw(partition, first, count, RandomStreams.random(seed, partition, chunk));
   }
 
   /// A partition's chunks in order, each made when it is reached.

@@ -22,7 +22,7 @@ class NearestDropsTest {
     var points = new Points(space, random.doubles(20L * space.axes(), -90, 90).toArray());
     double within = random.nextDouble(0.3) * drops.distance(0, drops, 1);
 
-    Verdict verdict = Verdict.NONE;
+    AuditResult verdict = AuditResult.NONE;
     for (Points part : Shapes.split(drops, 3, random)) {
       List<Segment> segments = Shapes.split(part, 2, random).stream().map(Segment::of).toList();
       verdict = verdict.merge(NearestDrops.of(points, within, 0, segments));

@@ -7,7 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.geometry.ZOrder;
-import depot.plan.planner.BruteForce;
+import depot.planner.BruteForce;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.Siting;

@@ -66,11 +66,13 @@ class GeometryTest {
       int a = order[random.nextInt(i)];
       int b = order[i];
       assertThat(
-              Grid.compare(all, points.offset(order[i - 1]), all, points.offset(b), space.axes()))
+              NestedGrid.compare(
+                  all, points.offset(order[i - 1]), all, points.offset(b), space.axes()))
           .isNotPositive();
-      int shared = Grid.splitLevel(all, points.offset(a), all, points.offset(b), space.axes()) - 1;
+      int shared =
+          NestedGrid.splitLevel(all, points.offset(a), all, points.offset(b), space.axes()) - 1;
       assertThat(points.distance(a, points, b))
-          .isLessThanOrEqualTo(Rounding.radiusUp(Grid.diagonal(space, shared)));
+          .isLessThanOrEqualTo(Rounding.radiusUp(NestedGrid.diagonal(space, shared)));
     }
   }
 

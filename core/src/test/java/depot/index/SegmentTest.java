@@ -103,7 +103,7 @@ class SegmentTest {
 
   private static Points expand(Segment segment) {
     var drops = new Points.Builder(segment.space());
-    for (Places places = segment.places(); places.next(); ) {
+    for (PlaceCursor places = segment.places(); places.next(); ) {
       for (long copy = 0; copy < places.count(); copy++) {
         drops.add(places.coordinates(), places.offset());
       }

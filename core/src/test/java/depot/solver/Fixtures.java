@@ -1,6 +1,7 @@
 package depot.solver;
 
-import depot.geometry.Grid;
+import depot.coreset.Net;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vec;
@@ -9,7 +10,6 @@ import depot.search.Deadline;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.solver.index.BucketIndex;
-import depot.summary.Net;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -24,9 +24,9 @@ public final class Fixtures {
 
   /// A working set of all the distinct drops.
   public static BucketIndex known(Points drops, int k, double radius, ParallelLoop loop) {
-    var sorted = new Net(Grid.FINEST, drops.select(ZOrder.of(drops)), true);
+    var sorted = new Net(NestedGrid.FINEST, drops.select(ZOrder.of(drops)), true);
     return BucketIndex.of(
-        sorted.coarsened(Grid.FINEST, Integer.MAX_VALUE).points(), k, radius, loop);
+        sorted.coarsened(NestedGrid.FINEST, Integer.MAX_VALUE).points(), k, radius, loop);
   }
 
   /// On the common pool, with no time limit.

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import depot.cut.Cut;
+import depot.cut.NetFetcher;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
-import depot.plan.cut.Cut;
-import depot.plan.cut.Nets;
-import depot.plan.planner.BruteForce;
-import depot.plan.survey.Holding;
-import depot.plan.survey.LocalDrops;
+import depot.planner.BruteForce;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
 import depot.search.Auditor;
 import depot.search.Deadline;
 import depot.search.NetSource;
@@ -48,11 +48,11 @@ class RadiusSearchTest {
   /// Drops with their real nets and audits.
   private record Trial(Problem problem, Points drops, NetSource nets, Auditor auditor) {
     static Trial of(Points drops, int k, Siting siting) {
-      var holding = Holding.of(0, 1, List.of(Segment.of(drops)));
-      var local = new LocalDrops(drops.space(), List.of(holding), ForkJoinPool.commonPool());
+      var holding = PartitionSnapshot.of(0, 1, List.of(Segment.of(drops)));
+      var local = new LocalDropSource(drops.space(), List.of(holding), ForkJoinPool.commonPool());
       var clock = Deadline.after(600, System::nanoTime);
       var cut = new Cut(local, local.pin(clock), clock, 600);
-      return new Trial(new Problem(drops.space(), k, siting), drops, new Nets(cut), cut);
+      return new Trial(new Problem(drops.space(), k, siting), drops, new NetFetcher(cut), cut);
     }
 
     Trial withFixed(Points fixed) {

@@ -52,7 +52,7 @@ class VerifierTest {
           sites,
           radius,
           new Certificate(witnesses, new long[] {1, 1, 1, 1, 1}, bound),
-          exact ? new Plan.Service(farthest, farthestPartition, drops, radii) : null,
+          exact ? new Plan.SiteStatistics(farthest, farthestPartition, drops, radii) : null,
           null,
           List.of(),
           new TreeMap<>(),
@@ -107,7 +107,7 @@ class VerifierTest {
 
   @Test
   void tiesAreUndoneAlongAChain() {
-    var assignment = new Assignment(new long[] {5, 5, 5, 5});
+    var assignment = new TieAssignment(new long[] {5, 5, 5, 5});
 
     assertThat(assignment.place(List.of(1, 2), 5)).isTrue();
     assertThat(assignment.place(List.of(0, 1), 5)).isTrue();
@@ -149,18 +149,19 @@ class VerifierTest {
     verifier.accept(0, line(0, 2, 4), new long[] {1, 3, 1});
     verifier.accept(1, line(6, 8, 100, 103));
 
-    assertThat(verifier.finish(Set.of(0, 1, 2), 1)).isEqualTo(new Verdict(9, 3, List.of()));
+    assertThat(verifier.finish(Set.of(0, 1, 2), 1))
+        .isEqualTo(new VerificationResult(9, 3, List.of()));
   }
 
   @ParameterizedTest
   @EnumSource(Space.class)
   void theTreeAndTheRulerAgreeWithAScanByThePlannersFormula(Space space) {
     var random = new SplittableRandom(4);
-    var ruler = new Ruler(space);
+    var ruler = new ReferenceGeometry(space);
     Points sites = clustered(space, 500, random);
     Points drops = clustered(space, 2_000, random);
     var search =
-        new VantageTree(ruler.vectors(sites), 2 * ruler.chordError())
+        new VantagePointTree(ruler.vectors(sites), 2 * ruler.chordError())
         .new Search(ruler.vectors(drops));
 
     for (int drop : IntStream.range(0, drops.size()).toArray()) {

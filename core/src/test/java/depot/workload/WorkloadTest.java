@@ -92,17 +92,19 @@ class WorkloadTest {
 
   @Test
   void trafficIsSkewedSmallAndOnSchedule() {
-    var traffic = new Traffic(Workload.named("uniform-2d", 1, 96, 1), 100_000, 5);
-    List<Traffic.Batch> batches = LongStream.range(0, 20_000).mapToObj(traffic::batch).toList();
+    var traffic = new TrafficGenerator(Workload.named("uniform-2d", 1, 96, 1), 100_000, 5);
+    List<TrafficGenerator.Batch> batches =
+        LongStream.range(0, 20_000).mapToObj(traffic::batch).toList();
     double drops = batches.stream().mapToInt(batch -> batch.drops().size()).sum();
     double busiest = batches.stream().filter(batch -> batch.partition() == 0).count();
 
     assertThat(batches).allMatch(batch -> !batch.drops().isEmpty() && batch.drops().size() <= 50);
-    assertThat(batches.stream().map(Traffic.Batch::dueNanos).toList()).isSorted();
+    assertThat(batches.stream().map(TrafficGenerator.Batch::dueNanos).toList()).isSorted();
     assertThat(drops / batches.getLast().dueNanos() * 1e9).isBetween(98e3, 102e3);
     assertThat(busiest / batches.stream().filter(batch -> batch.partition() == 9).count())
         .isBetween(10.5, 14.5);
-    assertThat(batches.stream().filter(Traffic.Batch::sentTwice).count()).isBetween(900L, 1_100L);
+    assertThat(batches.stream().filter(TrafficGenerator.Batch::sentTwice).count())
+        .isBetween(900L, 1_100L);
     assertThat(traffic.batch(123)).isEqualTo(batches.get(123));
   }
 

@@ -3,17 +3,17 @@ package depot.index;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import depot.audit.Audit;
-import depot.audit.RollCall;
-import depot.geometry.Grid;
+import depot.audit.AuditRequest;
+import depot.audit.DropLookup;
+import depot.coreset.NetExtractor;
+import depot.coreset.ZOrderRange;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Target;
-import depot.plan.survey.DensitySurvey;
-import depot.plan.survey.Holding;
-import depot.summary.NetWalk;
-import depot.summary.Slice;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
+import depot.query.DensityQuery;
+import depot.query.PartitionSnapshot;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class SegmentTargets {
   private SegmentTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
         over("segment", SegmentTargets::merge),
         over("segment-net", SegmentTargets::nets),
@@ -37,17 +37,17 @@ public final class SegmentTargets {
   /// Makes the checksums of the segment in `[from, to)` right, whatever it holds.
   public static void reseal(byte[] bytes, int from, int to) {
     byte[] segment = Arrays.copyOfRange(bytes, from, to);
-    int trailer = segment.length - Format.TRAILER_BYTES;
+    int trailer = segment.length - SegmentFormat.TRAILER_BYTES;
     if (trailer >= 0) {
       seal(segment, trailer, segment.length);
-      int axes = Samples.space(new byte[] {segment[segment.length - 1]}).axes();
-      resealSubtree(segment, 0, trailer, Format.recordBytes(axes));
+      int axes = FuzzSeeds.space(new byte[] {segment[segment.length - 1]}).axes();
+      resealSubtree(segment, 0, trailer, SegmentFormat.recordBytes(axes));
       System.arraycopy(segment, 0, bytes, from, segment.length);
     }
   }
 
-  private static Target over(String name, Consumer<Segment> walk) {
-    return new Target(
+  private static FuzzTarget over(String name, Consumer<Segment> walk) {
+    return new FuzzTarget(
         name,
         DamagedSegmentException.class,
         input -> {
@@ -59,38 +59,41 @@ public final class SegmentTargets {
 
   private static List<byte[]> seeds() {
     Stream<Points> large =
-        Stream.of(Samples.drops(Space.GEO, 170), Samples.drops(Space.EUCLIDEAN_3, 340));
-    return Stream.concat(Samples.ofEverySpace().stream(), large)
+        Stream.of(FuzzSeeds.drops(Space.GEO, 170), FuzzSeeds.drops(Space.EUCLIDEAN_3, 340));
+    return Stream.concat(FuzzSeeds.ofEverySpace().stream(), large)
         .map(drops -> Segment.of(drops).bytes().toArray(JAVA_BYTE))
         .toList();
   }
 
   private static void merge(Segment segment) {
-    Points others = Samples.drops(segment.space(), 5);
+    Points others = FuzzSeeds.drops(segment.space(), 5);
     List<Segment> parts = List.of(segment, Segment.of(others));
     Segment.page(segment.space(), parts, Optional.of(others.at(0)), 4);
     Segment merged = Segment.of(segment.space(), parts);
     segment.check();
-    Target.require(merged.drops() == segment.drops() + others.size(), "a merge keeps every drop");
+    FuzzTarget.require(
+        merged.drops() == segment.drops() + others.size(), "a merge keeps every drop");
   }
 
   private static void nets(Segment segment) {
-    Points ends = Samples.drops(segment.space(), 2);
-    NetWalk.of(segment, Grid.FINEST, 1000);
-    NetWalk.of(segment, 64 * segment.space().axes(), 4);
-    NetWalk.of(segment, Grid.FINEST, 20, new Slice(ends.select(0), ends.select(1)));
+    Points ends = FuzzSeeds.drops(segment.space(), 2);
+    NetExtractor.of(segment, NestedGrid.FINEST, 1000);
+    NetExtractor.of(segment, 64 * segment.space().axes(), 4);
+    NetExtractor.of(
+        segment, NestedGrid.FINEST, 20, new ZOrderRange(ends.select(0), ends.select(1)));
   }
 
   private static void audits(Segment segment) {
-    Points sites = Samples.drops(segment.space(), 6);
-    Audit.tally(sites).of(0, List.of(segment));
-    Audit.beyond(sites, 0.1).of(0, List.of(segment));
-    RollCall.of(sites, List.of(segment));
+    Points sites = FuzzSeeds.drops(segment.space(), 6);
+    AuditRequest.tally(sites).of(0, List.of(segment));
+    AuditRequest.beyond(sites, 0.1).of(0, List.of(segment));
+    DropLookup.of(sites, List.of(segment));
   }
 
   private static void areas(Segment segment) {
-    new DensitySurvey(segment.space(), 0.25, 16).answer(Holding.of(0, 1, List.of(segment)));
-    audits(segment.clippedTo(Samples.area(segment.space())));
+    new DensityQuery(segment.space(), 0.25, 16)
+        .answer(PartitionSnapshot.of(0, 1, List.of(segment)));
+    audits(segment.clippedTo(FuzzSeeds.area(segment.space())));
   }
 
   private static void resealSubtree(byte[] segment, int start, int end, int recordBytes) {
@@ -100,11 +103,11 @@ public final class SegmentTargets {
     }
     seal(segment, offset, end);
     var record = new byte[recordBytes];
-    Node node = Format.readRecord(MemorySegment.ofArray(segment), start, end, record);
+    SegmentNode node = SegmentFormat.readRecord(MemorySegment.ofArray(segment), start, end, record);
     if (node.isLeaf()) {
-      long checksum = Format.checksum(segment, start, offset);
-      Format.writeRecord(
-          new Node(
+      long checksum = SegmentFormat.checksum(segment, start, offset);
+      SegmentFormat.writeRecord(
+          new SegmentNode(
               start,
               offset,
               node.splitLevel(),
@@ -123,7 +126,7 @@ public final class SegmentTargets {
   }
 
   private static void seal(byte[] segment, int from, int to) {
-    int checksum = Format.checksum(segment, from + Integer.BYTES, to) + from;
+    int checksum = SegmentFormat.checksum(segment, from + Integer.BYTES, to) + from;
     ByteBuffer.wrap(segment).order(LITTLE_ENDIAN).putInt(from, checksum);
   }
 }

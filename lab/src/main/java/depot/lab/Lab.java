@@ -1,20 +1,20 @@
 package depot.lab;
 
-import depot.lab.benchmark.AtRest;
-import depot.lab.benchmark.Crowd;
-import depot.lab.benchmark.Failover;
-import depot.lab.benchmark.FirstPlan;
-import depot.lab.benchmark.Fleet;
+import depot.lab.benchmark.ConcurrentPlansBenchmark;
+import depot.lab.benchmark.FactorBenchmark;
+import depot.lab.benchmark.FailoverBenchmark;
+import depot.lab.benchmark.FirstPlanBenchmark;
+import depot.lab.benchmark.FleetCommand;
+import depot.lab.benchmark.IdleBenchmark;
 import depot.lab.benchmark.MainBenchmark;
-import depot.lab.benchmark.Peak;
-import depot.lab.benchmark.PlannerMemory;
-import depot.lab.benchmark.Reach;
+import depot.lab.benchmark.PeakTrafficBenchmark;
+import depot.lab.benchmark.PlannerMemoryBenchmark;
 import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
-import depot.lab.faults.LoadCommand;
 import depot.lab.faults.ProceduresCommand;
 import depot.lab.faults.SabotageCommand;
+import depot.lab.faults.TrafficCommand;
 import depot.lab.faults.matrix.DiskMatrixCommand;
 import depot.lab.faults.matrix.PowerLossCommand;
 import depot.lab.files.CertificateBench;
@@ -23,14 +23,14 @@ import depot.lab.fuzz.FuzzCommand;
 import depot.lab.plans.FactorCurve;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.solver.RadiusCurve;
-import depot.lab.solver.Shapes;
-import depot.lab.solver.Tsplib;
+import depot.lab.solver.TerrainBenchmark;
+import depot.lab.solver.TsplibBenchmark;
 import depot.lab.store.RunCountBench;
 import depot.lab.store.StoreBench;
 import depot.lab.store.TrafficBench;
 import depot.lab.summaries.MergeFootprint;
-import depot.lab.summaries.SummaryRace;
-import depot.lab.tree.TreeShapes;
+import depot.lab.summaries.SummaryComparison;
+import depot.lab.tree.TreeShapeBenchmark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -43,34 +43,34 @@ import picocli.CommandLine.Command;
       CommandLine.HelpCommand.class,
       FactorCurve.class,
       RadiusCurve.class,
-      Shapes.class,
-      Tsplib.class,
+      TerrainBenchmark.class,
+      TsplibBenchmark.class,
       BoundCurve.class,
       FilesBench.class,
       CertificateBench.class,
       MainBenchmark.class,
-      Reach.class,
-      Failover.class,
-      Peak.class,
-      FirstPlan.class,
-      PlannerMemory.class,
-      AtRest.class,
-      Crowd.class,
-      Fleet.class,
+      FactorBenchmark.class,
+      FailoverBenchmark.class,
+      PeakTrafficBenchmark.class,
+      FirstPlanBenchmark.class,
+      PlannerMemoryBenchmark.class,
+      IdleBenchmark.class,
+      ConcurrentPlansBenchmark.class,
+      FleetCommand.class,
       FaultsCommand.class,
       ProceduresCommand.class,
       DiskMatrixCommand.class,
       PowerLossCommand.class,
       SabotageCommand.class,
-      LoadCommand.class,
+      TrafficCommand.class,
       CheckHistoryCommand.class,
       FuzzCommand.class,
       StoreBench.class,
       ReplicationBench.class,
       RunCountBench.class,
       TrafficBench.class,
-      TreeShapes.class,
-      SummaryRace.class,
+      TreeShapeBenchmark.class,
+      SummaryComparison.class,
       MergeFootprint.class,
     })
 public final class Lab {

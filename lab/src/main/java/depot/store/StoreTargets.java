@@ -4,9 +4,9 @@ import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.index.Segment;
 import depot.index.SegmentTargets;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Scratch;
-import depot.lab.fuzz.Target;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
+import depot.lab.fuzz.ScratchDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,24 +27,24 @@ public final class StoreTargets {
 
   private StoreTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "run",
             DamagedSegmentException.class,
             StoreTargets::run,
             () -> List.of(Real.FILES.get("0-%s.flushed".formatted(BATCHES)))),
-        new Target(
+        new FuzzTarget(
             "store-manifest",
             IOException.class,
             StoreTargets::restore,
-            () -> List.of(Real.FILES.get(Manifest.FILE_NAME))));
+            () -> List.of(Real.FILES.get(StoreManifest.FILE_NAME))));
   }
 
   private static void run(byte[] input) throws IOException {
     reseal(input);
-    try (var scratch = Scratch.open()) {
-      Run run = Run.open(scratch.write("run", input));
+    try (var scratch = ScratchDirectory.open()) {
+      SortedRun run = SortedRun.open(scratch.write("run", input));
       try {
         run.receipts().find(key(1).id());
         ReceiptTable.merge(List.of(run.receipts()), _ -> {});
@@ -76,22 +76,22 @@ public final class StoreTargets {
     }
     var checksum = new CRC32C();
     checksum.update(run, 0, body);
-    bytes.putInt(run.length - 2 * Seal.BYTES, (int) checksum.getValue());
+    bytes.putInt(run.length - 2 * RecordChecksum.BYTES, (int) checksum.getValue());
     seal(run, body, RunFooter.BYTES, body);
   }
 
   private static void seal(byte[] bytes, int from, int length, long position) {
-    var record = ByteBuffer.allocate(length).put(bytes, from, length - Seal.BYTES);
-    System.arraycopy(Seal.close(record, position), 0, bytes, from, length);
+    var record = ByteBuffer.allocate(length).put(bytes, from, length - RecordChecksum.BYTES);
+    System.arraycopy(RecordChecksum.close(record, position), 0, bytes, from, length);
   }
 
   /// A forged manifest among real runs. As for a replica, damage is a failure to restore.
   private static void restore(byte[] manifest) throws IOException {
-    if (manifest.length >= Seal.BYTES) {
+    if (manifest.length >= RecordChecksum.BYTES) {
       seal(manifest, 0, manifest.length, 0);
     }
     try {
-      Manifest.decode(manifest);
+      StoreManifest.decode(manifest);
       use(manifest);
     } catch (DamagedSegmentException | IllegalArgumentException damage) {
       throw new IOException(damage);
@@ -99,22 +99,27 @@ public final class StoreTargets {
   }
 
   private static void use(byte[] manifest) throws IOException {
-    try (var scratch = Scratch.open()) {
+    try (var scratch = ScratchDirectory.open()) {
       for (var file : Real.FILES.entrySet()) {
         scratch.write(file.getKey(), file.getValue());
       }
-      scratch.write(Manifest.FILE_NAME, manifest);
+      scratch.write(StoreManifest.FILE_NAME, manifest);
       try (PartitionStore store = open(scratch.root(), scratch)) {
-        store.read(1).ifPresent(Lease::close);
-        store.save(new Part(key(9), 1, 2), Samples.drops(SPACE, 2));
+        store.read(1).ifPresent(SnapshotLease::close);
+        store.save(new BatchPart(key(9), 1, 2), FuzzSeeds.drops(SPACE, 2));
         store.read(store.pin().version()).orElseThrow().close();
       }
     }
   }
 
-  private static PartitionStore open(Path checkpoint, Scratch scratch) throws IOException {
+  private static PartitionStore open(Path checkpoint, ScratchDirectory scratch) throws IOException {
     return new PartitionStore(
-        0, SPACE, checkpoint, scratch.root().resolve("work"), Tuning.USUAL, InstantSource.system());
+        0,
+        SPACE,
+        checkpoint,
+        scratch.root().resolve("work"),
+        StoreSettings.USUAL,
+        InstantSource.system());
   }
 
   private static BatchKey key(int batch) {
@@ -126,13 +131,13 @@ public final class StoreTargets {
     static final Map<String, byte[]> FILES = files();
 
     private static Map<String, byte[]> files() {
-      try (var scratch = Scratch.open();
+      try (var scratch = ScratchDirectory.open();
           PartitionStore store = open(scratch.directory("empty"), scratch)) {
         for (int batch = 1; batch <= BATCHES; batch++) {
-          store.save(new Part(key(batch), 0, 1), Samples.drops(SPACE, batch));
+          store.save(new BatchPart(key(batch), 0, 1), FuzzSeeds.drops(SPACE, batch));
           store.pin();
         }
-        store.save(new Part(key(9), 0, 2), Samples.drops(SPACE, 3));
+        store.save(new BatchPart(key(9), 0, 2), FuzzSeeds.drops(SPACE, 3));
         Path checkpoint = scratch.directory("checkpoint");
         store.checkpoint(checkpoint);
         var files = new TreeMap<String, byte[]>();

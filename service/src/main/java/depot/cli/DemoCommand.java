@@ -1,17 +1,17 @@
 package depot.cli;
 
-import depot.cli.common.OnInterrupt;
+import depot.cli.common.ShutdownCleanup;
 import depot.cli.common.Terminal;
-import depot.cli.drops.Generator;
+import depot.cli.drops.WorkloadWriter;
+import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
-import depot.cli.local.Roster;
-import depot.cli.local.Shape;
-import depot.cli.plans.ClusterSource;
-import depot.cli.plans.Delivery;
+import depot.cli.local.LocalClusterSpec;
+import depot.cli.plans.ClusterPlanSource;
+import depot.cli.plans.PlanOutput;
 import depot.cli.plans.VerifyCommand;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.plan.Question;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import depot.web.MapPage;
 import depot.workload.Workload;
 import java.io.IOException;
@@ -56,13 +56,13 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Workload workload = Workload.named("courier", points, PARTITIONS, SEED);
     Question question = Question.of(SITES, seconds);
-    Delivery.requireRoom(spec, out);
+    PlanOutput.requireRoom(spec, out);
     Path directory = Files.createTempDirectory("depot-demo-");
     try (Terminal terminal = Terminal.of(spec);
-        var _ = new OnInterrupt(() -> remove(directory))) {
+        var _ = new ShutdownCleanup(() -> remove(directory))) {
       terminal.note("1. Starting %s nodes in %s".formatted(NODES, directory));
-      var shape = new Shape(NODES, PARTITIONS, workload.space(), false, 0, List.of());
-      Roster roster = LocalCluster.up(directory, shape, terminal::progress);
+      var shape = new LocalClusterSpec(NODES, PARTITIONS, workload.space(), false, 0, List.of());
+      ClusterFile roster = LocalCluster.up(directory, shape, terminal::progress);
       try {
         return show(roster, workload, question, terminal);
       } finally {
@@ -73,17 +73,17 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private int show(Roster roster, Workload workload, Question question, Terminal terminal)
+  private int show(ClusterFile roster, Workload workload, Question question, Terminal terminal)
       throws IOException {
     int threads = Runtime.getRuntime().availableProcessors();
-    try (Connection connection =
-        Connection.to(
+    try (ClusterConnection connection =
+        ClusterConnection.to(
             roster.nodes().stream().map(node -> URI.create(node.url())).toArray(URI[]::new))) {
-      var cluster = new ClusterSource(connection, threads, terminal);
+      var cluster = new ClusterPlanSource(connection, threads, terminal);
       terminal.note("2. Ingesting drops across the United States");
-      Generator.ofAll(workload, threads, terminal).sendTo(connection);
+      WorkloadWriter.ofAll(workload, threads, terminal).sendTo(connection);
       terminal.note("3. Planning");
-      Delivery.deliver(cluster.answer(question, _ -> {}), out, terminal);
+      PlanOutput.deliver(cluster.answer(question, _ -> {}), out, terminal);
       terminal.note("4. Verifying the plan against every drop, with none of the planner's code");
       int exit = VerifyCommand.verify(out, cluster, threads, terminal);
       terminal.result("See the map: " + out.resolve(MapPage.FILE_NAME).toUri());
@@ -92,9 +92,9 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static void remove(Path directory) throws IOException, InterruptedException {
-    if (Files.exists(Roster.file(directory))) {
+    if (Files.exists(ClusterFile.file(directory))) {
       LocalCluster.down(directory);
     }
-    Disk.deleteTree(directory);
+    DurableFiles.deleteTree(directory);
   }
 }

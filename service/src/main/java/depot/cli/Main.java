@@ -2,7 +2,7 @@ package depot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import depot.cli.drops.BackupCommand;
 import depot.cli.drops.GenerateCommand;
 import depot.cli.drops.IngestCommand;
@@ -57,23 +57,24 @@ public final class Main {
             arguments));
   }
 
-  /// Runs a command, and returns its [Exit] code.
+  /// Runs a command, and returns its [ExitCode] code.
   static int run(PrintWriter out, PrintWriter err, String... arguments) {
     CommandLine command =
         new CommandLine(new Main())
             .setOut(out)
             .setErr(err)
             .setExpandAtFiles(false)
-            .setParameterExceptionHandler((mistake, _) -> Failures.usage(mistake))
-            .setExecutionExceptionHandler((failure, where, _) -> Failures.report(failure, where));
+            .setParameterExceptionHandler((mistake, _) -> ErrorHandler.usage(mistake))
+            .setExecutionExceptionHandler(
+                (failure, where, _) -> ErrorHandler.report(failure, where));
     if (arguments.length == 0) {
       command.usage(err);
-      return Exit.BAD_INPUT;
+      return ExitCode.BAD_INPUT;
     }
     try {
       return command.execute(arguments);
     } catch (OutOfMemoryError e) {
-      return Failures.report(e, command);
+      return ErrorHandler.report(e, command);
     }
   }
 }

@@ -12,14 +12,14 @@ import java.time.Duration;
 /// limit would kill a node that is given more replicas, or an unusually large survey.
 final class HeapTrimmer implements AutoCloseable {
   private static final Duration QUIET_SPELL = Duration.ofSeconds(10);
-  private static final Duration MOST_CPU_WHEN_QUIET = QUIET_SPELL.dividedBy(5);
-  private static final long LEAST_GROWTH_BYTES = 4 << 20;
+  private static final Duration MAX_CPU_WHEN_QUIET = QUIET_SPELL.dividedBy(5);
+  private static final long MIN_GROWTH_BYTES = 4 << 20;
 
   /// One in each quiet spell: logs are trimmed, and let go of their cache, half a minute later.
   private static final int COLLECTIONS_AFTER_WORK = 5;
 
-  private static final Duration SHORTEST_GAP = Duration.ofMillis(100);
-  private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
+  private static final Duration MIN_GAP = Duration.ofMillis(100);
+  private static final Duration MAX_GAP = Duration.ofSeconds(2);
   private static final long ALLOWED_GARBAGE_BYTES = 80 << 20;
 
   private final Runtime runtime = Runtime.getRuntime();
@@ -42,7 +42,7 @@ final class HeapTrimmer implements AutoCloseable {
         while (underLoad && System.nanoTime() - endNanos < 0) {
           awaitCollection();
           trimIfBloated();
-          Thread.sleep(SHORTEST_GAP);
+          Thread.sleep(MIN_GAP);
         }
         Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
         trimIfQuiet();
@@ -56,7 +56,7 @@ final class HeapTrimmer implements AutoCloseable {
     var collected = new ReferenceQueue<Object>();
     var bait = new WeakReference<>(new Object(), collected);
     try {
-      collected.remove(LONGEST_GAP.toMillis());
+      collected.remove(MAX_GAP.toMillis());
     } finally {
       Reference.reachabilityFence(bait);
     }
@@ -65,9 +65,9 @@ final class HeapTrimmer implements AutoCloseable {
   private void trimIfQuiet() {
     Duration cpu =
         ProcessHandle.current().info().totalCpuDuration().orElse(cpuBefore.plus(QUIET_SPELL));
-    boolean quiet = cpu.minus(cpuBefore).compareTo(MOST_CPU_WHEN_QUIET) < 0;
+    boolean quiet = cpu.minus(cpuBefore).compareTo(MAX_CPU_WHEN_QUIET) < 0;
     cpuBefore = cpu;
-    if (runtime.totalMemory() > quietHeapBytes + Math.max(LEAST_GROWTH_BYTES, quietHeapBytes / 4)) {
+    if (runtime.totalMemory() > quietHeapBytes + Math.max(MIN_GROWTH_BYTES, quietHeapBytes / 4)) {
       collectionsDue = COLLECTIONS_AFTER_WORK;
     }
     if (quiet && collectionsDue > 0) {

@@ -1,22 +1,22 @@
 package depot.server;
 
-import depot.cluster.catalog.Assignment;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.membership.AddressAnnouncements;
 import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.LocalReplicas;
-import depot.cluster.membership.Membership;
-import depot.cluster.membership.Relocations;
+import depot.cluster.membership.MembershipService;
 import depot.cluster.replication.Replication;
+import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.tls.NodeTls;
-import depot.cluster.wire.HttpWire;
 import depot.server.api.ClusterRoutes;
 import depot.server.api.MapRoutes;
-import depot.server.api.Probes;
-import depot.server.api.WireRoute;
+import depot.server.api.ProbeRoutes;
+import depot.server.api.RpcRoute;
 import depot.server.http.HttpServer;
 import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,7 +33,7 @@ import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// One node, put together: its ports, its place in the cluster, and then its [Services].
+/// One node, put together: its ports, its place in the cluster, and then its [NodeServices].
 public final class Node implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
 
@@ -55,13 +55,15 @@ public final class Node implements AutoCloseable {
     var router =
         new Router(
             () -> assembled ? Optional.empty() : problem.get().or(() -> Optional.of("starting")));
-    var probes = new Probes(metrics, () -> problem.get());
+    var probes = new ProbeRoutes(metrics, () -> problem.get());
     probes.addTo(router);
     MapRoutes.addPageTo(router);
     Optional<SSLContext> tls = tls(probes);
-    HttpWire wire =
-        open(new HttpWire(settings.cluster(), self.id(), settings.credentials().secret(), tls));
-    WireRoute.addTo(router, wire);
+    HttpRpcTransport wire =
+        open(
+            new HttpRpcTransport(
+                settings.cluster(), self.id(), settings.credentials().secret(), tls));
+    RpcRoute.addTo(router, wire);
     open(
         new HttpServer(
             address(self.port()),
@@ -74,19 +76,19 @@ public final class Node implements AutoCloseable {
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), wire.url(self.endpoint()));
 
-    Membership.Parts parts = findCluster(wire, directory, tls);
-    Services services =
-        open(new Services(parts.cache(), wire, parts.catalog(), settings.directory()));
-    if (self.has(Role.PLANNER)) {
+    MembershipService.Parts parts = findCluster(wire, directory, tls);
+    NodeServices services =
+        open(new NodeServices(parts.cache(), wire, parts.catalog(), settings.directory()));
+    if (self.has(NodeRole.PLANNER)) {
       services.keep(settings.schedule()).ifPresent(probes::measure);
     }
-    Membership membership =
-        open(new Membership(parts, services, settings.directory(), settings.repairDelay()));
+    MembershipService membership =
+        open(new MembershipService(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership).addTo(router);
     services.addTo(router, settings.maxSeconds());
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
-    open(new HeapTrimmer(!self.has(Role.PLANNER)));
+    open(new HeapTrimmer(!self.has(NodeRole.PLANNER)));
     assembled = true;
     log.info(
         "{} serves, from epoch {} of {}",
@@ -95,7 +97,7 @@ public final class Node implements AutoCloseable {
         parts.cache().map().charter());
   }
 
-  private Optional<SSLContext> tls(Probes probes) throws IOException {
+  private Optional<SSLContext> tls(ProbeRoutes probes) throws IOException {
     if (settings.tls().isEmpty()) {
       return Optional.empty();
     }
@@ -105,8 +107,8 @@ public final class Node implements AutoCloseable {
     return Optional.of(tls.context());
   }
 
-  private Membership.Parts findCluster(
-      HttpWire wire, NodeDirectory directory, Optional<SSLContext> tls)
+  private MembershipService.Parts findCluster(
+      HttpRpcTransport wire, NodeDirectory directory, Optional<SSLContext> tls)
       throws IOException, InterruptedException {
     var bootstrap =
         new Bootstrap(
@@ -123,13 +125,13 @@ public final class Node implements AutoCloseable {
 
     var replicas = new LocalReplicas(open(replication(cluster, directory.groups(), tls)));
     var cache = new MapCache(settings.self(), wire, directory.mapFile());
-    var state = new CatalogState(Services.LEDGERS, cache::adopt);
-    var relocations = new Relocations(wire, cache, replicas, settings.seeds());
+    var state = new CatalogState(NodeServices.LEDGERS, cache::adopt);
+    var relocations = new AddressAnnouncements(wire, cache, replicas, settings.seeds());
     bootstrap.findMap(cluster, cache, replicas, state, relocations);
     var catalog =
         new CatalogClient(
-            wire, cache, relocations::endpoint, state, () -> replicas.get(Assignment.CATALOG));
-    return new Membership.Parts(wire, cache, replicas, state, catalog, relocations);
+            wire, cache, relocations::endpoint, state, () -> replicas.get(GroupAssignment.CATALOG));
+    return new MembershipService.Parts(wire, cache, replicas, state, catalog, relocations);
   }
 
   private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)

@@ -1,10 +1,10 @@
 package depot.server;
 
-import depot.cluster.catalog.Atlas;
-import depot.cluster.catalog.Codec;
+import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.replication.Replication;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -49,7 +49,7 @@ final class NodeDirectory implements AutoCloseable {
   private final String node;
   private final FileChannel lock;
   private final Optional<Owner> recorded;
-  private final Optional<Atlas> map;
+  private final Optional<CatalogMap> map;
 
   /// The clusters that each part of the disk was found to be of.
   private final Map<Path, Set<UUID>> parts = new TreeMap<>();
@@ -66,7 +66,7 @@ final class NodeDirectory implements AutoCloseable {
                   + " Use that version to run 'depot backup', and restore into a new cluster")
               .formatted(directory));
     }
-    Disk.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     lock =
         FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -91,7 +91,7 @@ final class NodeDirectory implements AutoCloseable {
   private Optional<Owner> readOwner() {
     Path file = directory.resolve(IDENTITY);
     try {
-      return Optional.of(Codec.decode(Files.readAllBytes(file), Owner.class));
+      return Optional.of(CatalogCodec.decode(Files.readAllBytes(file), Owner.class));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException | IllegalArgumentException e) {
@@ -131,7 +131,7 @@ final class NodeDirectory implements AutoCloseable {
   }
 
   /// The map of the [#storedCluster] that was found on the disk.
-  Optional<Atlas> storedMap() {
+  Optional<CatalogMap> storedMap() {
     return map.filter(_ -> mapsCluster().equals(storedCluster()));
   }
 
@@ -158,9 +158,9 @@ final class NodeDirectory implements AutoCloseable {
     var owner = new Owner(clusterName, cluster, node);
     try {
       if (!recorded.equals(Optional.of(owner))) {
-        Disk.replace(directory.resolve(IDENTITY), Codec.encodeChecked(owner));
+        DurableFiles.replace(directory.resolve(IDENTITY), CatalogCodec.encodeChecked(owner));
       }
-      Disk.sync(directory);
+      DurableFiles.sync(directory);
     } catch (IOException e) {
       if (!stored.equals(Optional.of(cluster))) {
         throw new IOException(
@@ -199,10 +199,10 @@ final class NodeDirectory implements AutoCloseable {
     } while (Files.exists(aside));
     for (Path path : paths) {
       Path target = aside.resolve(directory.relativize(path));
-      Disk.createDirectories(target.resolveSibling(""));
+      DurableFiles.createDirectories(target.resolveSibling(""));
       Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-      Disk.sync(target.resolveSibling(""));
-      Disk.sync(path.resolveSibling(""));
+      DurableFiles.sync(target.resolveSibling(""));
+      DurableFiles.sync(path.resolveSibling(""));
     }
     return aside;
   }

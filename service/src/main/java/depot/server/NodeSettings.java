@@ -1,10 +1,10 @@
 package depot.server;
 
-import depot.cluster.catalog.Charter;
+import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
-import depot.cluster.planning.Schedule;
+import depot.cluster.jobs.NightlySchedule;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.tls.TlsFiles;
-import depot.cluster.wire.Endpoint;
 import depot.server.http.AllowedHosts;
 import depot.server.http.Credentials;
 import java.nio.file.Path;
@@ -25,13 +25,13 @@ public record NodeSettings(
     Member self,
     Path directory,
     String bindHost,
-    List<Endpoint> seeds,
-    Optional<Charter> charter,
+    List<RpcEndpoint> seeds,
+    Optional<ClusterConfig> charter,
     Credentials credentials,
     AllowedHosts allowedHosts,
     Optional<TlsFiles> tls,
     Duration repairDelay,
-    Optional<Schedule> schedule,
+    Optional<NightlySchedule> schedule,
     int maxSeconds) {
   public NodeSettings {
     seeds = List.copyOf(seeds);

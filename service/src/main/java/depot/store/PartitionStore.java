@@ -9,7 +9,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.OpenLoad;
 import depot.plan.Coverage;
-import depot.plan.survey.Holding;
+import depot.query.PartitionSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /// One partition on disk: an append-only multiset of drops, whose version counts its batches.
 ///
-/// Batches gather in a [Tail], which is flushed to a [Run], and runs are [merged][Merge] in the
-/// background. A [pinned][Pins] version keeps the files that it needs and never holds a merge back.
-/// Only a checkpoint survives the process; a log must supply whatever came after it.
+/// Batches gather in a [Memtable], which is flushed to a [SortedRun], and runs are
+/// [merged][RunMerge] in the background. A [pinned][PinnedVersions] version keeps the files that it
+/// needs and never holds a merge back. Only a checkpoint survives the process; a log must supply
+/// whatever came after it.
 ///
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
@@ -44,14 +45,14 @@ public final class PartitionStore implements AutoCloseable {
       List<OpenLoad> openLoads) {}
 
   /// The drops of a span that no run holds by itself, sorted for a reader.
-  private record Young(Span span, Segment segment) {}
+  private record Young(VersionRange span, Segment segment) {}
 
   private final int partition;
   private final Path directory;
   private final InstantSource clock;
-  private final Contents contents;
-  private final Compaction compaction;
-  private final History history;
+  private final PartitionContents contents;
+  private final CompactionPolicy compaction;
+  private final VersionDigests history;
   private volatile @Nullable Young lastYoung;
   private volatile boolean closed;
 
@@ -59,29 +60,34 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @param scratch where to make a working directory, on the checkpoints' file system
   public PartitionStore(
-      int partition, Space space, Path checkpoint, Path scratch, Tuning tuning, InstantSource clock)
+      int partition,
+      Space space,
+      Path checkpoint,
+      Path scratch,
+      StoreSettings tuning,
+      InstantSource clock)
       throws IOException {
-    Manifest manifest = Manifest.read(partition, checkpoint);
+    StoreManifest manifest = StoreManifest.read(partition, checkpoint);
     this.partition = partition;
     this.clock = clock;
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
-      this.contents = new Contents(space, directory, tuning, manifest, checkpoint);
+      this.contents = new PartitionContents(space, directory, tuning, manifest, checkpoint);
     } catch (IOException | RuntimeException | InternalError failure) {
-      Disk.deleteTree(directory);
+      DurableFiles.deleteTree(directory);
       throw failure;
     }
-    this.compaction = new Compaction(contents, tuning, clock);
-    this.history = new History(this, contents);
+    this.compaction = new CompactionPolicy(contents, tuning, clock);
+    this.history = new VersionDigests(this, contents);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
-  public Saving save(Part part, Points drops) throws IOException {
+  public SaveResult save(BatchPart part, Points drops) throws IOException {
     return save(part, Optional.empty(), drops);
   }
 
   /// @throws RefusedException if the load does not take the batch, or a restore is under way
-  public synchronized Saving save(Part part, Optional<LoadBatch> inLoad, Points drops)
+  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Points drops)
       throws IOException {
     requireOpen();
     notifyAll();
@@ -135,7 +141,7 @@ public final class PartitionStore implements AutoCloseable {
     return contents.version();
   }
 
-  /// The current version, which stays readable from now on, within the limits of [Tuning].
+  /// The current version, which stays readable from now on, within the limits of [StoreSettings].
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
     long digest = history.remember(contents.version(), contents.digest());
@@ -153,8 +159,8 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Exactly the drops of the batches up to a version, whose pin this renews. Empty if the version
   /// has not been reached, or has been merged away unpinned.
-  public Optional<Lease> read(long version) {
-    Runs.Cover cover;
+  public Optional<SnapshotLease> read(long version) {
+    RunSet.Cover cover;
     Supplier<Points> rest;
     synchronized (this) {
       if (closed || version < 0 || version > contents.version()) {
@@ -169,28 +175,34 @@ public final class PartitionStore implements AutoCloseable {
         return Optional.empty();
       }
       contents.pins.use(version, cover.reach(), clock.millis());
-      cover.runs().forEach(Run::hold);
+      cover.runs().forEach(SortedRun::hold);
     }
     try {
-      var layers = new ArrayList<Holding.Layer>();
-      cover.whole().forEach(run -> layers.add(new Holding.Layer(run.segment(), run.span().to())));
+      var layers = new ArrayList<PartitionSnapshot.Layer>();
+      cover
+          .whole()
+          .forEach(run -> layers.add(new PartitionSnapshot.Layer(run.segment(), run.span().to())));
       if (cover.reach() < version) {
-        layers.add(new Holding.Layer(young(new Span(cover.reach(), version), rest), version));
+        layers.add(
+            new PartitionSnapshot.Layer(
+                young(new VersionRange(cover.reach(), version), rest), version));
       }
       return Optional.of(
-          new Lease(new Holding(partition, version, layers, history::digestAt), cover.runs()));
+          new SnapshotLease(
+              new PartitionSnapshot(partition, version, layers, history::digestAt), cover.runs()));
     } catch (RuntimeException | InternalError failure) {
-      cover.runs().forEach(Run::release);
+      cover.runs().forEach(SortedRun::release);
       throw failure;
     }
   }
 
   /// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
-  public synchronized Lease peek() {
-    List<Run> runs = closed ? List.of() : contents.runs.live();
-    runs.forEach(Run::hold);
-    List<Segment> segments = runs.stream().map(Run::segment).toList();
-    return new Lease(Holding.of(partition, contents.runs.lastVersion(), segments), runs);
+  public synchronized SnapshotLease peek() {
+    List<SortedRun> runs = closed ? List.of() : contents.runs.live();
+    runs.forEach(SortedRun::hold);
+    List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
+    return new SnapshotLease(
+        PartitionSnapshot.of(partition, contents.runs.lastVersion(), segments), runs);
   }
 
   /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.
@@ -212,7 +224,7 @@ public final class PartitionStore implements AutoCloseable {
   /// @param roomBytes how much more disk it may take meanwhile
   /// @param pace is run every few milliseconds of a merge, and may hold it up
   public boolean compact(LongSupplier roomBytes, Runnable pace) throws IOException {
-    Optional<Merge> merge = beginMerge(roomBytes);
+    Optional<RunMerge> merge = beginMerge(roomBytes);
     if (merge.isEmpty()) {
       return false;
     }
@@ -233,11 +245,11 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Checks one file of a checkpoint against the checksum that it was written with.
   public static void verify(Path file) throws IOException {
-    if (Disk.name(file).equals(Manifest.FILE_NAME)) {
-      var _ = Manifest.decode(Files.readAllBytes(file));
+    if (DurableFiles.name(file).equals(StoreManifest.FILE_NAME)) {
+      var _ = StoreManifest.decode(Files.readAllBytes(file));
       return;
     }
-    Run run = Run.open(file);
+    SortedRun run = SortedRun.open(file);
     try {
       run.check(_ -> {});
     } finally {
@@ -252,7 +264,7 @@ public final class PartitionStore implements AutoCloseable {
 
   /// @param skipped the names of the files whose content is checked elsewhere
   public void scrub(Set<String> skipped, IntConsumer pace) {
-    for (Run run : files()) {
+    for (SortedRun run : files()) {
       if (!skipped.contains(run.fileName()) && run.hold()) {
         try {
           run.check(pace);
@@ -269,7 +281,7 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   public synchronized Statistics statistics() {
-    Runs runs = contents.runs;
+    RunSet runs = contents.runs;
     return new Statistics(
         contents.version(),
         contents.drops(),
@@ -285,15 +297,15 @@ public final class PartitionStore implements AutoCloseable {
     if (!closed) {
       closed = true;
       notifyAll();
-      contents.files().forEach(Run::release);
+      contents.files().forEach(SortedRun::release);
       if (!compaction.isUnderWay()) {
-        Disk.deleteTree(directory);
+        DurableFiles.deleteTree(directory);
       }
     }
   }
 
   /// A plan asks many times at one version, so the last is kept.
-  private Segment young(Span span, Supplier<Points> drops) {
+  private Segment young(VersionRange span, Supplier<Points> drops) {
     Young young = lastYoung;
     if (young == null || !young.span().equals(span)) {
       young = new Young(span, Segment.of(drops.get()));
@@ -302,11 +314,11 @@ public final class PartitionStore implements AutoCloseable {
     return young.segment();
   }
 
-  private synchronized Optional<Merge> beginMerge(LongSupplier roomBytes) throws IOException {
+  private synchronized Optional<RunMerge> beginMerge(LongSupplier roomBytes) throws IOException {
     return closed ? Optional.empty() : compaction.begin(roomBytes);
   }
 
-  private synchronized void install(Run merged) throws IOException {
+  private synchronized void install(SortedRun merged) throws IOException {
     if (closed) {
       merged.release();
     } else {
@@ -314,19 +326,19 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
-  private void endMerge(Merge merge) throws IOException {
-    merge.inputs().forEach(Run::release);
+  private void endMerge(RunMerge merge) throws IOException {
+    merge.inputs().forEach(SortedRun::release);
     synchronized (this) {
       compaction.end();
       if (closed) {
-        Disk.deleteTree(directory);
+        DurableFiles.deleteTree(directory);
       }
     }
   }
 
-  private synchronized List<Run> files() {
-    List<Run> files = closed ? List.of() : contents.files();
-    files.forEach(Run::requireFile);
+  private synchronized List<SortedRun> files() {
+    List<SortedRun> files = closed ? List.of() : contents.files();
+    files.forEach(SortedRun::requireFile);
     return files;
   }
 

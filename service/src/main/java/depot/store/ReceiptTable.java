@@ -15,18 +15,18 @@ import java.util.stream.Stream;
 /// Receipts in order of id, off the heap. Each is sealed, because a flipped bit that turned a
 /// search the wrong way would let a batch count twice.
 record ReceiptTable(MemorySegment bytes) {
-  static final int ROW_BYTES = Receipt.BYTES + Seal.BYTES;
+  static final int ROW_BYTES = BatchReceipt.BYTES + RecordChecksum.BYTES;
 
-  private record Head(ReceiptTable table, long row, Receipt receipt) {}
+  private record Head(ReceiptTable table, long row, BatchReceipt receipt) {}
 
-  static byte[] encodeRow(Receipt receipt, long row) {
+  static byte[] encodeRow(BatchReceipt receipt, long row) {
     var bytes = ByteBuffer.allocate(ROW_BYTES);
     receipt.write(bytes);
-    return Seal.close(bytes, row);
+    return RecordChecksum.close(bytes, row);
   }
 
   /// Streams the receipts of all the tables, in order of id.
-  static void merge(List<ReceiptTable> tables, Consumer<Receipt> sink) {
+  static void merge(List<ReceiptTable> tables, Consumer<BatchReceipt> sink) {
     var heads = new PriorityQueue<Head>(Comparator.comparing(head -> head.receipt().id()));
     tables.forEach(table -> table.offer(0, heads));
     while (!heads.isEmpty()) {
@@ -36,7 +36,7 @@ record ReceiptTable(MemorySegment bytes) {
     }
   }
 
-  Optional<Receipt> find(Digest id) {
+  Optional<BatchReceipt> find(Digest id) {
     long row = firstRowFrom(id);
     return row < rows()
         ? Optional.of(read(row)).filter(it -> it.id().equals(id))
@@ -44,11 +44,11 @@ record ReceiptTable(MemorySegment bytes) {
   }
 
   /// Those with this id or a later one.
-  Stream<Receipt> from(Digest id) {
+  Stream<BatchReceipt> from(Digest id) {
     return LongStream.range(firstRowFrom(id), rows()).mapToObj(this::read);
   }
 
-  Stream<Receipt> stream() {
+  Stream<BatchReceipt> stream() {
     return LongStream.range(0, rows()).mapToObj(this::read);
   }
 
@@ -76,8 +76,8 @@ record ReceiptTable(MemorySegment bytes) {
     return bytes.byteSize() / ROW_BYTES;
   }
 
-  private Receipt read(long row) {
+  private BatchReceipt read(long row) {
     byte[] sealed = bytes.asSlice(row * ROW_BYTES, ROW_BYTES).toArray(JAVA_BYTE);
-    return Receipt.read(Seal.open(sealed, row, "the receipt"));
+    return BatchReceipt.read(RecordChecksum.open(sealed, row, "the receipt"));
   }
 }

@@ -6,7 +6,7 @@ import depot.index.DamagedSegmentException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
-/// The layout of a [Run]'s file, big-endian apart from the segment.
+/// The layout of a [SortedRun]'s file, big-endian apart from the segment.
 ///
 /// ```
 /// run      = segment receipt* arrivals? footer               one for each batch or mark, by id
@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
 /// footer   = "DRUN" format:1 from:8 to:8 segmentBytes:8 arrivalsBytes:4 bodyChecksum:4 seal:4
 /// ```
 record RunFooter(
-    Span span, long segmentBytes, long receiptsBytes, int arrivalsBytes, int bodyChecksum) {
+    VersionRange span, long segmentBytes, long receiptsBytes, int arrivalsBytes, int bodyChecksum) {
   static final int BYTES = 41;
 
   private static final int MAGIC = 'D' << 24 | 'R' << 16 | 'U' << 8 | 'N';
@@ -26,7 +26,8 @@ record RunFooter(
     if (body < 0) {
       throw new DamagedSegmentException("a run of only %s bytes".formatted(file.byteSize()));
     }
-    ByteBuffer bytes = Seal.open(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
+    ByteBuffer bytes =
+        RecordChecksum.open(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
     int magic = bytes.getInt();
     byte format = bytes.get();
     if (magic != MAGIC) {
@@ -45,7 +46,7 @@ record RunFooter(
     long receiptsBytes = body - segmentBytes - arrivalsBytes;
     var footer =
         new RunFooter(
-            new Span(from, to), segmentBytes, receiptsBytes, arrivalsBytes, bytes.getInt());
+            new VersionRange(from, to), segmentBytes, receiptsBytes, arrivalsBytes, bytes.getInt());
     if (!footer.fits(body)) {
       throw new DamagedSegmentException("%s does not fit %s bytes".formatted(footer, body));
     }
@@ -56,7 +57,7 @@ record RunFooter(
     var bytes = ByteBuffer.allocate(BYTES).putInt(MAGIC).put(FORMAT);
     bytes.putLong(span.from()).putLong(span.to());
     bytes.putLong(segmentBytes).putInt(arrivalsBytes).putInt(bodyChecksum);
-    return Seal.close(bytes, bodyBytes());
+    return RecordChecksum.close(bytes, bodyBytes());
   }
 
   long bodyBytes() {

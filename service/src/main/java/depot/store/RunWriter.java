@@ -14,7 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 
-/// Writes a [Run]: first the segment, then the receipts in order of id. Closing it unfinished
+/// Writes a [SortedRun]: first the segment, then the receipts in order of id. Closing it unfinished
 /// deletes the file.
 ///
 /// Nothing here needs to be durable. Until a checkpoint holds the run, the log does.
@@ -55,16 +55,16 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
     bodyBytes += length;
   }
 
-  void add(Receipt receipt) {
+  void add(BatchReceipt receipt) {
     restoredReceipts += receipt.restored() ? 1 : 0;
     append(ReceiptTable.encodeRow(receipt, receipts++), ReceiptTable.ROW_BYTES);
   }
 
-  Run finish(Span span) throws IOException {
+  SortedRun finish(VersionRange span) throws IOException {
     return finish(span, new byte[0]);
   }
 
-  Run finish(Span span, byte[] arrivals) throws IOException {
+  SortedRun finish(VersionRange span, byte[] arrivals) throws IOException {
     if (receipts - restoredReceipts != span.batches()) {
       throw new IllegalStateException(
           "%s receipts for versions %s".formatted(receipts - restoredReceipts, span));
@@ -78,7 +78,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
             span, segmentBytes, receiptsBytes, arrivals.length, (int) checksum.getValue());
     append(footer.encode(), RunFooter.BYTES);
     drain();
-    Run run = Run.open(path);
+    SortedRun run = SortedRun.open(path);
     finished = true;
     return run;
   }

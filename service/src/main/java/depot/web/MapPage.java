@@ -3,10 +3,10 @@ package depot.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import depot.client.format.PlanJson;
+import depot.coreset.DensityGrid;
+import depot.formats.PlanJson;
 import depot.plan.Plan;
-import depot.plan.survey.Covered;
-import depot.summary.Density;
+import depot.query.CoveredResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -43,15 +43,15 @@ public final class MapPage {
   }
 
   /// The body of `GET /v1/density`.
-  public static ObjectNode toJson(Covered<Density> density) {
+  public static ObjectNode toJson(CoveredResult<DensityGrid> density) {
     ObjectNode tree = JsonMapper.shared().createObjectNode();
     tree.put("side", density.result().side()).put("drops", density.coverage().drops());
     ArrayNode squares = tree.putArray("squares");
     density.result().drops().entrySet().stream()
         .sorted(
             Map.Entry.comparingByKey(
-                Comparator.comparingDouble(Density.Square::first)
-                    .thenComparingDouble(Density.Square::second)))
+                Comparator.comparingDouble(DensityGrid.Square::first)
+                    .thenComparingDouble(DensityGrid.Square::second)))
         .forEach(square ->
             squares
                 .addArray()

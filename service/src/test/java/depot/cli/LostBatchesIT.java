@@ -2,7 +2,7 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.geometry.Points;
@@ -47,7 +47,7 @@ class LostBatchesIT {
 
   private static long save(TestCluster cluster, String id, int corner) throws IOException {
     double[] degrees = new SplittableRandom(corner).doubles(200, corner, corner + 1).toArray();
-    try (Connection connection = cluster.connect()) {
+    try (ClusterConnection connection = cluster.connect()) {
       return new PartitionClient(connection).save(0, id, new Points(Space.GEO, degrees)).version();
     }
   }

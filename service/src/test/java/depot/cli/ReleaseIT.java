@@ -2,10 +2,10 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
-import depot.cli.local.Roster;
-import depot.client.Connection;
-import depot.client.Request;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ class ReleaseIT {
           grep ^nightly opt/deploy/depot.conf >nightly.conf
           opt/depot up --secure --nodes 1 --single-copy --partitions 1 --port 0 --dir cluster -- --config "$PWD/nightly.conf"
           """);
-      Roster.Entry node = Roster.read(cluster).nodes().getFirst();
+      ClusterFile.Entry node = ClusterFile.read(cluster).nodes().getFirst();
       assertThat(node.command()).anyMatch(word -> word.endsWith("/opt/depot.jar"));
       List<String> names =
           Pattern.compile("depot_\\w+")
@@ -55,7 +55,7 @@ class ReleaseIT {
               .results()
               .map(MatchResult::group)
               .toList();
-      String metrics = metrics(Roster.read(cluster));
+      String metrics = metrics(ClusterFile.read(cluster));
       assertThat(names)
           .isNotEmpty()
           .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
@@ -97,9 +97,9 @@ class ReleaseIT {
         .contains("offers --nightly-at");
   }
 
-  private static String metrics(Roster cluster) throws IOException {
-    try (Connection connection = cluster.connect(Connection.USUAL_PATIENCE)) {
-      return new String(connection.send(Request.get("/metrics")).body(), StandardCharsets.UTF_8);
+  private static String metrics(ClusterFile cluster) throws IOException {
+    try (ClusterConnection connection = cluster.connect(ClusterConnection.USUAL_TIMEOUT)) {
+      return new String(connection.send(ApiRequest.get("/metrics")).body(), StandardCharsets.UTF_8);
     }
   }
 

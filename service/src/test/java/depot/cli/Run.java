@@ -2,7 +2,7 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
@@ -27,7 +27,7 @@ public record Run(int code, String out, String err) {
 
   /// Bad input gets exit code 2, no result, and one line, apart from any progress before it.
   public void complains(String... phrases) {
-    assertThat(exits(Exit.BAD_INPUT).out).isEmpty();
+    assertThat(exits(ExitCode.BAD_INPUT).out).isEmpty();
     assertThat(err.lines().filter(line -> !line.endsWith("a second")))
         .singleElement()
         .asString()

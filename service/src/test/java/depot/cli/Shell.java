@@ -23,7 +23,7 @@ public record Shell(Path directory, Map<String, String> variables) {
     builder.directory(directory.toFile()).redirectErrorStream(true).redirectOutput(output.toFile());
     Process process = builder.start();
     try {
-      boolean succeeded = process.waitFor(TestCluster.PATIENCE) && process.exitValue() == 0;
+      boolean succeeded = process.waitFor(TestCluster.TIMEOUT) && process.exitValue() == 0;
       assertThat(succeeded).as("%s%n%s", script, Files.readString(output)).isTrue();
       return Files.readString(output);
     } finally {

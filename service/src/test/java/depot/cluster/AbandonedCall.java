@@ -3,8 +3,8 @@ package depot.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -14,10 +14,10 @@ import java.util.function.BooleanSupplier;
 public final class AbandonedCall {
   private AbandonedCall() {}
 
-  public static void check(Wire callee, Wire caller, Endpoint endpoint) {
+  public static void check(RpcTransport callee, RpcTransport caller, RpcEndpoint endpoint) {
     var signal = new CompletableFuture<BooleanSupplier>();
     var checked = new CompletableFuture<byte[]>();
-    Wire.CancellableHandler handler =
+    RpcTransport.CancellableHandler handler =
         (_, abandoned) -> {
           signal.complete(abandoned);
           return checked.join();

@@ -3,11 +3,11 @@ package depot.cluster;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
+import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import depot.geometry.Space;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +42,7 @@ public final class FakeNetwork implements ClusterMap {
 
   private final List<Member> members;
   private final int partitions;
-  private final Map<String, Wire.Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, RpcTransport.Handler> handlers = new ConcurrentHashMap<>();
   private volatile int formatLevel = FormatLevels.supported().newest();
 
   public FakeNetwork(int nodes, int partitions) {
@@ -68,11 +68,11 @@ public final class FakeNetwork implements ClusterMap {
     };
   }
 
-  public Wire wireOf(String node) {
-    return new Wire() {
+  public RpcTransport wireOf(String node) {
+    return new RpcTransport() {
       @Override
-      public byte[] call(Endpoint to, String method, byte[] request, Duration timeout)
-          throws WireException {
+      public byte[] call(RpcEndpoint to, String method, byte[] request, Duration timeout)
+          throws RpcException {
         sent.add(new Sent(node, to.node(), method));
         return deliver(to.node(), method, request, timeout);
       }
@@ -85,10 +85,10 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   private byte[] deliver(String node, String method, byte[] request, Duration timeout)
-      throws WireException {
-    Wire.Handler handler = handlers.get(node + "/" + method);
+      throws RpcException {
+    RpcTransport.Handler handler = handlers.get(node + "/" + method);
     if (handler == null || dead.contains(node)) {
-      throw new WireException(WireException.Kind.UNREACHABLE, node + " is dead");
+      throw new RpcException(RpcException.Kind.UNREACHABLE, node + " is dead");
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
     var abandoned = new AtomicBoolean();
@@ -102,14 +102,14 @@ public final class FakeNetwork implements ClusterMap {
       }
       return reply.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
-      throw new WireException(WireException.Kind.FAILED, e.toString());
+      throw new RpcException(RpcException.Kind.FAILED, e.toString());
     } catch (InterruptedException | TimeoutException e) {
       abandoned.set(true);
-      throw new WireException(WireException.Kind.NO_REPLY, e.toString());
+      throw new RpcException(RpcException.Kind.NO_REPLY, e.toString());
     }
   }
 
-  private byte[] run(Wire.Handler handler, byte[] request, AtomicBoolean abandoned)
+  private byte[] run(RpcTransport.Handler handler, byte[] request, AtomicBoolean abandoned)
       throws Exception {
     underWay.incrementAndGet();
     try {
@@ -120,7 +120,8 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   private static Member numbered(int number) {
-    List<Role> roles = number < 3 ? List.of(Role.DATA, Role.PLANNER) : List.of(Role.DATA);
+    List<NodeRole> roles =
+        number < 3 ? List.of(NodeRole.DATA, NodeRole.PLANNER) : List.of(NodeRole.DATA);
     return new Member("n" + number, "nowhere", 1, 2, "m" + number, roles, List.of());
   }
 
@@ -159,7 +160,7 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   @Override
-  public List<Member> membersWith(Role role) {
+  public List<Member> membersWith(NodeRole role) {
     return members.stream()
         .filter(member -> member.has(role) && !draining.contains(member.id()))
         .toList();

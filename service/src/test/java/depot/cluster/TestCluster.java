@@ -3,12 +3,12 @@ package depot.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
-import depot.cli.local.Processes;
-import depot.cli.local.Roster;
-import depot.client.Connection;
+import depot.cli.local.NodeProcesses;
+import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /// Real processes, started by the packaged `depot up`. Nodes are named by their ids, `node-00` on.
 public final class TestCluster implements AutoCloseable {
   /// Only a broken cluster takes this long, even on two busy cores.
-  public static final Duration PATIENCE = Duration.ofMinutes(3);
+  public static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -39,11 +39,11 @@ public final class TestCluster implements AutoCloseable {
   public record Run(int exitCode, String out, String err) {}
 
   private final Path directory;
-  private Roster roster;
+  private ClusterFile roster;
 
   private TestCluster(Path directory) throws IOException {
     this.directory = directory;
-    this.roster = Roster.read(directory);
+    this.roster = ClusterFile.read(directory);
   }
 
   /// @param options more for `depot up`, such as `--space euclidean:2` or `-- --repair-after 5`
@@ -82,7 +82,7 @@ public final class TestCluster implements AutoCloseable {
             .redirectError(err.toFile())
             .start();
     try {
-      boolean ended = process.waitFor(PATIENCE.multipliedBy(2));
+      boolean ended = process.waitFor(TIMEOUT.multipliedBy(2));
       assertThat(ended).as("depot %s ends: %s", List.of(arguments), Files.readString(err)).isTrue();
       return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
     } catch (InterruptedException e) {
@@ -102,10 +102,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public List<String> nodes() {
-    return roster.nodes().stream().map(Roster.Entry::id).toList();
+    return roster.nodes().stream().map(ClusterFile.Entry::id).toList();
   }
 
-  public Roster.Entry node(String id) {
+  public ClusterFile.Entry node(String id) {
     return roster.nodes().stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow();
   }
 
@@ -116,13 +116,16 @@ public final class TestCluster implements AutoCloseable {
   /// Of the first node that is running.
   public URI url() {
     return url(
-        nodes().stream().filter(Processes.running(roster)::containsKey).findFirst().orElseThrow());
+        nodes().stream()
+            .filter(NodeProcesses.running(roster)::containsKey)
+            .findFirst()
+            .orElseThrow());
   }
 
   /// A client of all the nodes, which retries.
-  public Connection connect() {
+  public ClusterConnection connect() {
     try {
-      return roster.connect(PATIENCE);
+      return roster.connect(TIMEOUT);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -136,7 +139,7 @@ public final class TestCluster implements AutoCloseable {
     var request =
         HttpRequest.newBuilder(url(id).resolve(path))
             .method(method, BodyPublishers.ofString(body))
-            .timeout(PATIENCE);
+            .timeout(TIMEOUT);
     try {
       return HTTP.send(
           (headers.length == 0 ? request : request.headers(headers)).build(),
@@ -147,7 +150,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public ClusterStatus status() throws IOException {
-    try (Connection connection = connect()) {
+    try (ClusterConnection connection = connect()) {
       return ClusterStatus.fetch(connection);
     }
   }
@@ -155,7 +158,7 @@ public final class TestCluster implements AutoCloseable {
   /// Waits until the assertions hold.
   public void awaitStatus(Consumer<ClusterStatus> assertions) {
     await()
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(250))
         .untilAsserted(() -> assertions.accept(status()));
   }
@@ -172,9 +175,9 @@ public final class TestCluster implements AutoCloseable {
 
   /// With SIGKILL.
   public void kill(String... ids) throws IOException {
-    var running = Processes.running(roster);
+    var running = NodeProcesses.running(roster);
     try {
-      Processes.kill(Stream.of(ids).filter(running::containsKey).map(running::get).toList());
+      NodeProcesses.kill(Stream.of(ids).filter(running::containsKey).map(running::get).toList());
     } catch (InterruptedException e) {
       throw new InterruptedIOException();
     }
@@ -186,20 +189,20 @@ public final class TestCluster implements AutoCloseable {
 
   /// Sends `STOP`, `CONT` or any other signal.
   public void signal(String id, String signal) throws IOException {
-    long pid = Optional.ofNullable(Processes.running(roster).get(id)).orElseThrow().pid();
+    long pid = Optional.ofNullable(NodeProcesses.running(roster).get(id)).orElseThrow().pid();
     new ProcessBuilder("sh", "-c", "kill -%s %s".formatted(signal, pid)).start().onExit().join();
   }
 
   /// Empties the directory of a node that is not running.
   public void wipe(String id) throws IOException {
-    Disk.deleteTree(Path.of(node(id).dir()));
+    DurableFiles.deleteTree(Path.of(node(id).dir()));
   }
 
   /// Runs the nodes' commands from `cluster.json`, and does not wait for them to be ready.
   public void start(String... ids) throws IOException {
     for (String id : ids) {
-      Processes.start(node(id));
-      await().atMost(PATIENCE).until(() -> Processes.running(roster).containsKey(id));
+      NodeProcesses.start(node(id));
+      await().atMost(TIMEOUT).until(() -> NodeProcesses.running(roster).containsKey(id));
     }
   }
 
@@ -212,7 +215,7 @@ public final class TestCluster implements AutoCloseable {
           Stream.concat(Stream.of("up", "--dir", directory.toString()), Stream.of(options))
               .toArray(String[]::new));
     } finally {
-      roster = Roster.read(directory);
+      roster = ClusterFile.read(directory);
     }
   }
 

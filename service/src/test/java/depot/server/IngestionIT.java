@@ -3,12 +3,12 @@ package depot.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.client.Connection;
+import depot.client.ApiRequest;
+import depot.client.BatchAcknowledgment;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.client.Request;
-import depot.client.Saved;
-import depot.client.format.DropCsv;
 import depot.cluster.TestCluster;
+import depot.formats.DropCsv;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 class IngestionIT {
   @TempDir static Path root;
   private static TestCluster cluster;
-  private static Connection connection;
+  private static ClusterConnection connection;
   private static PartitionClient client;
 
   @BeforeAll
@@ -62,7 +62,7 @@ class IngestionIT {
       assertThat(put(node, "0/batches/a", "[[1.5,2]]").statusCode()).isEqualTo(409);
     }
     assertThat(client.save(0, "a", Points.of(Space.GEO, 1.5, 2, 3, 4, 3, 4)))
-        .isEqualTo(new Saved(0, 1, 3));
+        .isEqualTo(new BatchAcknowledgment(0, 1, 3));
 
     String node = cluster.nodes().getFirst();
     HttpResponse<String> badRow = put(node, "0/batches/b", "lat,lon\n1,2\n95,2\n");
@@ -80,7 +80,8 @@ class IngestionIT {
     assertThat(get(node, "0/drops").body()).isEqualTo("lat,lon,drops\n1.5,2.0,1\n3.0,4.0,2\n");
 
     String oddId = "2027/01 é%;+..";
-    assertThat(client.save(0, oddId, Points.of(Space.GEO, 1, 2))).isEqualTo(new Saved(0, 2, 1));
+    assertThat(client.save(0, oddId, Points.of(Space.GEO, 1, 2)))
+        .isEqualTo(new BatchAcknowledgment(0, 2, 1));
     assertThat(put(node, "0/batches/a;2", "[[1,2]]").body()).contains("\"version\":3");
   }
 
@@ -120,7 +121,7 @@ class IngestionIT {
     Points large = drops(1_000_000, 5);
     for (int batch = 0; batch < 3; batch++) {
       assertThat(client.save(3, "large" + batch, large))
-          .isEqualTo(new Saved(3, 3 + batch, 1_000_000));
+          .isEqualTo(new BatchAcknowledgment(3, 3 + batch, 1_000_000));
     }
     cluster.wipe(leader);
     cluster.start(leader);
@@ -129,7 +130,7 @@ class IngestionIT {
     cluster.upAgain();
     cluster.awaitHealthy();
 
-    assertThat(client.save(3, "first", first)).isEqualTo(new Saved(3, 1, 7));
+    assertThat(client.save(3, "first", first)).isEqualTo(new BatchAcknowledgment(3, 1, 7));
     assertThat(version(3)).isEqualTo(5);
     cluster.kill(replicas.stream().filter(node -> !node.equals(leader)).toArray(String[]::new));
     assertHolds(3, 1, first);
@@ -144,7 +145,7 @@ class IngestionIT {
     Path working = Path.of(cluster.node(victim).dir(), "partitions");
     Path run =
         await()
-            .atMost(TestCluster.PATIENCE)
+            .atMost(TestCluster.TIMEOUT)
             .until(() -> runs(working), found -> !found.isEmpty())
             .getFirst();
     byte[] sound = Files.readAllBytes(run);
@@ -153,7 +154,7 @@ class IngestionIT {
       file.write(sound[5000] ^ 1);
     }
     await()
-        .atMost(TestCluster.PATIENCE)
+        .atMost(TestCluster.TIMEOUT)
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(runs(working).getFirst()).hasBinaryContent(sound));
     cluster.awaitHealthy();
@@ -177,7 +178,7 @@ class IngestionIT {
 
   /// Also pins it.
   private static long version(int partition) throws IOException {
-    var page = connection.send(Request.get("/v1/partitions/" + partition + "/drops"));
+    var page = connection.send(ApiRequest.get("/v1/partitions/" + partition + "/drops"));
     return page.headers().firstValueAsLong("Depot-Version").orElseThrow();
   }
 

@@ -3,7 +3,7 @@ package depot.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.geometry.Points;
@@ -39,12 +39,12 @@ class NightlyIT {
     try (var cluster =
             TestCluster.up(
                 directory.resolve("cluster"), 3, 1, "--", "--config", config.toString());
-        Connection connection = cluster.connect()) {
+        ClusterConnection connection = cluster.connect()) {
       awaitLog(cluster, "node-02", 0, "Unanswerable");
       long refused = attempts(cluster);
       double[] drops = new SplittableRandom(1).doubles(40_000, -60, 60).toArray();
       new PartitionClient(connection).save(0, "day", Points.of(Space.GEO, drops));
-      await().atMost(TestCluster.PATIENCE).until(() -> attempts(cluster) > refused);
+      await().atMost(TestCluster.TIMEOUT).until(() -> attempts(cluster) > refused);
       cluster.kill("node-01");
 
       awaitLog(cluster, "node-02", 0, request + " is plan 1");
@@ -68,7 +68,7 @@ class NightlyIT {
 
   private static void awaitLog(TestCluster cluster, String node, int from, String phrase) {
     await()
-        .atMost(TestCluster.PATIENCE)
+        .atMost(TestCluster.TIMEOUT)
         .untilAsserted(() -> assertThat(log(cluster, node).substring(from)).contains(phrase));
   }
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
+import depot.client.ClusterConnection;
 import depot.client.ClusterException;
-import depot.client.Connection;
 import depot.client.PartitionClient;
-import depot.client.Plans;
+import depot.client.PlanClient;
 import depot.cluster.TestCluster;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -46,7 +46,7 @@ class PlansIT {
   private static final int SITES = 20;
 
   private TestCluster cluster;
-  private Connection connection;
+  private ClusterConnection connection;
   private int rounds;
 
   @BeforeAll
@@ -64,7 +64,7 @@ class PlansIT {
   @Test
   @Order(1)
   void aPlanCoversEveryAcknowledgedBatchAndTheNextStartsFromIt() throws IOException {
-    var plans = new Plans(connection);
+    var plans = new PlanClient(connection);
     ingest();
     Plan first = verified(plans.plan(Question.of(SITES, 0.5)));
     ingest();
@@ -83,7 +83,8 @@ class PlansIT {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Callable<Plan>> asks =
           IntStream.rangeClosed(1, 8)
-              .<Callable<Plan>>mapToObj(k -> () -> new Plans(connection).plan(Question.of(k, 0)))
+              .<Callable<Plan>>mapToObj(
+                  k -> () -> new PlanClient(connection).plan(Question.of(k, 0)))
               .toList();
       List<Future<Plan>> answers = asks.stream().map(threads::submit).toList();
       for (int round = 0; round < 4; round++) {
@@ -105,13 +106,16 @@ class PlansIT {
   @Test
   @Order(3)
   void afterEveryNodeIsKilledTheVersionsAndTheArchiveAreTheSame() throws IOException {
-    Plan before = new Plans(connection).plan(Question.of(SITES, 0));
+    Plan before = new PlanClient(connection).plan(Question.of(SITES, 0));
     cluster.killAll();
     cluster.upAgain();
     cluster.awaitHealthy();
 
-    assertThat(new Plans(connection).latest()).get().usingRecursiveComparison().isEqualTo(before);
-    Plan after = verified(new Plans(connection).plan(Question.of(SITES, 0)));
+    assertThat(new PlanClient(connection).latest())
+        .get()
+        .usingRecursiveComparison()
+        .isEqualTo(before);
+    Plan after = verified(new PlanClient(connection).plan(Question.of(SITES, 0)));
     assertThat(after.coverage()).isEqualTo(before.coverage());
     assertThat(after.id()).isEqualTo(before.id() + 1);
   }
@@ -129,22 +133,23 @@ class PlansIT {
     String request = accepted.headers().firstValue("Location").orElseThrow();
     JsonNode end =
         await()
-            .atMost(TestCluster.PATIENCE)
+            .atMost(TestCluster.TIMEOUT)
             .until(
                 () -> json(cluster.send("node-00", "GET", request, "")),
                 reply -> reply.has("plan") || reply.path("state").asString("").equals("refused"));
     assertThat(end.has("plan")).as("%s", end).isTrue();
-    assertThat(verified(new Plans(connection).get(end.get("plan").asLong())).complete()).isTrue();
+    assertThat(verified(new PlanClient(connection).get(end.get("plan").asLong())).complete())
+        .isTrue();
 
     ingest();
-    Plan later = verified(new Plans(connection).plan(Question.of(SITES, 0)));
+    Plan later = verified(new PlanClient(connection).plan(Question.of(SITES, 0)));
     assertThat(versions(later)).containsOnly((long) rounds).hasSize(PARTITIONS);
   }
 
   @Test
   @Order(5)
   void withTwoReplicasStoppedAPlanIsRefusedOrMarkedPartial() throws IOException {
-    var plans = new Plans(connection);
+    var plans = new PlanClient(connection);
     Plan complete = plans.latest().orElseThrow();
     List<Integer> lost = new ArrayList<>();
     for (int partition = 0; partition < PARTITIONS; partition++) {
@@ -155,7 +160,7 @@ class PlansIT {
     assertThat(lost).isNotEmpty();
     cluster.kill("node-03");
 
-    Plans.Pending strict = plans.ask(Question.of(SITES, 0));
+    PlanClient.Pending strict = plans.ask(Question.of(SITES, 0));
     Plan partial =
         plans.plan(new Question(SITES, 0, 1, 0.1, Siting.ANYWHERE, true, false, false, 0, null));
     assertThat(verified(partial).missing()).isEqualTo(lost);

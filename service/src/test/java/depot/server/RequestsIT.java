@@ -180,7 +180,7 @@ class RequestsIT {
   private Socket askAndWait(String question) throws IOException {
     URI url = cluster.url(NODE);
     var socket = new Socket(url.getHost(), url.getPort());
-    socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
+    socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
     String request =
         "POST /v1/plans HTTP/1.1\r\nHost: %s\r\nContent-Length: %s\r\n\r\n%s"
             .formatted(url.getAuthority(), question.length(), question);

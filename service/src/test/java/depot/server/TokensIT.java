@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
 import depot.client.ClusterException;
-import depot.client.Connection;
-import depot.client.Request;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -81,7 +81,7 @@ class TokensIT {
     Process node = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
       await()
-          .atMost(TestCluster.PATIENCE)
+          .atMost(TestCluster.TIMEOUT)
           .ignoreExceptions()
           .until(() -> status(port, "stranger", "GET", "/readyz") == 200);
       for (String route : ROUTES.lines().toList()) {
@@ -116,7 +116,7 @@ class TokensIT {
     String question = "{\"k\": 1, \"seconds\": 0, \"name\": \"%s\"}";
     String nightly = question.formatted("nightly");
     await()
-        .atMost(TestCluster.PATIENCE)
+        .atMost(TestCluster.TIMEOUT)
         .until(() -> status(port, "plan", "POST", "/v1/plans", nightly) == 403);
     assertThat(status(port, "admin", "POST", "/v1/plans", nightly)).isEqualTo(201);
     assertThat(status(port, "plan", "POST", "/v1/plans", question.formatted("mine")))
@@ -166,9 +166,9 @@ class TokensIT {
       throws IOException {
     List<URI> node = List.of(URI.create("http://127.0.0.1:" + port));
     byte[] body = text.getBytes(UTF_8);
-    try (var connection = new Connection(node, Optional.of(token(holder)), Duration.ZERO)) {
+    try (var connection = new ClusterConnection(node, Optional.of(token(holder)), Duration.ZERO)) {
       return connection
-          .send(Request.of(method, path, "text/csv", body).withTimeout(TestCluster.PATIENCE))
+          .send(ApiRequest.of(method, path, "text/csv", body).withTimeout(TestCluster.TIMEOUT))
           .statusCode();
     } catch (ClusterException problem) {
       return problem.status();

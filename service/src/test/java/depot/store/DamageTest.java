@@ -58,7 +58,7 @@ class DamageTest {
             .isInstanceOf(DamagedSegmentException.class);
       }
       Files.write(run, whole);
-      Files.delete(checkpoint.resolve(Manifest.FILE_NAME));
+      Files.delete(checkpoint.resolve(StoreManifest.FILE_NAME));
       assertThatThrownBy(() -> rig.restore(checkpoint)).isInstanceOf(IOException.class);
       assertThat(StoreRig.filesIn(rig.scratch)).isEmpty();
     }
@@ -79,7 +79,8 @@ class DamageTest {
   private static void requireRightOrRefused(StoreRig rig) throws IOException {
     for (int version = 1; version <= BATCHES; version++) {
       Points batch = rig.batches.get(version - 1);
-      assertThat(rig.offer("" + version, batch)).isEqualTo(new Saving.Saved(version, batch.size()));
+      assertThat(rig.offer("" + version, batch))
+          .isEqualTo(new SaveResult.Saved(version, batch.size()));
     }
     assertThat(rig.read(BATCHES)).contains(rig.expected(BATCHES));
     assertThat(rig.read(PINNED)).contains(rig.expected(PINNED));

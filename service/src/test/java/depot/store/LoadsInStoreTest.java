@@ -65,8 +65,8 @@ class LoadsInStoreTest {
       fresh.store.restore("r", receipts, List.of());
       fresh.store.closeLoad("r");
 
-      assertThat(fresh.offer("batch", ROW)).isEqualTo(new Saving.Saved(2, 1));
-      assertThat(fresh.offer("later", ROW)).isEqualTo(new Saving.Saved(3, 1));
+      assertThat(fresh.offer("batch", ROW)).isEqualTo(new SaveResult.Saved(2, 1));
+      assertThat(fresh.offer("later", ROW)).isEqualTo(new SaveResult.Saved(3, 1));
     }
   }
 
@@ -127,6 +127,6 @@ class LoadsInStoreTest {
   private static void save(StoreRig rig, LoadManifest load, int index) throws IOException {
     var batch = new LoadBatch(load.id(), index, 1, "sender");
     var key = new BatchKey(batch.batchId(), StoreRig.key("", ROW).content());
-    rig.store.save(new Part(key, 0, 1), Optional.of(batch), ROW);
+    rig.store.save(new BatchPart(key, 0, 1), Optional.of(batch), ROW);
   }
 }

@@ -45,7 +45,7 @@ class PartitionStoreTest {
           default -> {
             Points drops = rig.draw(script, 1 + script.nextInt(step % 10 == 0 ? 300 : 12));
             assertThat(rig.add(drops))
-                .isEqualTo(new Saving.Saved(rig.batches.size(), drops.size()));
+                .isEqualTo(new SaveResult.Saved(rig.batches.size(), drops.size()));
           }
         }
       }
@@ -69,9 +69,10 @@ class PartitionStoreTest {
     if (!rig.batches.isEmpty()) {
       int version = 1 + script.nextInt(rig.batches.size());
       Points same = rig.batches.get(version - 1);
-      assertThat(rig.offer("" + version, same)).isEqualTo(new Saving.Saved(version, same.size()));
+      assertThat(rig.offer("" + version, same))
+          .isEqualTo(new SaveResult.Saved(version, same.size()));
       assertThat(rig.offer("" + version, same.concat(same)))
-          .isEqualTo(new Saving.Conflict(version));
+          .isEqualTo(new SaveResult.Conflict(version));
     }
   }
 
@@ -113,7 +114,7 @@ class PartitionStoreTest {
   void aLeaseOutlivesItsFilesAndItsStore() throws IOException {
     try (var rig = new StoreRig(Space.GEO, TINY)) {
       rig.add(rig.draw(random, 100));
-      try (Lease lease = rig.store.read(1).orElseThrow()) {
+      try (SnapshotLease lease = rig.store.read(1).orElseThrow()) {
         rig.store.close();
         assertThat(StoreRig.filesIn(rig.scratch)).isEmpty();
         assertThat(StoreRig.count(lease.holding().segments())).isEqualTo(rig.expected(1));
@@ -130,13 +131,13 @@ class PartitionStoreTest {
       rig.restore(checkpoint);
       assertThat(rig.store.pin().version()).isEqualTo(25);
       assertThat(rig.read(25)).contains(rig.expected(25));
-      assertThat(rig.offer("100", rig.draw(random, 2))).isEqualTo(new Saving.Saved(26, 2));
+      assertThat(rig.offer("100", rig.draw(random, 2))).isEqualTo(new SaveResult.Saved(26, 2));
     }
   }
 
   @Test
   void pinningEveryVersionKeepsTheFilesBounded() throws IOException {
-    var fewPins = new Tuning(40, 6, 2, TINY.quietAfter(), 10, TINY.pinLife(), 0);
+    var fewPins = new StoreSettings(40, 6, 2, TINY.quietAfter(), 10, TINY.pinLife(), 0);
     try (var rig = new StoreRig(Space.GEO, fewPins)) {
       addMany(rig, 8);
       long longSearch = rig.store.pin().version();
@@ -158,7 +159,7 @@ class PartitionStoreTest {
   @Test
   void aStalePinGoesOnlyIfItCostsDisk() throws IOException {
     for (long freeBytes : List.of(0L, 1L << 20)) {
-      var tuning = new Tuning(40, 6, 2, TINY.quietAfter(), 10, TINY.pinLife(), freeBytes);
+      var tuning = new StoreSettings(40, 6, 2, TINY.quietAfter(), 10, TINY.pinLife(), freeBytes);
       try (var rig = new StoreRig(Space.GEO, tuning)) {
         addMany(rig, 50);
         rig.store.pin();
@@ -210,21 +211,21 @@ class PartitionStoreTest {
       BatchKey key = StoreRig.key("large", whole);
       BatchKey rival = StoreRig.key("large", parts.getFirst());
       for (int index : List.of(2, 0, 0)) {
-        assertThat(rig.store.save(new Part(key, index, 3), parts.get(index)))
-            .isEqualTo(new Saving.Incomplete());
+        assertThat(rig.store.save(new BatchPart(key, index, 3), parts.get(index)))
+            .isEqualTo(new SaveResult.Incomplete());
       }
-      rig.store.save(new Part(rival, 1, 3), parts.getFirst());
+      rig.store.save(new BatchPart(rival, 1, 3), parts.getFirst());
       assertThat(rig.read(rig.store.pin().version())).contains(Map.of());
       addMany(rig, 1);
       rig.restore(rig.checkpoint());
 
       rig.batches.add(whole);
       for (int index : List.of(1, 0, 1, 2)) {
-        assertThat(rig.store.save(new Part(key, index, 3), parts.get(index)))
-            .isEqualTo(new Saving.Saved(2, 210));
+        assertThat(rig.store.save(new BatchPart(key, index, 3), parts.get(index)))
+            .isEqualTo(new SaveResult.Saved(2, 210));
       }
-      assertThat(rig.store.save(new Part(rival, 0, 3), parts.getFirst()))
-          .isEqualTo(new Saving.Conflict(2));
+      assertThat(rig.store.save(new BatchPart(rival, 0, 3), parts.getFirst()))
+          .isEqualTo(new SaveResult.Conflict(2));
       assertThat(rig.read(rig.store.pin().version())).contains(rig.expected(2));
       assertThat(StoreRig.filesIn(rig.scratch)).noneMatch(file -> file.toString().endsWith("part"));
     }
@@ -235,7 +236,7 @@ class PartitionStoreTest {
     try (var rig = new StoreRig(Space.GEO, TINY)) {
       for (int batch = 0; batch < 400; batch++) {
         Points drops = rig.draw(random, 3);
-        rig.store.save(new Part(StoreRig.key("" + batch, drops), 0, 2), drops);
+        rig.store.save(new BatchPart(StoreRig.key("" + batch, drops), 0, 2), drops);
       }
       assertThat(StoreRig.filesIn(rig.scratch)).hasSize(256);
     }
@@ -253,14 +254,14 @@ class PartitionStoreTest {
     try (var rig = new StoreRig(Space.EUCLIDEAN_2, StoreRig.TINY)) {
       for (int batch = 1; batch <= 50; batch++) {
         Points drops = Points.of(rig.space, batch, 0);
-        rig.store.save(new Part(StoreRig.key("" + batch, drops), 0, 1), drops);
+        rig.store.save(new BatchPart(StoreRig.key("" + batch, drops), 0, 1), drops);
         rig.batches.add(drops);
         if (batch == 45) {
           rig.compactFully();
           rig.restore(rig.checkpoint());
         }
       }
-      try (Lease lease = rig.store.read(50).orElseThrow()) {
+      try (SnapshotLease lease = rig.store.read(50).orElseThrow()) {
         for (long version = 0; version <= 50; version++) {
           assertThat(lease.holding().digests().applyAsLong(version))
               .isEqualTo(rig.digestAt(version));

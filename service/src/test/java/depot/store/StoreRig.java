@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.index.Places;
+import depot.index.PlaceCursor;
 import depot.index.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,18 +25,18 @@ final class StoreRig implements AutoCloseable {
   static final int PARTITION = 3;
 
   /// So small that a few dozen batches reach every flush and merge.
-  static final Tuning TINY =
-      new Tuning(40, 6, 2, Duration.ofSeconds(20), 1000, Duration.ofMinutes(15), 0);
+  static final StoreSettings TINY =
+      new StoreSettings(40, 6, 2, Duration.ofSeconds(20), 1000, Duration.ofMinutes(15), 0);
 
   final Path root = Files.createTempDirectory("store");
   final Path scratch = root.resolve("scratch");
   final List<Points> batches = new CopyOnWriteArrayList<>();
   final Space space;
-  private final Tuning tuning;
+  private final StoreSettings tuning;
   PartitionStore store;
   private Instant now = Instant.parse("2027-01-04T02:00:00Z");
 
-  StoreRig(Space space, Tuning tuning) throws IOException {
+  StoreRig(Space space, StoreSettings tuning) throws IOException {
     this.space = space;
     this.tuning = tuning;
     this.store = open(Files.createTempDirectory(root, "empty"));
@@ -53,13 +53,13 @@ final class StoreRig implements AutoCloseable {
   }
 
   /// Saves a new batch, whose id is the version that it should get.
-  Saving add(Points drops) throws IOException {
+  SaveResult add(Points drops) throws IOException {
     batches.add(drops);
     return offer(Integer.toString(batches.size()), drops);
   }
 
-  Saving offer(String id, Points drops) throws IOException {
-    return store.save(new Part(key(id, drops), 0, 1), drops);
+  SaveResult offer(String id, Points drops) throws IOException {
+    return store.save(new BatchPart(key(id, drops), 0, 1), drops);
   }
 
   long digestAt(long version) {
@@ -111,7 +111,7 @@ final class StoreRig implements AutoCloseable {
   static Map<List<Double>, Long> count(List<Segment> segments) {
     var counts = new HashMap<List<Double>, Long>();
     for (Segment segment : segments) {
-      for (Places places = segment.places(); places.next(); ) {
+      for (PlaceCursor places = segment.places(); places.next(); ) {
         int end = places.offset() + segment.space().axes();
         List<Double> place =
             Arrays.stream(places.coordinates(), places.offset(), end).boxed().toList();
@@ -130,7 +130,7 @@ final class StoreRig implements AutoCloseable {
   @Override
   public void close() throws IOException {
     store.close();
-    Disk.deleteTree(root);
+    DurableFiles.deleteTree(root);
   }
 
   private PartitionStore open(Path checkpoint) throws IOException {

@@ -9,7 +9,7 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
-import depot.cli.local.Secrets;
+import depot.cli.local.LocalCredentials;
 import depot.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -76,7 +76,7 @@ class MapIT {
 
   @Test
   void onlyThePlanTokenSignsInAndAFailureShowsInTheHealthAndInThePlan() throws IOException {
-    Path tokens = Secrets.directory(directory);
+    Path tokens = LocalCredentials.directory(directory);
     try (var cluster =
         TestCluster.up(directory, 4, 4, "--single-copy", "--space=euclidean:3", "--secure")) {
       String url = cluster.url().toString();
@@ -231,8 +231,8 @@ class MapIT {
               .chromium()
               .launch(launch)
               .newPage(new Browser.NewPageOptions().setIgnoreHTTPSErrors(true));
-      page.setDefaultTimeout((double) TestCluster.PATIENCE.toMillis());
-      PlaywrightAssertions.setDefaultAssertionTimeout((double) TestCluster.PATIENCE.toMillis());
+      page.setDefaultTimeout((double) TestCluster.TIMEOUT.toMillis());
+      PlaywrightAssertions.setDefaultAssertionTimeout((double) TestCluster.TIMEOUT.toMillis());
       page.onPageError(troubles::add);
       page.onRequest(request -> {
         if (Stream.of(url, "blob:", "data:").noneMatch(request.url()::startsWith)) {

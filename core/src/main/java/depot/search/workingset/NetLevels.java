@@ -1,6 +1,6 @@
 package depot.search.workingset;
 
-import depot.geometry.Grid;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.search.schedule.ParallelLoop;
 
@@ -9,7 +9,7 @@ import depot.search.schedule.ParallelLoop;
 public final class NetLevels {
   private final Points net;
   private final short[] levels;
-  private final int[] cellsAtLevel = new int[Grid.NEVER + 1];
+  private final int[] cellsAtLevel = new int[NestedGrid.NEVER + 1];
 
   public NetLevels(Points net, ParallelLoop loop) {
     this.net = net;
@@ -26,13 +26,14 @@ public final class NetLevels {
   private static short splitLevel(Points net, int drop) {
     double[] values = net.coordinates();
     return (short)
-        Grid.splitLevel(values, net.offset(drop), values, net.offset(drop + 1), net.space().axes());
+        NestedGrid.splitLevel(
+            values, net.offset(drop), values, net.offset(drop + 1), net.space().axes());
   }
 
   /// The finest level with at most this many cells.
   public int finestWith(long cells) {
     int level = 0;
-    while (level < Grid.FINEST && cellsAtLevel[level + 1] <= cells) {
+    while (level < NestedGrid.FINEST && cellsAtLevel[level + 1] <= cells) {
       level++;
     }
     return level;

@@ -1,7 +1,7 @@
 package depot.solver.greedy;
 
 import depot.geometry.KdTree;
-import depot.geometry.Nearest;
+import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
 import depot.geometry.Slack;
 import depot.geometry.Space;
@@ -85,7 +85,7 @@ public final class FarthestFirst {
       return;
     }
     var tree = new KdTree(takenVectors);
-    var exact = new Nearest(taken, tree);
+    var exact = new NearestNeighbourIndex(taken, tree);
     for (int point = 0; point < squares.length; point++) {
       int nearest = tree.nearest(vectors.values(), vectors.offset(point));
       squares[point] =

@@ -1,7 +1,7 @@
 package depot.solver.index;
 
-import depot.geometry.Grid;
 import depot.geometry.KdTree;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Slack;
 import depot.geometry.Space;
@@ -49,7 +49,7 @@ public final class BucketIndex {
     int level =
         Math.max(
             levels.finestWith(net.size() / DROPS_PER_BUCKET),
-            Grid.levelFor(net.space(), 2 * radius));
+            NestedGrid.levelFor(net.space(), 2 * radius));
     int weightedLevel = levels.finestWith((long) ALWAYS_WEIGHTED_PER_SITE * k);
     int[] starts =
         IntStream.rangeClosed(0, net.size())

@@ -9,7 +9,7 @@ import depot.bound.volume.BranchAndBoundOracle;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.plan.planner.BruteForce;
+import depot.planner.BruteForce;
 import depot.search.schedule.ParallelLoop;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -3,7 +3,7 @@ package depot.solver.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import depot.audit.Audit;
+import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vec;
@@ -72,7 +72,7 @@ class SuccessiveProjectionTest {
             });
     Points all = lattice(0.02);
     Points sites = Vec.pack(honeycomb).locate(PLANE);
-    Points found = Audit.beyond(sites, 0.9).of(0, List.of(Segment.of(all))).worst(PLANE);
+    Points found = AuditRequest.beyond(sites, 0.9).of(0, List.of(Segment.of(all))).worst(PLANE);
 
     TentativeSolution result =
         project(new Problem(PLANE, 100, Siting.ANYWHERE), found, honeycomb, 1, 0.2);

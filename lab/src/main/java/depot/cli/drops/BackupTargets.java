@@ -1,22 +1,22 @@
 package depot.cli.drops;
 
-import depot.lab.fuzz.Scratch;
-import depot.lab.fuzz.Target;
-import depot.lab.fuzz.Wholeness;
+import depot.lab.fuzz.FuzzTarget;
+import depot.lab.fuzz.NullnessCheck;
+import depot.lab.fuzz.ScratchDirectory;
 import java.io.IOException;
 import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Fuzzing of the description of a backup.
 public final class BackupTargets {
-  private static final Backup SEED =
-      new Backup("geo", List.of(new Backup.Part(0, 2, 40, "00", "00", "00")));
+  private static final BackupManifest SEED =
+      new BackupManifest("geo", List.of(new BackupManifest.Part(0, 2, 40, "00", "00", "00")));
 
   private BackupTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "backup",
             IllegalArgumentException.class,
             BackupTargets::read,
@@ -24,9 +24,9 @@ public final class BackupTargets {
   }
 
   private static void read(byte[] json) throws IOException, ReflectiveOperationException {
-    try (var scratch = Scratch.open()) {
+    try (var scratch = ScratchDirectory.open()) {
       scratch.write("backup.json", json);
-      Wholeness.require(Backup.read(scratch.root()));
+      NullnessCheck.require(BackupManifest.read(scratch.root()));
     }
   }
 }

@@ -1,8 +1,8 @@
 package depot.cli.nodes;
 
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Scratch;
-import depot.lab.fuzz.Target;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
+import depot.lab.fuzz.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,13 +15,13 @@ import picocli.CommandLine.ParameterException;
 public final class ConfigTargets {
   private ConfigTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "config",
             ParameterException.class,
             ConfigTargets::config,
-            () -> Samples.texts("# A node.\nport = 7400\r\n\ndir=/var/lib/depot\n")));
+            () -> FuzzSeeds.texts("# A node.\nport = 7400\r\n\ndir=/var/lib/depot\n")));
   }
 
   private static void config(byte[] lines) throws IOException {
@@ -31,7 +31,7 @@ public final class ConfigTargets {
             .addOption(OptionSpec.builder("--dir").type(Path.class).build())
             .addOption(OptionSpec.builder("--port").type(int.class).build())
             .defaultValueProvider(new ConfigFile());
-    try (var scratch = Scratch.open()) {
+    try (var scratch = ScratchDirectory.open()) {
       new CommandLine(command)
           .parseArgs(ConfigFile.OPTION, scratch.write("config", lines).toString());
     }

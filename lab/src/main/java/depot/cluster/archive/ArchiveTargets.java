@@ -1,9 +1,9 @@
 package depot.cluster.archive;
 
-import depot.client.format.CertificateCsv;
 import depot.cluster.catalog.LeaderTime;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Target;
+import depot.formats.CertificateCsv;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
 import depot.plan.Question;
 import java.time.Instant;
 import java.util.Arrays;
@@ -18,34 +18,35 @@ public final class ArchiveTargets {
 
   private ArchiveTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "chain-commands",
             IllegalArgumentException.class,
             ArchiveTargets::apply,
-            () -> List.of(Samples.parted(commands()))),
-        new Target(
+            () -> List.of(FuzzSeeds.parted(commands()))),
+        new FuzzTarget(
             "chain-state",
             IllegalArgumentException.class,
             ArchiveTargets::restore,
-            () -> List.of(apply(Samples.parted(commands())))),
-        new Target(
+            () -> List.of(apply(FuzzSeeds.parted(commands())))),
+        new FuzzTarget(
             "plan-body",
             IllegalArgumentException.class,
             ArchiveTargets::open,
-            () -> Samples.plans().stream().map(plan -> Body.of(plan).bytes()).toList()));
+            () -> FuzzSeeds.plans().stream().map(plan -> PlanBody.of(plan).bytes()).toList()));
   }
 
   /// Returns the state that the commands lead to.
   private static byte[] apply(byte[] input) {
     var chain = new PlanChain();
-    for (byte[] command : Samples.parts(input)) {
+    for (byte[] command : FuzzSeeds.parts(input)) {
       byte[] before = chain.save();
       try {
         chain.apply(command, TIME);
       } catch (IllegalArgumentException refusal) {
-        Target.require(Arrays.equals(before, chain.save()), "a refused command changes nothing");
+        FuzzTarget.require(
+            Arrays.equals(before, chain.save()), "a refused command changes nothing");
       }
     }
     var restored = new PlanChain();
@@ -54,7 +55,8 @@ public final class ArchiveTargets {
     } catch (IllegalArgumentException e) {
       throw new AssertionError("the chain reached a state that it cannot restore", e);
     }
-    Target.require(Arrays.equals(restored.save(), chain.save()), "a restored chain is the same");
+    FuzzTarget.require(
+        Arrays.equals(restored.save(), chain.save()), "a restored chain is the same");
     return chain.save();
   }
 
@@ -67,18 +69,18 @@ public final class ArchiveTargets {
 
   /// A body is named by its own checksums, so any bytes can be one.
   private static void open(byte[] bytes) {
-    var body = new Body(bytes);
-    Target.require(body.matches(body.key(), Body.Extent.WHOLE), "a body matches its key");
+    var body = new PlanBody(bytes);
+    FuzzTarget.require(body.matches(body.key(), PlanBody.Extent.WHOLE), "a body matches its key");
     CertificateCsv.write(body.plan().certificate());
   }
 
   private static List<byte[]> commands() {
     var holders = List.of("n0", "n1");
     return Stream.of(
-            new Command.Attend("t", true, List.of(new Turns.Place("u", 1))),
-            new Command.Publish(
+            new PlanChainCommand.Attend("t", true, List.of(new PublicationQueue.Place("u", 1))),
+            new PlanChainCommand.Publish(
                 header("a", null), Requester.USER, TIME, new long[] {1, -1}, holders, 0, 100),
-            new Command.Publish(
+            new PlanChainCommand.Publish(
                 header("b", "nightly"),
                 Requester.SCHEDULE,
                 TIME,
@@ -86,24 +88,24 @@ public final class ArchiveTargets {
                 holders,
                 1,
                 100),
-            new Command.ReserveName("n0", "nightly"),
-            new Command.ReadClock(),
-            new Command.Delete(2),
-            new Command.Move(1, holders, List.of("n2")),
-            new Command.Trace("a", "note"),
-            new Command.Close("c", "note"),
-            new Command.Reopen("b"),
-            new Command.Latest("nightly"),
-            new Command.Earlier("2", null),
-            new Command.Before(9, null, 1),
-            new Command.HeldBy("n0"),
-            new Command.Leave("u"))
+            new PlanChainCommand.ReserveName("n0", "nightly"),
+            new PlanChainCommand.ReadClock(),
+            new PlanChainCommand.Delete(2),
+            new PlanChainCommand.Move(1, holders, List.of("n2")),
+            new PlanChainCommand.Trace("a", "note"),
+            new PlanChainCommand.Close("c", "note"),
+            new PlanChainCommand.Reopen("b"),
+            new PlanChainCommand.Latest("nightly"),
+            new PlanChainCommand.Earlier("2", null),
+            new PlanChainCommand.Before(9, null, 1),
+            new PlanChainCommand.HeldBy("n0"),
+            new PlanChainCommand.Leave("u"))
         .map(JsonMapper.shared()::writeValueAsBytes)
         .toList();
   }
 
-  public static Header header(String request, @Nullable String name) {
-    return new Header(
+  public static PlanHeader header(String request, @Nullable String name) {
+    return new PlanHeader(
         request,
         name,
         "2",

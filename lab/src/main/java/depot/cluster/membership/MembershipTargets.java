@@ -1,16 +1,16 @@
 package depot.cluster.membership;
 
+import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.CatalogTargets;
-import depot.cluster.catalog.Charter;
-import depot.cluster.catalog.Codec;
+import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
-import depot.cluster.replication.Peer;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.ReplicaStatus;
 import depot.geometry.Space;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Target;
-import depot.lab.fuzz.Wholeness;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
+import depot.lab.fuzz.NullnessCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,23 +23,24 @@ public final class MembershipTargets {
 
   private MembershipTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "membership-calls",
             IllegalArgumentException.class,
             input ->
-                Wholeness.require(
-                    Codec.decode(Samples.rest(input), Samples.choice(input, CALLS).getClass())),
+                NullnessCheck.require(
+                    CatalogCodec.decode(
+                        FuzzSeeds.rest(input), FuzzSeeds.choice(input, CALLS).getClass())),
             () ->
                 CALLS.stream()
-                    .map(call -> Samples.choosing(CALLS.indexOf(call), Codec.encode(call)))
+                    .map(call -> FuzzSeeds.choosing(CALLS.indexOf(call), CatalogCodec.encode(call)))
                     .toList()));
   }
 
   private static List<Record> calls() {
-    var member = new Member("n0", "host", 1, 2, "m0", List.of(Role.DATA), List.of(1));
-    var peer = new Peer("n0", "host:2");
+    var member = new Member("n0", "host", 1, 2, "m0", List.of(NodeRole.DATA), List.of(1));
+    var peer = new RaftMember("n0", "host:2");
     var status =
         new ReplicaStatus(
             ReplicaStatus.Phase.LEADING,
@@ -51,14 +52,14 @@ public final class MembershipTargets {
             List.of(new ReplicaStatus.Follower(peer, 1, Duration.ofMillis(20))));
     var calls = new ArrayList<>(CatalogTargets.calls());
     calls.add(
-        new Hello(
+        new BootstrapMessage(
             member,
-            Optional.of(new Charter(Space.GEO, 2, 3, 3)),
+            Optional.of(new ClusterConfig(Space.GEO, 2, 3, 3)),
             Optional.of(new UUID(1, 2)),
-            Optional.of(new Hello.MapSummary(1, 1, List.of(member.endpoint()))),
+            Optional.of(new BootstrapMessage.MapSummary(1, 1, List.of(member.endpoint()))),
             true,
             List.of("n1")));
-    calls.add(new Relocations.Notice(member, member));
+    calls.add(new AddressAnnouncements.Notice(member, member));
     calls.add(
         new NodeReport(
             "m0",

@@ -1,17 +1,17 @@
 package depot.cluster.partition;
 
-import depot.client.format.DropBlock;
+import depot.formats.DropBinary;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Scratch;
-import depot.lab.fuzz.Target;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
+import depot.lab.fuzz.ScratchDirectory;
 import depot.load.LoadManifest;
 import depot.store.BatchKey;
+import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.LoadQuery;
-import depot.store.Part;
-import depot.store.Tuning;
+import depot.store.StoreSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,38 +25,38 @@ import java.util.Optional;
 public final class PartitionTargets {
   private PartitionTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "partition-commands",
             IllegalArgumentException.class,
             PartitionTargets::apply,
             PartitionTargets::logs),
-        new Target(
+        new FuzzTarget(
             "partition-answer",
             IllegalArgumentException.class,
-            input -> Answer.decode(input).encode(),
-            () -> List.of(new Answer(Answer.Kind.DONE, 4, 100, 7, "n1").encode())));
+            input -> PartitionReply.decode(input).encode(),
+            () -> List.of(new PartitionReply(PartitionReply.Kind.DONE, 4, 100, 7, "n1").encode())));
   }
 
   /// A log of commands, each after a byte for its length. An entry that threw would stop every
   /// replica, so whatever passes validation must be answered.
   private static void apply(byte[] input) throws IOException {
-    try (var scratch = Scratch.open();
+    try (var scratch = ScratchDirectory.open();
         var machine =
-            new PartitionMachine(
+            new PartitionStateMachine(
                 0,
                 Space.GEO,
                 scratch.root(),
-                Tuning.USUAL,
+                StoreSettings.USUAL,
                 InstantSource.system(),
-                damage -> Target.require(false, "no command damages a store: " + damage))) {
+                damage -> FuzzTarget.require(false, "no command damages a store: " + damage))) {
       machine.restore(scratch.directory("empty"));
       for (var log = new ByteArrayInputStream(input); log.available() > 0; ) {
-        Target.applyIfValid(
+        FuzzTarget.applyIfValid(
             log.readNBytes(log.read()),
             machine::validate,
-            entry -> Answer.decode(machine.apply(entry)));
+            entry -> PartitionReply.decode(machine.apply(entry)));
       }
       Path checkpoint = scratch.directory("checkpoint");
       machine.checkpoint(checkpoint);
@@ -67,34 +67,34 @@ public final class PartitionTargets {
   }
 
   private static List<byte[]> logs() {
-    var pin = new Command.Pin(0);
+    var pin = new PartitionCommand.Pin(0);
     return List.of(
         log(save(1, 0, 1), pin, save(2, 0, 1), save(1, 0, 1)),
         log(
-            new Command.OpenLoad(0, new LoadManifest("a", 3, 2, "0".repeat(64), false)),
-            new Command.ListLoads(0, new LoadQuery("open", "", "", "")),
-            new Command.CloseLoad(0, "a"),
-            new Command.Restore(0, "a", List.of(), List.of()),
+            new PartitionCommand.OpenLoad(0, new LoadManifest("a", 3, 2, "0".repeat(64), false)),
+            new PartitionCommand.ListLoads(0, new LoadQuery("open", "", "", "")),
+            new PartitionCommand.CloseLoad(0, "a"),
+            new PartitionCommand.Restore(0, "a", List.of(), List.of()),
             save(3, 0, 2),
             save(3, 1, 2),
             save(4, 2, 3)));
   }
 
-  private static Command save(int batch, int index, int count) {
+  private static PartitionCommand save(int batch, int index, int count) {
     var key = new BatchKey(new Digest(0, batch), new Digest(batch, 0));
-    Points drops = batch == 2 ? Samples.extremes(Space.GEO) : Samples.drops(Space.GEO, 2);
-    return new Command.Save(
+    Points drops = batch == 2 ? FuzzSeeds.extremes(Space.GEO) : FuzzSeeds.drops(Space.GEO, 2);
+    return new PartitionCommand.Save(
         0,
-        new Part(key, index, count),
+        new BatchPart(key, index, count),
         batch,
         Optional.empty(),
-        ByteBuffer.wrap(DropBlock.encode(drops)));
+        ByteBuffer.wrap(DropBinary.encode(drops)));
   }
 
-  private static byte[] log(Command... commands) {
+  private static byte[] log(PartitionCommand... commands) {
     return Arrays.stream(commands)
-        .map(Command::encode)
-        .map(bytes -> Samples.choosing(bytes.length, bytes))
-        .reduce(new byte[0], Samples::join);
+        .map(PartitionCommand::encode)
+        .map(bytes -> FuzzSeeds.choosing(bytes.length, bytes))
+        .reduce(new byte[0], FuzzSeeds::join);
   }
 }

@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +15,7 @@ public final class LogEnd {
   /// @throws IOException also if the node renames a file meanwhile
   public static long index(Path group) throws IOException {
     long last = -1;
-    for (Path entry : Disk.list(group)) {
+    for (Path entry : DurableFiles.list(group)) {
       if (Files.isDirectory(entry.resolve("current"))) {
         for (LogFile file : LogFile.all(entry.resolve("current")).reversed()) {
           List<?> entries = file.read().entries();

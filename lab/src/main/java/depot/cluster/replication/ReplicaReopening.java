@@ -14,10 +14,10 @@ public record ReplicaReopening(long lastIndex, Optional<String> damage) {
   /// Runs the node's own code, which also removes what a crash left over.
   public static ReplicaReopening of(Path groups, String group) throws IOException {
     UUID cluster =
-        Home.clusters(groups).getOrDefault(groups.resolve(group), Set.of()).stream()
+        ReplicaDirectory.clusters(groups).getOrDefault(groups.resolve(group), Set.of()).stream()
             .findFirst()
             .orElse(new UUID(0, 0));
-    var stored = new StoredReplica(Home.of(groups, cluster, group));
+    var stored = new StoredReplica(ReplicaDirectory.of(groups, cluster, group));
     Optional<String> damage = stored.damage();
     stored.tidy();
     return new ReplicaReopening(Math.max(0, stored.log().last().index()), damage);

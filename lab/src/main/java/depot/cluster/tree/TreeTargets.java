@@ -1,11 +1,11 @@
 package depot.cluster.tree;
 
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.SurveyTargets;
-import depot.lab.fuzz.Target;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
+import depot.lab.fuzz.QueryTargets;
 import depot.plan.Coverage;
-import depot.plan.survey.Covered;
-import depot.plan.survey.Survey;
+import depot.query.CoveredResult;
+import depot.query.PartitionQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,31 +15,32 @@ import java.util.stream.Stream;
 /// Fuzzing of what travels down and up the tree.
 public final class TreeTargets {
   private static final Coverage.Entry ENTRY = new Coverage.Entry(3, 2, 203);
-  private static final List<Errand<?>> ERRANDS =
-      Stream.concat(Stream.of(new byte[0]), SurveyTargets.surveys().stream().map(Survey::encode))
-          .<Errand<?>>map(Errand::decode)
+  private static final List<TreeOperation<?>> ERRANDS =
+      Stream.concat(
+              Stream.of(new byte[0]), QueryTargets.surveys().stream().map(PartitionQuery::encode))
+          .<TreeOperation<?>>map(TreeOperation::decode)
           .toList();
 
   private TreeTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
-        new Target("tree-order", IOException.class, TreeTargets::pass, TreeTargets::orders),
-        new Target(
+        new FuzzTarget("tree-order", IOException.class, TreeTargets::pass, TreeTargets::orders),
+        new FuzzTarget(
             "tree-report",
             IOException.class,
-            input -> merge(Samples.choice(input, ERRANDS), Samples.rest(input)),
+            input -> merge(FuzzSeeds.choice(input, ERRANDS), FuzzSeeds.rest(input)),
             TreeTargets::reports));
   }
 
   private static void pass(byte[] input) throws IOException {
-    Order<?> order = Order.decode(input);
-    Branch.split(order.tasks(), 2, order.depth());
+    TreeRequest<?> order = TreeRequest.decode(input);
+    TreeBranch.split(order.tasks(), 2, order.depth());
     order.encode();
   }
 
-  private static <R> void merge(Errand<R> errand, byte[] bytes) throws IOException {
-    Report<R> report = Report.decode(errand, bytes);
+  private static <R> void merge(TreeOperation<R> errand, byte[] bytes) throws IOException {
+    TreeResponse<R> report = TreeResponse.decode(errand, bytes);
     errand.merge(errand.none(), report.covered());
     report.encode(errand);
   }
@@ -47,31 +48,33 @@ public final class TreeTargets {
   private static List<byte[]> orders() throws IOException {
     var tasks =
         List.of(
-            new Task(ENTRY, List.of("n1", "n2")),
-            new Task(new Coverage.Entry(4, 0, 0), List.of("n0")));
+            new PartitionTask(ENTRY, List.of("n1", "n2")),
+            new PartitionTask(new Coverage.Entry(4, 0, 0), List.of("n0")));
     var orders = new ArrayList<byte[]>();
-    for (Errand<?> errand : ERRANDS) {
+    for (TreeOperation<?> errand : ERRANDS) {
       orders.add(
-          new Order<>(errand, new SurveyOwner(7, Tree.Priority.SCHEDULED), tasks, 1, 2.5).encode());
+          new TreeRequest<>(
+                  errand, new QueryOwner(7, AggregationTree.Priority.SCHEDULED), tasks, 1, 2.5)
+              .encode());
     }
     return orders;
   }
 
   private static List<byte[]> reports() throws IOException {
     var reports = new ArrayList<byte[]>();
-    for (Errand<?> errand : ERRANDS) {
-      reports.add(Samples.choosing(reports.size(), report(errand)));
+    for (TreeOperation<?> errand : ERRANDS) {
+      reports.add(FuzzSeeds.choosing(reports.size(), report(errand)));
     }
     return reports;
   }
 
-  private static <R> byte[] report(Errand<R> errand) throws IOException {
+  private static <R> byte[] report(TreeOperation<R> errand) throws IOException {
     R result =
-        errand instanceof Errand.Ask<R> ask
-            ? ask.survey().answer(SurveyTargets.holdingFor(ask.survey()))
+        errand instanceof TreeOperation.Ask<R> ask
+            ? ask.survey().answer(QueryTargets.holdingFor(ask.survey()))
             : errand.none().result();
-    return new Report<>(
-            new Covered<>(Coverage.of(ENTRY), result), Map.of(ENTRY.partition(), "n1"), 99)
+    return new TreeResponse<>(
+            new CoveredResult<>(Coverage.of(ENTRY), result), Map.of(ENTRY.partition(), "n1"), 99)
         .encode(errand);
   }
 }

@@ -1,14 +1,14 @@
 package depot.lab.benchmark;
 
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
 import depot.client.ClusterException;
-import depot.client.Connection;
 import depot.client.PartitionClient;
-import depot.client.Plans;
-import depot.client.Request;
-import depot.client.format.PlanFiles;
-import depot.cluster.catalog.Codec;
+import depot.client.PlanClient;
+import depot.cluster.catalog.CatalogCodec;
+import depot.formats.PlanFiles;
 import depot.plan.Plan;
-import depot.workload.Traffic;
+import depot.workload.TrafficGenerator;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -45,9 +45,9 @@ final class FleetPlans implements Callable<Integer> {
   }
 
   /// Outlasts an election. A batch for a partition that has lost its majority is given up.
-  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
 
-  @ParentCommand private Fleet fleet = new Fleet();
+  @ParentCommand private FleetCommand fleet = new FleetCommand();
 
   @Option(names = "--url", required = true, description = "The token is $DEPOT_TOKEN.")
   private List<URI> urls = List.of();
@@ -70,12 +70,12 @@ final class FleetPlans implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     long seed = new Random().nextLong();
     Optional<String> token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
-    try (var reader = new Connection(urls, token, Connection.USUAL_PATIENCE);
-        var writer = new Connection(urls, token, WRITE_PATIENCE);
+    try (var reader = new ClusterConnection(urls, token, ClusterConnection.USUAL_TIMEOUT);
+        var writer = new ClusterConnection(urls, token, WRITE_TIMEOUT);
         var traffic =
             new LiveTraffic(
                 List.of(new PartitionClient(writer)),
-                new Traffic(fleet.workload(), dropsPerSecond, seed))) {
+                new TrafficGenerator(fleet.workload(), dropsPerSecond, seed))) {
       var _ = new PartitionClient(reader).shape();
       for (String plan : plans) {
         Thread.sleep((long) (pauseSeconds * 1e3));
@@ -89,12 +89,12 @@ final class FleetPlans implements Callable<Integer> {
       print(traffic.saved());
       Files.write(
           Files.createDirectories(fleet.record).resolve("%x".formatted(seed) + Sitting.ENDING),
-          Codec.encode(new Sitting(seed, traffic.saved(), askedNanos)));
+          CatalogCodec.encode(new Sitting(seed, traffic.saved(), askedNanos)));
     }
     return 0;
   }
 
-  private void ask(Connection cluster, String asked) throws IOException {
+  private void ask(ClusterConnection cluster, String asked) throws IOException {
     double seconds = Double.parseDouble(asked.split(":", -1)[0]);
     var question =
         Map.of(
@@ -102,8 +102,8 @@ final class FleetPlans implements Callable<Integer> {
             "seconds", seconds,
             "fresh", !asked.endsWith(":warm"),
             "allowPartial", asked.endsWith(":partial"));
-    Request request =
-        Request.of(
+    ApiRequest request =
+        ApiRequest.of(
                 "POST",
                 "/v1/plans",
                 "application/json",
@@ -118,7 +118,7 @@ final class FleetPlans implements Callable<Integer> {
       byte[] answer = cluster.send(request).body();
       double waited = (System.nanoTime() - startNanos) / 1e9;
       Plan plan =
-          new Plans(cluster).get(JsonMapper.shared().readTree(answer).required("id").asLong());
+          new PlanClient(cluster).get(JsonMapper.shared().readTree(answer).required("id").asLong());
       PlanFiles.write(plan, fleet.record.resolve("plan-" + plan.id()));
       askedNanos.put(plan.id(), startNanos);
       print(plan, waited);

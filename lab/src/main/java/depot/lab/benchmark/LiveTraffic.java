@@ -1,7 +1,7 @@
 package depot.lab.benchmark;
 
 import depot.client.PartitionClient;
-import depot.workload.Traffic;
+import depot.workload.TrafficGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
@@ -16,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class LiveTraffic implements AutoCloseable {
   /// Beyond this the schedule waits. That wait is counted, since times run from when a batch is
   /// due.
-  private static final int MOST_IN_FLIGHT = 8_000;
+  private static final int MAX_IN_FLIGHT = 8_000;
 
-  /// @param number in the [Traffic]
+  /// @param number in the [TrafficGenerator]
   record Write(long number, int partition, long version, long dueNanos, long savedNanos) {
     double seconds() {
       return (savedNanos - dueNanos) / 1e9;
@@ -26,7 +26,7 @@ final class LiveTraffic implements AutoCloseable {
   }
 
   private final List<PartitionClient> clients;
-  private final Traffic traffic;
+  private final TrafficGenerator traffic;
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final Queue<IOException> failures = new ConcurrentLinkedQueue<>();
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
@@ -34,7 +34,7 @@ final class LiveTraffic implements AutoCloseable {
   private volatile boolean stopping;
   private final Thread schedule;
 
-  LiveTraffic(List<PartitionClient> clients, Traffic traffic) {
+  LiveTraffic(List<PartitionClient> clients, TrafficGenerator traffic) {
     this.clients = clients;
     this.traffic = traffic;
     schedule = Thread.ofPlatform().daemon().start(this::keepSchedule);
@@ -72,7 +72,7 @@ final class LiveTraffic implements AutoCloseable {
     }
   }
 
-  Traffic.Batch batch(Write write) {
+  TrafficGenerator.Batch batch(Write write) {
     return traffic.batch(write.number);
   }
 
@@ -83,13 +83,13 @@ final class LiveTraffic implements AutoCloseable {
   }
 
   private void keepSchedule() {
-    var room = new Semaphore(MOST_IN_FLIGHT);
+    var room = new Semaphore(MAX_IN_FLIGHT);
     double paceSoFar = pace;
     long originNanos = System.nanoTime();
     try {
       for (long next = 0; !stopping; next++) {
         long number = next;
-        Traffic.Batch batch = traffic.batch(number);
+        TrafficGenerator.Batch batch = traffic.batch(number);
         if (pace != paceSoFar) {
           paceSoFar = pace;
           originNanos = System.nanoTime() - (long) (batch.dueNanos() / paceSoFar);
@@ -107,7 +107,7 @@ final class LiveTraffic implements AutoCloseable {
     }
   }
 
-  private void send(long number, Traffic.Batch batch, long dueNanos) {
+  private void send(long number, TrafficGenerator.Batch batch, long dueNanos) {
     PartitionClient client = clients.get((int) (number % clients.size()));
     try {
       long version = client.save(batch.partition(), batch.id(), batch.drops()).version();

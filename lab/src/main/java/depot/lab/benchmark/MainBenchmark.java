@@ -1,10 +1,10 @@
 package depot.lab.benchmark;
 
-import static depot.lab.benchmark.Figures.describe;
-import static depot.lab.benchmark.Figures.print;
+import static depot.lab.benchmark.MeasurementPrinter.describe;
+import static depot.lab.benchmark.MeasurementPrinter.print;
 
 import depot.cluster.membership.ClusterStatus;
-import depot.lab.benchmark.Bench.Timed;
+import depot.lab.benchmark.BenchmarkCluster.Timed;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -32,7 +32,8 @@ public final class MainBenchmark implements Callable<Integer> {
 
   private record Run(double dropsPerSecond, Timed first, Timed best) {}
 
-  @Mixin private Setting setting = new Setting(100_000_000, 16, 96, FORTY_MILLION_A_DAY);
+  @Mixin
+  private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, FORTY_MILLION_A_DAY);
 
   @Option(names = "--repeats", description = "Runs, each with its own cluster and seed.")
   private int repeats = 1;
@@ -56,7 +57,7 @@ public final class MainBenchmark implements Callable<Integer> {
   }
 
   private Run run(long seed, boolean withKill) throws IOException, InterruptedException {
-    try (var bench = new Bench(setting, seed)) {
+    try (var bench = new BenchmarkCluster(setting, seed)) {
       double dropsPerSecond = bench.ingest();
       print("seed %d: %.0f drops ingested a second", seed, dropsPerSecond);
       try (LiveTraffic traffic = bench.startTraffic()) {

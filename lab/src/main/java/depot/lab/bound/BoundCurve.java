@@ -3,11 +3,11 @@ package depot.lab.bound;
 import depot.bound.BoundSearch;
 import depot.bound.Certificate;
 import depot.bound.Witnesses;
+import depot.cut.Cut;
+import depot.cut.NetFetcher;
 import depot.geometry.Points;
-import depot.lab.solver.Course;
-import depot.plan.cut.Cut;
-import depot.plan.cut.Nets;
-import depot.plan.survey.Drops;
+import depot.lab.solver.SearchBenchmarkOptions;
+import depot.query.DropSource;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.Siting;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
     description = "Prints the lower bound against time, for standard workloads or terrains.",
     mixinStandardHelpOptions = true)
 public final class BoundCurve implements Runnable {
-  @Mixin private Course course;
+  @Mixin private SearchBenchmarkOptions course;
 
   @Option(names = "--warm", description = "Starts each search from the one before.")
   private boolean warm;
@@ -37,12 +37,12 @@ public final class BoundCurve implements Runnable {
   @Override
   public void run() {
     for (String workload : course.workloads) {
-      Drops drops = course.dropsOf(workload);
+      DropSource drops = course.dropsOf(workload);
       Deadline clock = Deadline.after(600, System::nanoTime);
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
       for (int k : course.ks) {
         var problem = new Problem(drops.space(), k, Siting.ANYWHERE);
-        Points net = new Nets(cut).fetch(0, NetSizes.coarse(k)).points();
+        Points net = new NetFetcher(cut).fetch(0, NetSizes.coarse(k)).points();
         Points picks = FarthestFirst.traverse(net, k + 1);
         Points sites = picks.select(IntStream.range(0, Math.min(k, picks.size())).toArray());
         double radius = cut.audit(sites, 0).radius();
@@ -65,7 +65,7 @@ public final class BoundCurve implements Runnable {
         problem,
         start,
         () -> radius,
-        new WorkingSet(problem.space(), new Nets(cut)),
+        new WorkingSet(problem.space(), new NetFetcher(cut)),
         new Scheduler(course.threads, deadline, course.seed++),
         better -> {
           found.set(0, better);

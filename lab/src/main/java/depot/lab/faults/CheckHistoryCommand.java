@@ -1,6 +1,6 @@
 package depot.lab.faults;
 
-import depot.lab.faults.history.Checker;
+import depot.lab.faults.history.HistoryChecker;
 import depot.lab.faults.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +22,8 @@ public final class CheckHistoryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var findings =
-        Findings.of(Checker.check(HistoryFile.read(file)), new TreeMap<>(), List.of(), List.of());
+        TrialResults.of(
+            HistoryChecker.check(HistoryFile.read(file)), new TreeMap<>(), List.of(), List.of());
     System.out.println(findings);
     return findings.exitCode();
   }

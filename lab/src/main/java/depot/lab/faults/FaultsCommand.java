@@ -1,11 +1,11 @@
 package depot.lab.faults;
 
 import depot.geometry.Space;
-import depot.lab.faults.load.Pace;
-import depot.lab.faults.nemesis.Schedule;
-import depot.lab.faults.sabotage.Sabotage;
-import depot.lab.faults.sabotage.Variant;
-import depot.store.Disk;
+import depot.lab.faults.nemesis.FaultSchedule;
+import depot.lab.faults.sabotage.PlantedBug;
+import depot.lab.faults.sabotage.ProgramVariant;
+import depot.lab.faults.traffic.TrafficRates;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,15 +58,15 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--rounds",
       split = ",",
       description = "Plays these and no others: ${COMPLETION-CANDIDATES}.")
-  private @Nullable List<Schedule> rounds;
+  private @Nullable List<FaultSchedule> rounds;
 
   @Option(names = "--sabotage", description = "Plants a bug: ${COMPLETION-CANDIDATES}.")
-  private @Nullable Sabotage sabotage;
+  private @Nullable PlantedBug sabotage;
 
   @Option(names = "--dir", description = "For the clusters' files.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-faults");
 
-  private Findings findings = Findings.NONE;
+  private TrialResults findings = TrialResults.NONE;
   private int started;
 
   @Override
@@ -82,15 +82,15 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private boolean runTrials() throws IOException, InterruptedException {
-    for (Optional<Trial> next = nextTrial(); next.isPresent(); next = nextTrial()) {
+    for (Optional<FaultTrial> next = nextTrial(); next.isPresent(); next = nextTrial()) {
       Path home = directory.resolve("seed-" + next.get().seed());
-      Disk.deleteTree(home);
-      Findings found = next.get().run(home);
+      DurableFiles.deleteTree(home);
+      TrialResults found = next.get().run(home);
       System.out.printf("%n%s%n%s%n", next.get(), found);
       if (found.violations().isEmpty()) {
         Path log = home.resolveSibling(home.getFileName() + ".log");
         Files.move(home.resolve("faults.log"), log, StandardCopyOption.REPLACE_EXISTING);
-        Disk.deleteTree(home);
+        DurableFiles.deleteTree(home);
       } else {
         Files.write(
             home.resolve("violations.txt"),
@@ -104,29 +104,30 @@ public final class FaultsCommand implements Callable<Integer> {
     return true;
   }
 
-  private synchronized Optional<Trial> nextTrial() {
+  private synchronized Optional<FaultTrial> nextTrial() {
     boolean enough = findings.faultCount() >= leastFaults && findings.plans() >= leastPlans;
     return started > 0 && (one || enough) ? Optional.empty() : Optional.of(trial(seed + started++));
   }
 
   /// Three nodes leave no spare for repair, four have a catalog of three, and more one of five.
-  private Trial trial(long own) {
+  private FaultTrial trial(long own) {
     var random = new SplittableRandom(own);
     int nodes = List.of(3, 4, 4, 5, 6).get(random.nextInt(5));
     Space space = random.nextBoolean() ? Space.GEO : Space.euclidean(2 + random.nextInt(3));
-    var variant = new Variant(random.nextInt(4) > 0, Optional.ofNullable(sabotage));
-    Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors() / (one ? 1 : clusters));
-    return new Trial(
+    var variant = new ProgramVariant(random.nextInt(4) > 0, Optional.ofNullable(sabotage));
+    TrafficRates pace =
+        TrafficRates.forCores(Runtime.getRuntime().availableProcessors() / (one ? 1 : clusters));
+    return new FaultTrial(
         own, nodes, nodes + 1, space, variant, pace, rounds == null ? mix(own, random) : rounds);
   }
 
   /// Successive seeds take the named schedules in turn, so that none is left out.
-  private static List<Schedule> mix(long seed, SplittableRandom random) {
-    var named = new ArrayList<>(Schedule.faults());
-    named.remove(Schedule.STORM);
+  private static List<FaultSchedule> mix(long seed, SplittableRandom random) {
+    var named = new ArrayList<>(FaultSchedule.faults());
+    named.remove(FaultSchedule.STORM);
     Collections.rotate(named, Math.floorMod(-seed * NAMED_SCHEDULES, named.size()));
     var mixed = new ArrayList<>(named.subList(0, NAMED_SCHEDULES));
-    mixed.addAll(Collections.nCopies(STORMS, Schedule.STORM));
+    mixed.addAll(Collections.nCopies(STORMS, FaultSchedule.STORM));
     Collections.shuffle(mixed, random);
     return mixed;
   }

@@ -1,10 +1,10 @@
 package depot.lab.faults;
 
 import depot.geometry.Space;
-import depot.lab.faults.load.Pace;
-import depot.lab.faults.nemesis.Schedule;
-import depot.lab.faults.sabotage.Variant;
-import depot.store.Disk;
+import depot.lab.faults.nemesis.FaultSchedule;
+import depot.lab.faults.sabotage.ProgramVariant;
+import depot.lab.faults.traffic.TrafficRates;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class ProceduresCommand implements Callable<Integer> {
   private List<Integer> sizes = List.of(3, 5);
 
   @Option(names = "--rounds", split = ",", description = "Follows only these.")
-  private List<Schedule> rounds = Schedule.procedures();
+  private List<FaultSchedule> rounds = FaultSchedule.procedures();
 
   @Option(names = "--seed", description = "Fixes the batches and the choice of machines.")
   private long seed = 1;
@@ -41,12 +41,12 @@ public final class ProceduresCommand implements Callable<Integer> {
     int exitCode = 0;
     for (int nodes : sizes) {
       Path home = directory.resolve("nodes-" + nodes);
-      Disk.deleteTree(home);
-      Trial trial = trial(seed, nodes, rounds);
-      Findings found = trial.run(home);
+      DurableFiles.deleteTree(home);
+      FaultTrial trial = trial(seed, nodes, rounds);
+      TrialResults found = trial.run(home);
       System.out.printf("%n%s%n%s%n", trial, found);
       if (found.violations().isEmpty()) {
-        Disk.deleteTree(home);
+        DurableFiles.deleteTree(home);
       } else {
         System.out.println("Its logs, disks and history are in " + home);
         exitCode = found.exitCode();
@@ -56,9 +56,15 @@ public final class ProceduresCommand implements Callable<Integer> {
   }
 
   /// On nodes as they are shipped.
-  static Trial trial(long seed, int nodes, List<Schedule> rounds) {
-    Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors());
-    return new Trial(
-        seed, nodes, nodes + 1, Space.GEO, new Variant(false, Optional.empty()), pace, rounds);
+  static FaultTrial trial(long seed, int nodes, List<FaultSchedule> rounds) {
+    TrafficRates pace = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
+    return new FaultTrial(
+        seed,
+        nodes,
+        nodes + 1,
+        Space.GEO,
+        new ProgramVariant(false, Optional.empty()),
+        pace,
+        rounds);
   }
 }

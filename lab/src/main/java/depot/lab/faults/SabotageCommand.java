@@ -2,10 +2,10 @@ package depot.lab.faults;
 
 import depot.geometry.Space;
 import depot.lab.faults.history.Violation;
-import depot.lab.faults.load.Pace;
-import depot.lab.faults.sabotage.Sabotage;
-import depot.lab.faults.sabotage.Variant;
-import depot.store.Disk;
+import depot.lab.faults.sabotage.PlantedBug;
+import depot.lab.faults.sabotage.ProgramVariant;
+import depot.lab.faults.traffic.TrafficRates;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 public final class SabotageCommand implements Callable<Integer> {
   @Parameters(paramLabel = "BUG", description = "Which to plant.")
-  private List<Sabotage> bugs = List.of(Sabotage.values());
+  private List<PlantedBug> bugs = List.of(PlantedBug.values());
 
   @Option(names = "--rounds", description = "How often each bug's schedule is played.")
   private int rounds = 4;
@@ -38,20 +38,21 @@ public final class SabotageCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     int missed = 0;
-    for (Sabotage bug : bugs) {
+    for (PlantedBug bug : bugs) {
       missed += isFound(bug) ? 0 : 1;
     }
     System.out.printf("%d of %d planted bugs were found%n", bugs.size() - missed, bugs.size());
     return missed == 0 ? 0 : 1;
   }
 
-  private boolean isFound(Sabotage bug) throws IOException, InterruptedException {
+  private boolean isFound(PlantedBug bug) throws IOException, InterruptedException {
     Path home = directory.resolve(bug.toString());
-    Disk.deleteTree(home);
-    Pace pace = Pace.forCores(Runtime.getRuntime().availableProcessors());
-    var variant = new Variant(true, Optional.of(bug));
-    Findings found =
-        new Trial(seed, 3, 4, Space.GEO, variant, pace, Collections.nCopies(rounds, bug.exposure()))
+    DurableFiles.deleteTree(home);
+    TrafficRates pace = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
+    var variant = new ProgramVariant(true, Optional.of(bug));
+    TrialResults found =
+        new FaultTrial(
+                seed, 3, 4, Space.GEO, variant, pace, Collections.nCopies(rounds, bug.exposure()))
             .run(home);
     List<Violation> telling =
         found.violations().stream().filter(violation -> bug.explains(violation.promise())).toList();
@@ -61,7 +62,7 @@ public final class SabotageCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%s: found, %d times, as in%n  %s%n", bug, telling.size(), telling.getFirst());
-    Disk.deleteTree(home);
+    DurableFiles.deleteTree(home);
     return true;
   }
 }

@@ -1,7 +1,7 @@
 package depot.lab.files;
 
 import depot.bound.Certificate;
-import depot.client.format.PlanFiles;
+import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import depot.verify.CertificateCheck;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package depot.lab.files;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -64,7 +64,7 @@ public final class FilesBench implements Callable<Integer> {
             directory.resolve("plan"));
       }
     } finally {
-      Disk.deleteTree(directory);
+      DurableFiles.deleteTree(directory);
     }
     return 0;
   }

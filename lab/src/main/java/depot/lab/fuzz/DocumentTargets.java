@@ -1,13 +1,13 @@
 package depot.lab.fuzz;
 
-import depot.cli.local.Roster;
-import depot.client.format.BadInputException;
-import depot.client.format.CertificateCsv;
-import depot.client.format.DropCsv;
-import depot.client.format.GeoJsonPolygons;
-import depot.client.format.PlanJson;
-import depot.client.format.QuestionJson;
-import depot.client.format.SiteFormats;
+import depot.cli.local.ClusterFile;
+import depot.formats.BadInputException;
+import depot.formats.CertificateCsv;
+import depot.formats.DropCsv;
+import depot.formats.GeoJsonPolygons;
+import depot.formats.PlanJson;
+import depot.formats.QuestionJson;
+import depot.formats.SiteFormats;
 import depot.geometry.Area;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -41,72 +41,73 @@ final class DocumentTargets {
 
   private DocumentTargets() {}
 
-  static List<Target> all() {
+  static List<FuzzTarget> all() {
     return List.of(
-        new Target(
+        new FuzzTarget(
             "question",
             IllegalArgumentException.class,
             DocumentTargets::question,
-            () -> Samples.texts(Samples.questions().toArray(String[]::new))),
-        new Target(
+            () -> FuzzSeeds.texts(FuzzSeeds.questions().toArray(String[]::new))),
+        new FuzzTarget(
             "plan",
             BadInputException.class,
             DocumentTargets::plan,
-            () -> Samples.plans().stream().map(DocumentTargets::documents).toList()),
-        new Target(
+            () -> FuzzSeeds.plans().stream().map(DocumentTargets::documents).toList()),
+        new FuzzTarget(
             "polygons",
             BadInputException.class,
             DocumentTargets::clip,
-            () -> Samples.texts(POLYGONS)),
-        new Target(
+            () -> FuzzSeeds.texts(POLYGONS)),
+        new FuzzTarget(
             "roster",
             IllegalArgumentException.class,
             DocumentTargets::roster,
-            () -> Samples.texts(ROSTER)));
+            () -> FuzzSeeds.texts(ROSTER)));
   }
 
   private static void question(byte[] json) {
     byte[] written = QuestionJson.write(QuestionJson.read(json));
-    Target.require(
+    FuzzTarget.require(
         Arrays.equals(written, QuestionJson.write(QuestionJson.read(written))),
         "a question is read back as it was written");
   }
 
   /// `plan.json` and `certificate.csv`, as far as `depot verify` takes them.
   private static void plan(byte[] input) {
-    List<byte[]> documents = Samples.parts(input);
+    List<byte[]> documents = FuzzSeeds.parts(input);
     Plan plan = PlanJson.read(documents.getFirst(), documents.getLast(), () -> CANDIDATES);
     var verifier = new Verifier(plan);
-    verifier.accept(0, Samples.drops(plan.space(), 12));
+    verifier.accept(0, FuzzSeeds.drops(plan.space(), 12));
     verifier.finish(Set.of(0), 1);
     documents(plan);
     SiteFormats.csv(plan);
   }
 
   private static byte[] documents(Plan plan) {
-    return Samples.parted(List.of(PlanJson.write(plan), CertificateCsv.write(plan.certificate())));
+    return FuzzSeeds.parted(
+        List.of(PlanJson.write(plan), CertificateCsv.write(plan.certificate())));
   }
 
   private static void clip(byte[] json) {
     var area = new Area(Space.EUCLIDEAN_2, GeoJsonPolygons.read("polygons", json), List.of());
-    Points drops = Samples.drops(Space.EUCLIDEAN_2, 20);
+    Points drops = FuzzSeeds.drops(Space.EUCLIDEAN_2, 20);
     long inside =
         IntStream.range(0, drops.size())
             .filter(drop -> area.contains(drops.coordinates(), drops.offset(drop)))
             .count();
-    Target.require(
+    FuzzTarget.require(
         Segment.of(drops).clippedTo(area).drops() == inside,
         "clipping keeps the drops of the area");
   }
 
   private static void roster(byte[] json) throws IOException, ReflectiveOperationException {
-    try (var scratch = Scratch.open()) {
-      Files.write(Roster.file(scratch.root()), json);
-      Roster roster = Roster.read(scratch.root());
-      Wholeness.require(roster);
+    try (var scratch = ScratchDirectory.open()) {
+      Files.write(ClusterFile.file(scratch.root()), json);
+      ClusterFile roster = ClusterFile.read(scratch.root());
+      NullnessCheck.require(roster);
       roster
           .nodes()
-          .forEach(node -> Target.require(!node.command().isEmpty(), "a node can be run"));
+          .forEach(node -> FuzzTarget.require(!node.command().isEmpty(), "a node can be run"));
     }
   }
 }

@@ -40,11 +40,11 @@ public final class FuzzCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    List<Target> targets =
-        names.isEmpty() ? Targets.all() : names.stream().map(Targets::named).toList();
+    List<FuzzTarget> targets =
+        names.isEmpty() ? FuzzTargets.all() : names.stream().map(FuzzTargets::named).toList();
     System.out.println("| Target | Inputs | Edges at the start | At the end | Corpus | Outcome |");
     System.out.println("|---|--:|--:|--:|--:|---|");
-    var results = new ArrayList<Campaign.Result>();
+    var results = new ArrayList<FuzzCampaign.Result>();
     try (ExecutorService pool = Executors.newFixedThreadPool(jobs)) {
       for (var result : targets.stream().map(target -> pool.submit(() -> fuzz(target))).toList()) {
         results.add(result.get());
@@ -53,13 +53,13 @@ public final class FuzzCommand implements Callable<Integer> {
     long failed = results.stream().filter(result -> !result.clean()).count();
     System.out.printf(
         "%,d inputs; %d of %d targets failed%n",
-        results.stream().mapToLong(Campaign.Result::inputs).sum(), failed, targets.size());
+        results.stream().mapToLong(FuzzCampaign.Result::inputs).sum(), failed, targets.size());
     return failed == 0 ? 0 : 1;
   }
 
-  private Campaign.Result fuzz(Target target) throws Exception {
+  private FuzzCampaign.Result fuzz(FuzzTarget target) throws Exception {
     Path directory = out.resolve(target.name());
-    Campaign.Result result = new Campaign(target, directory).run(inputs, seconds);
+    FuzzCampaign.Result result = new FuzzCampaign(target, directory).run(inputs, seconds);
     System.out.println(
         "| %s | %,d | %,d | %,d | %,d | %s |"
             .formatted(

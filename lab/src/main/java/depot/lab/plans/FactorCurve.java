@@ -1,12 +1,12 @@
 package depot.lab.plans;
 
-import depot.plan.Outcome;
 import depot.plan.Plan;
-import depot.plan.Progress;
-import depot.plan.Publisher;
+import depot.plan.PlanOutcome;
+import depot.plan.PlanProgress;
+import depot.plan.PlanPublisher;
 import depot.plan.Question;
-import depot.plan.planner.Planner;
-import depot.plan.survey.Drops;
+import depot.planner.Planner;
+import depot.query.DropSource;
 import depot.search.Deadline;
 import depot.search.Siting;
 import depot.workload.Workload;
@@ -62,7 +62,7 @@ public final class FactorCurve implements Runnable {
 
   @Override
   public void run() {
-    Drops drops = Generated.drops(Workload.named(workload, points, partitions, seed, k));
+    DropSource drops = GeneratedDrops.drops(Workload.named(workload, points, partitions, seed, k));
     for (double seconds : waits) {
       var question =
           new Question(
@@ -77,18 +77,18 @@ public final class FactorCurve implements Runnable {
               threads,
               null);
       var deadline = Deadline.after(seconds, System::nanoTime);
-      Outcome outcome =
-          new Planner(drops, Publisher.ALONE, InstantSource.system(), seed++)
+      PlanOutcome outcome =
+          new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), seed++)
               .answer(question, deadline, null, this::show);
       System.out.printf(
           "asked %s s, took %.3f s: %s%n",
           seconds,
           deadline.secondsElapsed(),
-          outcome instanceof Outcome.Issued(Plan plan) ? describe(plan) : outcome);
+          outcome instanceof PlanOutcome.Issued(Plan plan) ? describe(plan) : outcome);
     }
   }
 
-  private void show(Progress progress) {
+  private void show(PlanProgress progress) {
     if (showProgress) {
       System.out.printf(
           "  %7.3f s  radius %.6g  bound %.6g  factor %.4f%n",

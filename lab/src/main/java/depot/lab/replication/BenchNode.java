@@ -2,11 +2,11 @@ package depot.lab.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
+import depot.cluster.replication.RaftReply;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.Replication;
-import depot.cluster.replication.Reply;
 import depot.cluster.replication.StateMachine;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /// One process of [ReplicationBench]: replication alone, over a state machine that keeps nothing.
 /// It answers each line of its input with one number.
 public final class BenchNode {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final List<Replica> replicas = new ArrayList<>();
 
@@ -46,7 +46,8 @@ public final class BenchNode {
     public void verify(Path file) {}
   }
 
-  private BenchNode(Path directory, int groups, int self, List<Peer> peers) throws IOException {
+  private BenchNode(Path directory, int groups, int self, List<RaftMember> peers)
+      throws IOException {
     int port = Integer.parseInt(peers.get(self).address().split(":", 2)[1]);
     var bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     Replication replication =
@@ -59,9 +60,9 @@ public final class BenchNode {
 
   /// Arguments: directory, number of groups, own index, and every node's port.
   public static void main(String[] arguments) throws IOException {
-    List<Peer> peers =
+    List<RaftMember> peers =
         IntStream.range(3, arguments.length)
-            .mapToObj(i -> new Peer("node-" + (i - 3), "127.0.0.1:" + arguments[i]))
+            .mapToObj(i -> new RaftMember("node-" + (i - 3), "127.0.0.1:" + arguments[i]))
             .toList();
     int groups = Integer.parseInt(arguments[1]);
     var node = new BenchNode(Path.of(arguments[0]), groups, Integer.parseInt(arguments[2]), peers);
@@ -102,7 +103,7 @@ public final class BenchNode {
         () -> {
           while (!led.isEmpty() && System.nanoTime() < end) {
             Replica replica = led.get(turn.getAndIncrement() % led.size());
-            if (replica.submit(new byte[bytes], PATIENCE).join() instanceof Reply.Done) {
+            if (replica.submit(new byte[bytes], TIMEOUT).join() instanceof RaftReply.Done) {
               done.incrementAndGet();
             }
           }

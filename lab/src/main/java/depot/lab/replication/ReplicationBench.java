@@ -2,7 +2,7 @@ package depot.lab.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true)
 public final class ReplicationBench implements Callable<Integer> {
   private static final int NODES = 3;
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Option(names = "--groups", description = "On every node (default: ${DEFAULT-VALUE}).")
   int groups = 3;
@@ -121,7 +121,7 @@ public final class ReplicationBench implements Callable<Integer> {
       }
     } finally {
       children.forEach(child -> child.process.destroyForcibly().onExit().join());
-      Disk.deleteTree(parent.resolve(run));
+      DurableFiles.deleteTree(parent.resolve(run));
     }
     return 0;
   }
@@ -150,8 +150,8 @@ public final class ReplicationBench implements Callable<Integer> {
     long start = System.nanoTime();
     while (total(nodes, "leading") != groups
         || total(nodes, "running") < groups * (long) nodes.size()) {
-      if (System.nanoTime() - start > PATIENCE.toNanos()) {
-        throw new TimeoutException("the groups did not settle in " + PATIENCE);
+      if (System.nanoTime() - start > TIMEOUT.toNanos()) {
+        throw new TimeoutException("the groups did not settle in " + TIMEOUT);
       }
       Thread.sleep(10);
     }

@@ -1,6 +1,6 @@
 package depot.lab.solver;
 
-import depot.plan.survey.Drops;
+import depot.query.DropSource;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.Siting;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     description = "Prints the true radius at 0, 10, 30, 50, 70, 90 and 100%% of the time allowed.",
     mixinStandardHelpOptions = true)
 public final class RadiusCurve implements Runnable {
-  @Mixin private Course course;
+  @Mixin private SearchBenchmarkOptions course;
 
   @Option(names = "--at-drops")
   private boolean atDrops;
@@ -29,18 +29,18 @@ public final class RadiusCurve implements Runnable {
   @Override
   public void run() {
     for (String workload : course.workloads) {
-      Drops drops = course.dropsOf(workload);
+      DropSource drops = course.dropsOf(workload);
       for (int k : course.ks) {
         var problem = new Problem(drops.space(), k, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE);
         for (double seconds : course.waits) {
-          String curve = curve(new Arena(drops, problem, lagMillis), seconds);
+          String curve = curve(new SolverHarness(drops, problem, lagMillis), seconds);
           System.out.printf("%s, k %s, %s s: %s%n", workload, k, seconds, curve);
         }
       }
     }
   }
 
-  private String curve(Arena arena, double seconds) {
+  private String curve(SolverHarness arena, double seconds) {
     var radiusByShare = new TreeMap<Double, Double>();
     radiusByShare.put(0.0, arena.start().radius());
     Deadline deadline = Deadline.after(seconds, System::nanoTime);

@@ -4,8 +4,8 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Vectors;
 import depot.index.Segment;
-import depot.lab.plans.Generated;
-import depot.plan.survey.Holding;
+import depot.lab.plans.GeneratedDrops;
+import depot.query.PartitionSnapshot;
 import depot.workload.Workload;
 import java.util.List;
 import java.util.Locale;
@@ -69,9 +69,9 @@ public enum Terrain {
   }
 
   /// The partitions of a terrain, named as in `heavy-tail`, or else of a standard workload.
-  static List<Holding> holdingsOf(String name, int points, long seed, int k) {
+  static List<PartitionSnapshot> holdingsOf(String name, int points, long seed, int k) {
     if (Workload.NAMES.contains(name)) {
-      return Generated.holdings(Workload.named(name, points, 96, seed, k));
+      return GeneratedDrops.holdings(Workload.named(name, points, 96, seed, k));
     }
     Terrain terrain = valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
     return IntStream.range(0, PARTITIONS)
@@ -79,7 +79,7 @@ public enum Terrain {
         .mapToObj(partition -> {
           var random = new SplittableRandom(seed * PARTITIONS + partition);
           Points drawn = terrain.draw(points / PARTITIONS, random);
-          return Holding.of(partition, 1, List.of(Segment.of(drawn)));
+          return PartitionSnapshot.of(partition, 1, List.of(Segment.of(drawn)));
         })
         .toList();
   }

@@ -1,11 +1,11 @@
 package depot.lab.store;
 
 import depot.index.Segment;
-import depot.plan.Publisher;
+import depot.plan.PlanPublisher;
 import depot.plan.Question;
-import depot.plan.planner.Planner;
-import depot.plan.survey.Holding;
-import depot.plan.survey.LocalDrops;
+import depot.planner.Planner;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import depot.workload.Workload;
 import java.time.InstantSource;
@@ -38,16 +38,16 @@ public final class RunCountBench implements Runnable {
     var workload = Workload.named("courier", points, partitions, 1);
     try (var pool = new ForkJoinPool(1)) {
       for (int runs : runCounts) {
-        List<Holding> holdings =
+        List<PartitionSnapshot> holdings =
             IntStream.range(0, partitions)
                 .parallel()
                 .mapToObj(p -> hold(workload, p, runs))
                 .toList();
-        var drops = new LocalDrops(workload.space(), holdings, pool);
+        var drops = new LocalDropSource(workload.space(), holdings, pool);
         System.out.printf("%3d runs, seconds with surveys on one thread:", runs);
         for (int seed = 0; seed < REPEATS; seed++) {
           var deadline = Deadline.after(0, System::nanoTime);
-          new Planner(drops, Publisher.ALONE, InstantSource.system(), seed)
+          new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), seed)
               .answer(Question.of(2000, 0), deadline, null, _ -> {});
           System.out.printf(" %.2f", deadline.secondsElapsed());
         }
@@ -56,10 +56,10 @@ public final class RunCountBench implements Runnable {
     }
   }
 
-  private static Holding hold(Workload workload, int partition, int runs) {
+  private static PartitionSnapshot hold(Workload workload, int partition, int runs) {
     List<Segment> chunks = workload.chunks(partition).map(Segment::of).toList();
     int count = chunks.size();
-    return Holding.of(
+    return PartitionSnapshot.of(
         partition,
         count,
         IntStream.range(0, runs)

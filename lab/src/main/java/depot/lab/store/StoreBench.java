@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.geometry.Points;
 import depot.store.BatchKey;
+import depot.store.BatchPart;
 import depot.store.Digest;
-import depot.store.Disk;
-import depot.store.Lease;
-import depot.store.Part;
+import depot.store.DurableFiles;
 import depot.store.PartitionStore;
-import depot.store.Tuning;
+import depot.store.SnapshotLease;
+import depot.store.StoreSettings;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,18 +70,18 @@ public final class StoreBench implements Callable<Integer> {
         feed(store, workload.chunk(partition, chunk));
       }
       report("busy", store);
-      now = now.plus(Tuning.USUAL.quietAfter());
+      now = now.plus(StoreSettings.USUAL.quietAfter());
       compact(store);
       report("quiet", store);
     } finally {
-      Disk.deleteTree(empty);
+      DurableFiles.deleteTree(empty);
     }
     return 0;
   }
 
-  private Tuning tuning() {
-    Tuning usual = Tuning.USUAL;
-    return new Tuning(
+  private StoreSettings tuning() {
+    StoreSettings usual = StoreSettings.USUAL;
+    return new StoreSettings(
         usual.tailDrops(),
         usual.tailBatches(),
         ratio,
@@ -99,7 +99,7 @@ public final class StoreBench implements Callable<Integer> {
               chunk.space(), Arrays.copyOfRange(chunk.coordinates(), chunk.offset(from), end));
       Digest id = Digest.of(List.of(Long.toString(++batches).getBytes(UTF_8)));
       long start = System.nanoTime();
-      store.save(new Part(new BatchKey(id, id), 0, 1), batch);
+      store.save(new BatchPart(new BatchKey(id, id), 0, 1), batch);
       saveNanos += System.nanoTime() - start;
       compact(store);
       if (pinEvery > 0 && batches % pinEvery == 0) {
@@ -116,7 +116,7 @@ public final class StoreBench implements Callable<Integer> {
 
   private void read(PartitionStore store) {
     long start = System.nanoTime();
-    try (Lease lease = store.read(store.pin().version()).orElseThrow()) {
+    try (SnapshotLease lease = store.read(store.pin().version()).orElseThrow()) {
       mostSegments = Math.max(mostSegments, lease.holding().segments().size());
     }
     readNanos += System.nanoTime() - start;

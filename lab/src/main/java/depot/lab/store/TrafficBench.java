@@ -1,9 +1,9 @@
 package depot.lab.store;
 
-import depot.client.Connection;
+import depot.client.BatchAcknowledgment;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.client.Saved;
-import depot.workload.Traffic;
+import depot.workload.TrafficGenerator;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.net.URI;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class TrafficBench implements Callable<Integer> {
-  private static final int MOST_IN_FLIGHT = 8_000;
+  private static final int MAX_IN_FLIGHT = 8_000;
 
   @Option(names = "--url", required = true, split = ",")
   URI[] urls;
@@ -50,15 +50,16 @@ public final class TrafficBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
-    try (var connection = new Connection(List.of(urls), token, Connection.USUAL_PATIENCE);
+    try (var connection =
+            new ClusterConnection(List.of(urls), token, ClusterConnection.USUAL_TIMEOUT);
         var senders = Executors.newVirtualThreadPerTaskExecutor()) {
       var client = new PartitionClient(connection);
       var workload = Workload.named("courier", 1_000_000_000, client.shape().partitions(), seed);
-      var traffic = new Traffic(workload, rate, seed);
-      var places = new Semaphore(MOST_IN_FLIGHT);
+      var traffic = new TrafficGenerator(workload, rate, seed);
+      var places = new Semaphore(MAX_IN_FLIGHT);
       long startNanos = System.nanoTime();
       for (long number = 0; ; number++) {
-        Traffic.Batch batch = traffic.batch(number);
+        TrafficGenerator.Batch batch = traffic.batch(number);
         if (batch.dueNanos() > (warmUpSeconds + seconds) * 1e9) {
           break;
         }
@@ -74,9 +75,9 @@ public final class TrafficBench implements Callable<Integer> {
     return failures.sum() == 0 ? 0 : 1;
   }
 
-  private void send(PartitionClient client, Traffic.Batch batch, long startNanos) {
+  private void send(PartitionClient client, TrafficGenerator.Batch batch, long startNanos) {
     try {
-      Saved saved = client.save(batch.partition(), batch.id(), batch.drops());
+      BatchAcknowledgment saved = client.save(batch.partition(), batch.id(), batch.drops());
       if (batch.dueNanos() >= warmUpSeconds * 1e9) {
         waitsNanos.add(System.nanoTime() - startNanos - batch.dueNanos());
       }

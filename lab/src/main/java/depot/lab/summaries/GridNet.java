@@ -1,17 +1,17 @@
 package depot.lab.summaries;
 
-import depot.geometry.Grid;
+import depot.coreset.Net;
+import depot.coreset.NetExtractor;
+import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.index.Segment;
 import depot.search.NetSource.Coreset;
-import depot.summary.Net;
-import depot.summary.NetWalk;
 
 /// The shipped summary, entered in the race with the cost of building its index.
 record GridNet(int budget) implements Summary<Net> {
   @Override
   public Net of(Points drops) {
-    return NetWalk.of(Segment.of(drops), Grid.FINEST, budget);
+    return NetExtractor.of(Segment.of(drops), NestedGrid.FINEST, budget);
   }
 
   @Override

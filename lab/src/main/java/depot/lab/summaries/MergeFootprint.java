@@ -1,10 +1,10 @@
 package depot.lab.summaries;
 
-import depot.geometry.Grid;
-import depot.lab.plans.Generated;
-import depot.plan.survey.Covered;
-import depot.plan.survey.NetSurvey;
-import depot.summary.Net;
+import depot.coreset.Net;
+import depot.geometry.NestedGrid;
+import depot.lab.plans.GeneratedDrops;
+import depot.query.CoveredResult;
+import depot.query.NetQuery;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,11 +37,11 @@ public final class MergeFootprint implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var workload = Workload.named(name, points, partitions, 1);
-    var survey = new NetSurvey(workload.space(), Grid.FINEST, budget);
-    Covered<Net> merged = survey.none();
+    var survey = new NetQuery(workload.space(), NestedGrid.FINEST, budget);
+    CoveredResult<Net> merged = survey.none();
     int mostCells = 0;
     for (int partition = 0; partition < partitions; partition++) {
-      merged = survey.merge(merged, survey.run(Generated.holding(workload, partition)));
+      merged = survey.merge(merged, survey.run(GeneratedDrops.holding(workload, partition)));
       mostCells = Math.max(mostCells, merged.result().size());
     }
     System.out.printf(

@@ -2,7 +2,7 @@ package depot.lab.summaries;
 
 import depot.geometry.Points;
 import depot.plan.Coverage;
-import depot.plan.survey.Covered;
+import depot.query.CoveredResult;
 import depot.search.NetSource.Coreset;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,20 +16,20 @@ interface Summary<S> {
   Coreset sample(S summary);
 
   /// Merges the partitions' summaries in a balanced binary tree, the deepest worth building.
-  default Covered<S> inBinaryTree(List<Points> partitions, int from, int to) {
+  default CoveredResult<S> inBinaryTree(List<Points> partitions, int from, int to) {
     if (to - from == 1) {
       Points drops = partitions.get(from);
-      return new Covered<>(Coverage.of(new Coverage.Entry(from, 1, drops.size())), of(drops));
+      return new CoveredResult<>(Coverage.of(new Coverage.Entry(from, 1, drops.size())), of(drops));
     }
     int[] bounds = {from, (from + to) / 2, to};
-    List<Covered<S>> halves =
+    List<CoveredResult<S>> halves =
         IntStream.range(0, 2)
             .parallel()
             .mapToObj(half -> inBinaryTree(partitions, bounds[half], bounds[half + 1]))
             .toList();
-    Covered<S> left = halves.getFirst();
-    Covered<S> right = halves.getLast();
-    return new Covered<>(
+    CoveredResult<S> left = halves.getFirst();
+    CoveredResult<S> right = halves.getLast();
+    return new CoveredResult<>(
         left.coverage().disjointUnion(right.coverage()), merge(left.result(), right.result()));
   }
 

@@ -3,15 +3,15 @@ package depot.lab.tree;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
+import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.Partitions;
-import depot.cluster.tree.Suspects;
-import depot.cluster.tree.Tree;
+import depot.cluster.partition.PartitionAccess;
+import depot.cluster.tree.AggregationTree;
+import depot.cluster.tree.FailureDetector;
 import depot.geometry.Space;
 import depot.plan.Coverage;
-import depot.plan.survey.Drops;
-import depot.plan.survey.Holding;
+import depot.query.DropSource;
+import depot.query.PartitionSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +22,16 @@ import java.util.stream.IntStream;
 
 /// The real tree in one process: a node for each partition and one more for the planner, joined by
 /// [ModelLinks]. Leaves recall their answers, so what is timed is the tree's own work.
-final class ModelCluster implements ClusterMap, Partitions {
+final class ModelCluster implements ClusterMap, PartitionAccess {
   private final Space space;
-  private final List<Holding> holdings;
+  private final List<PartitionSnapshot> holdings;
   private final Map<Integer, Object> answers;
   private final int replicas;
   private final List<Member> members;
 
   /// @param answers each partition's answer to the one survey that will be put; filled on first use
-  ModelCluster(Space space, List<Holding> holdings, Map<Integer, Object> answers, int replicas) {
+  ModelCluster(
+      Space space, List<PartitionSnapshot> holdings, Map<Integer, Object> answers, int replicas) {
     this.space = space;
     this.holdings = holdings;
     this.answers = answers;
@@ -38,12 +39,12 @@ final class ModelCluster implements ClusterMap, Partitions {
     this.members =
         IntStream.rangeClosed(0, holdings.size())
             .mapToObj(Integer::toString)
-            .map(id -> new Member(id, id, 1, 2, id, List.of(Role.DATA), List.of()))
+            .map(id -> new Member(id, id, 1, 2, id, List.of(NodeRole.DATA), List.of()))
             .toList();
   }
 
   /// Starts every node, and returns the planner's view.
-  Drops start(ModelLinks links, int fanIn) {
+  DropSource start(ModelLinks links, int fanIn) {
     record Seat(Member self, ClusterMap map) implements Topology {
       @Override
       public void doubt() {}
@@ -53,8 +54,8 @@ final class ModelCluster implements ClusterMap, Partitions {
         .map(member -> {
           var seat = new Seat(member, this);
           var wire = links.wireOf(member.id());
-          var suspects = new Suspects(seat, wire, System::nanoTime);
-          return new Tree(
+          var suspects = new FailureDetector(seat, wire, System::nanoTime);
+          return new AggregationTree(
               seat, wire, suspects, this, threads, Integer.MAX_VALUE, fanIn, System::nanoTime);
         })
         .toList()
@@ -69,7 +70,7 @@ final class ModelCluster implements ClusterMap, Partitions {
 
   @Override
   @SuppressWarnings("unchecked")
-  public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+  public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
     return Optional.of((R) answers.computeIfAbsent(partition, p -> reader.apply(holdings.get(p))));
   }
 
@@ -104,7 +105,7 @@ final class ModelCluster implements ClusterMap, Partitions {
   }
 
   @Override
-  public List<Member> membersWith(Role role) {
+  public List<Member> membersWith(NodeRole role) {
     return members.stream().filter(member -> member.has(role)).toList();
   }
 

@@ -1,8 +1,8 @@
 package depot.lab.tree;
 
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,7 @@ final class ModelLinks {
   /// TCP would not make a single packet wait behind whole transfers.
   private static final int PACKET_BYTES = 1_500;
 
-  private final Map<String, Wire.Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, RpcTransport.Handler> handlers = new ConcurrentHashMap<>();
   private final Map<String, Long> busyUntilNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> pausedUntilNanos = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> received = new ConcurrentHashMap<>();
@@ -31,11 +31,11 @@ final class ModelLinks {
     return received.values().stream().mapToLong(LongAdder::sum).max().orElse(0);
   }
 
-  Wire wireOf(String self) {
-    return new Wire() {
+  RpcTransport wireOf(String self) {
+    return new RpcTransport() {
       @Override
-      public byte[] call(Endpoint to, String method, byte[] request, Duration timeout)
-          throws WireException {
+      public byte[] call(RpcEndpoint to, String method, byte[] request, Duration timeout)
+          throws RpcException {
         try {
           carry(self, to.node(), request.length);
           sleepUntil(pausedUntilNanos.getOrDefault(to.node(), System.nanoTime()));
@@ -43,7 +43,7 @@ final class ModelLinks {
           carry(to.node(), self, reply.length);
           return reply;
         } catch (Exception e) {
-          throw new WireException(WireException.Kind.NO_REPLY, e.toString());
+          throw new RpcException(RpcException.Kind.NO_REPLY, e.toString());
         }
       }
 

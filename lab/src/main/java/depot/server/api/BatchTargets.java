@@ -2,13 +2,13 @@ package depot.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.DropBlock;
-import depot.client.format.DropCsv;
+import depot.formats.DropBinary;
+import depot.formats.DropCsv;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
-import depot.lab.fuzz.Samples;
-import depot.lab.fuzz.Target;
+import depot.lab.fuzz.FuzzSeeds;
+import depot.lab.fuzz.FuzzTarget;
 import depot.server.http.ProblemException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public final class BatchTargets {
   private BatchTargets() {}
 
-  public static List<Target> all() {
+  public static List<FuzzTarget> all() {
     return List.of(
         batch(
             "csv-batch",
@@ -33,34 +33,35 @@ public final class BatchTargets {
             "application/json",
             BatchTargets::json,
             "\0{\"a\":[1,{}],\"drops\":[{\"latitude\":1e1,\"lng\":-2,\"id\":\"\\u00e9\"},[0,0]]}"),
-        batch("binary-batch", "", DropBlock::encode),
-        new Target(
+        batch("binary-batch", "", DropBinary::encode),
+        new FuzzTarget(
             "page-cursor",
             ProblemException.class,
-            input -> DropPages.cursor(Samples.space(input), new String(Samples.rest(input), UTF_8)),
-            () -> Samples.texts("\u000040.7,-7.4E-5")));
+            input ->
+                DropPages.cursor(FuzzSeeds.space(input), new String(FuzzSeeds.rest(input), UTF_8)),
+            () -> FuzzSeeds.texts("\u000040.7,-7.4E-5")));
   }
 
-  private static Target batch(
+  private static FuzzTarget batch(
       String name, String type, Function<Points, byte[]> format, String... more) {
-    var seeds = new ArrayList<>(Samples.texts(more));
-    for (Points drops : Samples.ofEverySpace()) {
-      seeds.add(Samples.choosing(drops.space().ordinal(), format.apply(drops)));
+    var seeds = new ArrayList<>(FuzzSeeds.texts(more));
+    for (Points drops : FuzzSeeds.ofEverySpace()) {
+      seeds.add(FuzzSeeds.choosing(drops.space().ordinal(), format.apply(drops)));
     }
-    return new Target(
+    return new FuzzTarget(
         name,
         ProblemException.class,
-        input -> parse(Samples.space(input), type, Samples.rest(input)),
+        input -> parse(FuzzSeeds.space(input), type, FuzzSeeds.rest(input)),
         () -> seeds);
   }
 
   private static void parse(Space space, String type, byte[] body) {
-    for (byte[] bytes : BatchBody.parse(space, "id", type, body).blocks()) {
-      var block = DropBlock.open(space, ByteBuffer.wrap(bytes));
+    for (byte[] bytes : BatchBodyParser.parse(space, "id", type, body).blocks()) {
+      var block = DropBinary.open(space, ByteBuffer.wrap(bytes));
       Points drops = block.drops(0, block.size());
       Segment segment = Segment.of(drops);
       segment.check();
-      Target.require(segment.drops() == drops.size(), "an accepted batch can be stored");
+      FuzzTarget.require(segment.drops() == drops.size(), "an accepted batch can be stored");
     }
   }
 

@@ -1,23 +1,23 @@
 package depot.lab.faults;
 
-import static depot.lab.faults.nemesis.Schedule.BLACKOUT;
-import static depot.lab.faults.nemesis.Schedule.BLACKOUT_OLD_DISK;
-import static depot.lab.faults.nemesis.Schedule.DURING_COMPACTION;
-import static depot.lab.faults.nemesis.Schedule.DURING_MEMBERSHIP_CHANGE;
-import static depot.lab.faults.nemesis.Schedule.DURING_SNAPSHOT_INSTALLATION;
-import static depot.lab.faults.nemesis.Schedule.OLD_COPY;
-import static depot.lab.faults.nemesis.Schedule.PAUSED_EX_LEADER;
-import static depot.lab.faults.nemesis.Schedule.ROLLING_UPGRADE;
-import static depot.lab.faults.nemesis.Schedule.STORM;
+import static depot.lab.faults.nemesis.FaultSchedule.BLACKOUT;
+import static depot.lab.faults.nemesis.FaultSchedule.BLACKOUT_OLD_DISK;
+import static depot.lab.faults.nemesis.FaultSchedule.DURING_COMPACTION;
+import static depot.lab.faults.nemesis.FaultSchedule.DURING_MEMBERSHIP_CHANGE;
+import static depot.lab.faults.nemesis.FaultSchedule.DURING_SNAPSHOT_INSTALLATION;
+import static depot.lab.faults.nemesis.FaultSchedule.OLD_COPY;
+import static depot.lab.faults.nemesis.FaultSchedule.PAUSED_EX_LEADER;
+import static depot.lab.faults.nemesis.FaultSchedule.ROLLING_UPGRADE;
+import static depot.lab.faults.nemesis.FaultSchedule.STORM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Space;
 import depot.lab.faults.history.Promise;
 import depot.lab.faults.history.Violation;
-import depot.lab.faults.load.Pace;
-import depot.lab.faults.nemesis.Schedule;
-import depot.lab.faults.sabotage.Sabotage;
-import depot.lab.faults.sabotage.Variant;
+import depot.lab.faults.nemesis.FaultSchedule;
+import depot.lab.faults.sabotage.PlantedBug;
+import depot.lab.faults.sabotage.ProgramVariant;
+import depot.lab.faults.traffic.TrafficRates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,14 +35,15 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class FaultsIT {
   private static final long SEED = 1;
-  private static final Pace PACE = Pace.forCores(Runtime.getRuntime().availableProcessors());
+  private static final TrafficRates PACE =
+      TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   @Test
   void everyPromiseHoldsUnderFaults() throws IOException, InterruptedException {
-    List<Schedule> rounds =
+    List<FaultSchedule> rounds =
         List.of(
             OLD_COPY,
             PAUSED_EX_LEADER,
@@ -51,9 +52,10 @@ class FaultsIT {
             DURING_MEMBERSHIP_CHANGE,
             BLACKOUT_OLD_DISK,
             STORM);
-    var variant = new Variant(true, Optional.empty());
+    var variant = new ProgramVariant(true, Optional.empty());
 
-    Findings found = new Trial(SEED, 4, 5, Space.GEO, variant, PACE, rounds).run(directory);
+    TrialResults found =
+        new FaultTrial(SEED, 4, 5, Space.GEO, variant, PACE, rounds).run(directory);
 
     System.out.println(found);
     assertThat(found.violations()).as("see %s", directory).isEmpty();
@@ -64,9 +66,10 @@ class FaultsIT {
   @Test
   void aRollingUpgradeLosesNothingAndThenATooOldNodeIsRefused()
       throws IOException, InterruptedException {
-    var variant = new Variant(true, Optional.empty());
-    Findings found =
-        new Trial(SEED, 3, 2, Space.GEO, variant, PACE, List.of(ROLLING_UPGRADE)).run(directory);
+    var variant = new ProgramVariant(true, Optional.empty());
+    TrialResults found =
+        new FaultTrial(SEED, 3, 2, Space.GEO, variant, PACE, List.of(ROLLING_UPGRADE))
+            .run(directory);
 
     assertThat(found.violations()).as("see %s", directory).isEmpty();
     assertThat(directory.resolve("faults.log")).content().contains("too-old-node");
@@ -74,10 +77,10 @@ class FaultsIT {
 
   @Test
   void aPlantedBugIsFound() throws IOException, InterruptedException {
-    var variant = new Variant(true, Optional.of(Sabotage.ACKNOWLEDGE_BEFORE_SYNC));
+    var variant = new ProgramVariant(true, Optional.of(PlantedBug.ACKNOWLEDGE_BEFORE_SYNC));
 
-    Findings found =
-        new Trial(SEED, 3, 4, Space.EUCLIDEAN_2, variant, PACE, List.of(BLACKOUT, BLACKOUT))
+    TrialResults found =
+        new FaultTrial(SEED, 3, 4, Space.EUCLIDEAN_2, variant, PACE, List.of(BLACKOUT, BLACKOUT))
             .run(directory);
 
     assertThat(found.violations()).map(Violation::promise).contains(Promise.SAVED_ONCE);

@@ -1,8 +1,8 @@
 package depot.lab.faults;
 
-import static depot.lab.faults.nemesis.Schedule.DISK_REPLACEMENT;
-import static depot.lab.faults.nemesis.Schedule.MACHINE_REPLACEMENT;
-import static depot.lab.faults.nemesis.Schedule.TWO_DISKS_GONE;
+import static depot.lab.faults.nemesis.FaultSchedule.DISK_REPLACEMENT;
+import static depot.lab.faults.nemesis.FaultSchedule.MACHINE_REPLACEMENT;
+import static depot.lab.faults.nemesis.FaultSchedule.TWO_DISKS_GONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,7 +25,7 @@ class ProceduresIT {
       throws IOException, InterruptedException {
     var rounds = List.of(DISK_REPLACEMENT, TWO_DISKS_GONE, MACHINE_REPLACEMENT);
 
-    Findings found = ProceduresCommand.trial(1, 3, rounds).run(directory);
+    TrialResults found = ProceduresCommand.trial(1, 3, rounds).run(directory);
 
     assertThat(found.violations()).as("see %s", directory).isEmpty();
     assertThat(found.plans()).isGreaterThan(rounds.size());

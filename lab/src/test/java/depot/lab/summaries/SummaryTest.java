@@ -2,12 +2,12 @@ package depot.lab.summaries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.audit.Audit;
-import depot.audit.RollCall;
+import depot.audit.AuditRequest;
+import depot.audit.DropLookup;
 import depot.geometry.Points;
 import depot.geometry.Rounding;
 import depot.index.Segment;
-import depot.plan.survey.Covered;
+import depot.query.CoveredResult;
 import depot.search.NetSource.Coreset;
 import depot.workload.Workload;
 import java.util.List;
@@ -27,14 +27,14 @@ class SummaryTest {
   }
 
   private static <S> void check(Summary<S> summary, List<Points> partitions) {
-    Covered<S> merged = summary.inBinaryTree(partitions, 0, partitions.size());
+    CoveredResult<S> merged = summary.inBinaryTree(partitions, 0, partitions.size());
     Coreset sample = summary.sample(merged.result());
     List<Segment> all = partitions.stream().map(Segment::of).toList();
     assertThat(merged.coverage().drops()).isEqualTo(20_000);
-    assertThat(RollCall.of(sample.points(), all).cardinality())
+    assertThat(DropLookup.of(sample.points(), all).cardinality())
         .isEqualTo(sample.points().size())
         .isBetween(1, BUDGET);
-    assertThat(Audit.tally(sample.points()).of(0, all).radius())
+    assertThat(AuditRequest.tally(sample.points()).of(0, all).radius())
         .isLessThanOrEqualTo(Rounding.radiusUp(sample.error()));
   }
 }

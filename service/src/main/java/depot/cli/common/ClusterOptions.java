@@ -1,7 +1,7 @@
 package depot.cli.common;
 
-import depot.client.Connection;
-import depot.client.tls.Trust;
+import depot.client.ClusterConnection;
+import depot.client.tls.TlsContexts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -38,13 +38,13 @@ public final class ClusterOptions {
       description = "For https: the CA to trust (default: $$DEPOT_CA_FILE, or else the JDK's own).")
   private @Nullable Path caFile;
 
-  public Connection connect() throws IOException {
-    return connect(Connection.USUAL_PATIENCE);
+  public ClusterConnection connect() throws IOException {
+    return connect(ClusterConnection.USUAL_TIMEOUT);
   }
 
-  public Connection connect(Duration patience) throws IOException {
+  public ClusterConnection connect(Duration patience) throws IOException {
     Optional<String> token = secret(tokenFile, "DEPOT_TOKEN");
-    var connection = new Connection(urls, token, trust(), patience);
+    var connection = new ClusterConnection(urls, token, trust(), patience);
     if (token.isPresent()) {
       urls.stream()
           .filter(url -> url.getScheme().equals("http") && !isLoopback(url.getHost()))
@@ -70,10 +70,10 @@ public final class ClusterOptions {
       if (!urls.stream().allMatch(url -> "https".equals(url.getScheme()))) {
         throw new IllegalArgumentException("--ca-file needs https:// in each of " + urls);
       }
-      return Optional.of(Trust.in(caFile));
+      return Optional.of(TlsContexts.in(caFile));
     }
     String file = System.getenv().getOrDefault("DEPOT_CA_FILE", "");
-    return file.isEmpty() ? Optional.empty() : Optional.of(Trust.in(Path.of(file)));
+    return file.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.in(Path.of(file)));
   }
 
   /// Never from the command line, which every user of the machine can read.

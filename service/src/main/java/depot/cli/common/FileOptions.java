@@ -1,10 +1,10 @@
 package depot.cli.common;
 
-import depot.client.format.BadInputException;
-import depot.client.format.Columns;
-import depot.client.format.DropFile;
-import depot.client.format.DropFiles;
-import depot.client.format.RejectsFile;
+import depot.formats.BadInputException;
+import depot.formats.ColumnMapping;
+import depot.formats.DropFile;
+import depot.formats.DropFiles;
+import depot.formats.RejectsFile;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +46,7 @@ public final class FileOptions {
 
   public DropFiles files(List<Path> paths) throws IOException {
     DropFiles files =
-        DropFiles.of(paths, Columns.parse(coordinates, Optional.ofNullable(partition)));
+        DropFiles.of(paths, ColumnMapping.parse(coordinates, Optional.ofNullable(partition)));
     for (DropFile file : files.byPartition().values()) {
       if (rejects != null
           && Files.exists(rejects)
@@ -87,7 +87,8 @@ public final class FileOptions {
       try (var aside = new RejectsFile(rejects)) {
         space = files.read(threads, metered, terminal::warn, aside::add);
         terminal.result(
-            "Set %s aside in %s".formatted(Wording.count(aside.count(), "bad row"), rejects));
+            "Set %s aside in %s"
+                .formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
       }
     }
     // Columns that were named as x and y are meant so.

@@ -1,6 +1,6 @@
 package depot.cli.common;
 
-import depot.client.format.BadInputException;
+import depot.formats.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -17,7 +17,7 @@ import picocli.CommandLine.Model.CommandSpec;
 public final class Terminal implements AutoCloseable {
   private static final long SECOND_NANOS = 1_000_000_000;
   private static final String ERASE_LINE = "\r\033[K";
-  private static final int MOST_WARNINGS = 3;
+  private static final int MAX_WARNINGS = 3;
 
   private final PrintWriter out;
   private final PrintWriter err;
@@ -50,9 +50,9 @@ public final class Terminal implements AutoCloseable {
   }
 
   public synchronized void result(String line) {
-    warnings.stream().limit(MOST_WARNINGS).forEach(warning -> note("warning: " + warning));
-    if (warnings.size() > MOST_WARNINGS) {
-      note("warning: and %s more".formatted(warnings.size() - MOST_WARNINGS));
+    warnings.stream().limit(MAX_WARNINGS).forEach(warning -> note("warning: " + warning));
+    if (warnings.size() > MAX_WARNINGS) {
+      note("warning: and %s more".formatted(warnings.size() - MAX_WARNINGS));
     }
     warnings.clear();
     close();

@@ -1,15 +1,15 @@
 package depot.cli.drops;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
-import depot.cli.common.Parallel;
+import depot.cli.common.ExitCode;
+import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
-import depot.client.format.LoadJson;
+import depot.formats.LoadJson;
 import depot.geometry.Space;
-import depot.index.Places;
+import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
@@ -55,12 +55,12 @@ public final class BackupCommand implements Callable<Integer> {
         throw new IllegalArgumentException(directory + " is not empty; a backup replaces nothing");
       }
     }
-    try (Connection connection = cluster.connect();
+    try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
       var client = new PartitionClient(connection);
       PartitionClient.Shape shape = client.shape();
-      var parts = new ConcurrentLinkedQueue<Backup.Part>();
-      Parallel.forEach(
+      var parts = new ConcurrentLinkedQueue<BackupManifest.Part>();
+      ParallelTasks.forEach(
           IntStream.range(0, shape.partitions()).boxed().toList(),
           PARTITIONS_AT_ONCE,
           partition -> {
@@ -68,22 +68,22 @@ public final class BackupCommand implements Callable<Integer> {
             terminal.progress(
                 "Copied %s of %s partitions".formatted(parts.size(), shape.partitions()));
           });
-      var backup = new Backup(shape.space().toString(), List.copyOf(parts));
+      var backup = new BackupManifest(shape.space().toString(), List.copyOf(parts));
       backup.write(directory);
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));
     }
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
-  private Backup.Part copy(PartitionClient client, LoadClient loads, Space space, int partition)
-      throws IOException {
+  private BackupManifest.Part copy(
+      PartitionClient client, LoadClient loads, Space space, int partition) throws IOException {
     if (loads.listOpen(OptionalInt.of(partition)).stream()
         .anyMatch(it -> it.manifest().restore())) {
       throw new IOException(
           "partition %s is being restored; finish that with 'depot restore --resume' first"
               .formatted(partition));
     }
-    Path file = Backup.fileOf(directory, partition);
+    Path file = BackupManifest.fileOf(directory, partition);
     var drops = new LongAdder();
     long version;
     try (Writer rows = Files.newBufferedWriter(file)) {
@@ -96,17 +96,17 @@ public final class BackupCommand implements Callable<Integer> {
                 drops.add(page.drops());
               });
     }
-    return new Backup.Part(
+    return new BackupManifest.Part(
         partition,
         version,
         drops.sum(),
-        Backup.sha256(file),
-        Backup.sha256(copyReceipts(loads, partition, version)),
-        Backup.sha256(copyLoads(loads, partition)));
+        BackupManifest.sha256(file),
+        BackupManifest.sha256(copyReceipts(loads, partition, version)),
+        BackupManifest.sha256(copyLoads(loads, partition)));
   }
 
   private Path copyReceipts(LoadClient client, int partition, long version) throws IOException {
-    Path file = Backup.receiptsOf(directory, partition);
+    Path file = BackupManifest.receiptsOf(directory, partition);
     try (OutputStream out = Files.newOutputStream(file)) {
       byte[] page = client.receipts(partition, version, "");
       while (page.length > 0) {
@@ -126,14 +126,14 @@ public final class BackupCommand implements Callable<Integer> {
             .filter(load -> !load.manifest().restore())
             .map(load -> LoadJson.write(load).without("rowsBySender").toString())
             .toList();
-    return Files.write(Backup.loadsOf(directory, partition), lines);
+    return Files.write(BackupManifest.loadsOf(directory, partition), lines);
   }
 
   /// With as many digits as give back the very same doubles.
   private static void write(Segment page, Writer rows) {
     var row = new StringBuilder();
     try {
-      for (Places places = page.places(); places.next(); row.setLength(0)) {
+      for (PlaceCursor places = page.places(); places.next(); row.setLength(0)) {
         for (int axis = 0; axis < page.space().axes(); axis++) {
           row.append(places.coordinates()[places.offset() + axis]).append(',');
         }

@@ -1,11 +1,11 @@
 package depot.cli.drops;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import depot.cli.common.PartitionRanges;
 import depot.cli.common.Terminal;
-import depot.cli.common.Threads;
-import depot.client.Connection;
+import depot.cli.common.ThreadsOption;
+import depot.client.ClusterConnection;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,7 +72,7 @@ public final class GenerateCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
-  @Mixin private Threads threads;
+  @Mixin private ThreadsOption threads;
 
   @Override
   public Integer call() throws IOException {
@@ -83,8 +83,8 @@ public final class GenerateCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec)) {
       var generator =
           only.isEmpty()
-              ? Generator.ofAll(workload, threads.here(), terminal)
-              : new Generator(
+              ? WorkloadWriter.ofAll(workload, threads.here(), terminal)
+              : new WorkloadWriter(
                   workload,
                   PartitionRanges.parse("--only", only, partitions),
                   threads.here(),
@@ -92,7 +92,7 @@ public final class GenerateCommand implements Callable<Integer> {
       if (out != null && cluster == null) {
         generator.writeTo(out);
       } else if (out == null && cluster != null) {
-        try (Connection connection = cluster.connect()) {
+        try (ClusterConnection connection = cluster.connect()) {
           generator.sendTo(connection);
         }
       } else {
@@ -103,6 +103,6 @@ public final class GenerateCommand implements Callable<Integer> {
           .ifPresent(best ->
               terminal.result("The best radius for k = %s is %s".formatted(workload.k(), best)));
     }
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 }

@@ -1,16 +1,16 @@
 package depot.cli.drops;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
-import depot.cli.common.Wording;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
-import depot.client.format.BadInputException;
-import depot.client.format.DropFile;
-import depot.client.format.DropFiles;
+import depot.formats.BadInputException;
+import depot.formats.DropFile;
+import depot.formats.DropFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
@@ -88,8 +88,8 @@ public final class IngestCommand implements Callable<Integer> {
       given.byPartition().values().forEach(IngestCommand::requireNotFromBackup);
     }
     try (Terminal terminal = Terminal.of(spec);
-        Connection connection = cluster.connect();
-        var spool = new Spool()) {
+        ClusterConnection connection = cluster.connect();
+        var spool = new PipeSpool()) {
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       if (given.columns().partition().isEmpty()) {
         given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
@@ -111,7 +111,7 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   private int report(Ingestion.Result result, Terminal terminal) {
-    String files = Wording.count(result.files(), "file");
+    String files = PlanSummaryText.count(result.files(), "file");
     if (result.newRows() == 0 && result.rows() > 0) {
       terminal.result(
           "No row was new: 0 new rows, and %,d saved before, in %s"
@@ -121,17 +121,17 @@ public final class IngestCommand implements Callable<Integer> {
       terminal.result(
           "Saved %s from %s%s"
               .formatted(
-                  Wording.count(result.newRows(), "new row"),
+                  PlanSummaryText.count(result.newRows(), "new row"),
                   files,
                   old == 0 ? "" : "; the other %,d were saved before".formatted(old)));
     }
     if (result.repeatedFiles() > 0 && loadId == null) {
       terminal.result(
           "%s had exactly the rows of an earlier file. If they are new deliveries to the same places, give them an id with --load"
-              .formatted(Wording.count(result.repeatedFiles(), "file")));
+              .formatted(PlanSummaryText.count(result.repeatedFiles(), "file")));
     }
     result.refusals().forEach(reason -> terminal.note("depot: not saved: " + reason));
-    return result.refusals().isEmpty() ? Exit.DONE : Exit.FAILED;
+    return result.refusals().isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }
 
   private SortedMap<Integer, Points> route(
@@ -158,7 +158,7 @@ public final class IngestCommand implements Callable<Integer> {
   /// A backup's file holds the rows of many loads, so as one new load it would repeat them all.
   private static void requireNotFromBackup(DropFile file) {
     if (file.partitionNamed().isPresent()
-        && Files.exists(file.path().resolveSibling(Backup.NAME))) {
+        && Files.exists(file.path().resolveSibling(BackupManifest.NAME))) {
       throw new BadInputException(
           file.toString(),
           "it is part of a backup; use 'depot restore'. To add its rows as new drops all the same, give --load");

@@ -1,15 +1,15 @@
 package depot.cli.drops;
 
 import depot.cli.common.FileOptions;
-import depot.cli.common.Parallel;
+import depot.cli.common.ParallelTasks;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
-import depot.cli.common.Wording;
-import depot.client.Backfill;
+import depot.client.BatchUploader;
 import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.RowHasher;
-import depot.client.format.DropFile;
-import depot.client.format.DropFiles;
+import depot.formats.DropFile;
+import depot.formats.DropFiles;
 import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -151,7 +151,7 @@ final class Ingestion {
   /// Refuses the files whose id is taken, or that would repeat the rows of an unfinished load.
   private void check(List<Share> shares) throws IOException {
     var checks = new ConcurrentHashMap<Share, LoadCheck>();
-    Parallel.forEach(
+    ParallelTasks.forEach(
         shares,
         CALLS_AT_ONCE,
         share ->
@@ -180,7 +180,7 @@ final class Ingestion {
         .forEach(load ->
             terminal.warn(
                 "load '%s' of partition %s is unfinished, with %s saved; see 'depot loads'"
-                    .formatted(load.id(), load.partition(), Wording.progress(load))));
+                    .formatted(load.id(), load.partition(), PlanSummaryText.progress(load))));
   }
 
   private void warnOfCopy(DropFile file, List<LoadCheck> checks) {
@@ -221,7 +221,7 @@ final class Ingestion {
   /// Returns the loads that still lack rows.
   private Map<Share, Load> open(List<Share> shares) throws IOException {
     var unfinished = new ConcurrentHashMap<Share, Load>();
-    Parallel.forEach(
+    ParallelTasks.forEach(
         shares,
         CALLS_AT_ONCE,
         share -> {
@@ -249,7 +249,7 @@ final class Ingestion {
     long rows = loads.values().stream().mapToLong(load -> load.manifest().rows()).sum();
     LongConsumer meter = terminal.meter("Ingesting", rows, "drops");
     var uploads = new HashMap<Share, LoadUpload>();
-    try (var backfill = new Backfill(batchesInFlight, saved -> meter.accept(saved.drops()))) {
+    try (var backfill = new BatchUploader(batchesInFlight, saved -> meter.accept(saved.drops()))) {
       loads.forEach((share, load) -> uploads.put(share, new LoadUpload(load, client, backfill)));
       readAgain(
           uploads.keySet(), (share, more) -> Objects.requireNonNull(uploads.get(share)).add(more));
@@ -261,7 +261,7 @@ final class Ingestion {
       }
     });
     var newRows = new LongAdder();
-    Parallel.forEach(
+    ParallelTasks.forEach(
         List.copyOf(loads.values()),
         CALLS_AT_ONCE,
         load -> newRows.add(client.rowsSavedByThisClient(load.partition(), load.id())));

@@ -1,8 +1,8 @@
 package depot.cli.drops;
 
-import depot.cli.common.Wording;
+import depot.cli.common.PlanSummaryText;
 import depot.client.LoadClient;
-import depot.client.format.DropFile;
+import depot.formats.DropFile;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
@@ -68,7 +68,7 @@ record LoadCheck(
   }
 
   private String beginsWith(Load earlier, boolean finished) {
-    String rows = Wording.count(earlier.manifest().rows(), "row");
+    String rows = PlanSummaryText.count(earlier.manifest().rows(), "row");
     if (earlier.manifest().rows() == manifest.rows()) {
       return "%s has the rows of %s. To finish that load, give --load '%s'; if these are new deliveries, give a new id with --load"
           .formatted(file, describe(earlier), earlier.id());
@@ -96,6 +96,8 @@ record LoadCheck(
         .formatted(
             load.id(),
             load.partition(),
-            load.hasAllRows() ? "is complete" : "has saved " + Wording.progress(load.asOpenLoad()));
+            load.hasAllRows()
+                ? "is complete"
+                : "has saved " + PlanSummaryText.progress(load.asOpenLoad()));
   }
 }

@@ -1,6 +1,6 @@
 package depot.cli.drops;
 
-import depot.client.Backfill;
+import depot.client.BatchUploader;
 import depot.client.LoadClient;
 import depot.geometry.Points;
 import depot.load.Load;
@@ -11,12 +11,12 @@ import java.io.IOException;
 final class LoadUpload {
   private final Load load;
   private final LoadClient client;
-  private final Backfill backfill;
+  private final BatchUploader backfill;
   private double[] batch = new double[0];
   private int filled;
   private int index;
 
-  LoadUpload(Load load, LoadClient client, Backfill backfill) {
+  LoadUpload(Load load, LoadClient client, BatchUploader backfill) {
     this.load = load;
     this.client = client;
     this.backfill = backfill;

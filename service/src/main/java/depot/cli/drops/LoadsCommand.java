@@ -1,10 +1,10 @@
 package depot.cli.drops;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
-import depot.cli.common.Wording;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.load.Load;
 import java.io.IOException;
@@ -43,12 +43,12 @@ public final class LoadsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OptionalInt scope = partition == null ? OptionalInt.empty() : OptionalInt.of(partition);
-    try (Connection connection = cluster.connect();
+    try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(spec)) {
       var client = new LoadClient(connection);
       if (closing != null) {
         close(client.withId(scope, closing), closing, client, terminal);
-        return Exit.DONE;
+        return ExitCode.DONE;
       }
       List<Load> loads = all ? client.listAll(scope) : client.listOpen(scope);
       loads.forEach(load -> terminal.result(describe(load)));
@@ -56,7 +56,7 @@ public final class LoadsCommand implements Callable<Integer> {
         terminal.result(all ? "There are no loads" : "No load is open");
       }
     }
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
   private static void close(List<Load> loads, String id, LoadClient client, Terminal terminal)
@@ -76,6 +76,6 @@ public final class LoadsCommand implements Callable<Integer> {
             load.partition(),
             load.id(),
             load.isOpen() || load.hasAllRows() ? load.state() : "closed as it stood",
-            Wording.progress(load.asOpenLoad()));
+            PlanSummaryText.progress(load.asOpenLoad()));
   }
 }

@@ -3,14 +3,14 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
-import depot.cli.common.Parallel;
+import depot.cli.common.ExitCode;
+import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
-import depot.client.format.LoadJson;
 import depot.cluster.membership.ClusterStatus;
+import depot.formats.LoadJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
@@ -62,36 +62,37 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Backup backup = Backup.read(directory);
-    try (Connection connection = cluster.connect();
+    BackupManifest backup = BackupManifest.read(directory);
+    try (ClusterConnection connection = cluster.connect();
         Terminal terminal = Terminal.of(command)) {
       var client = new LoadClient(connection);
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       requireRoom(shape, backup);
-      Parallel.forEach(backup.partitions(), PARTITIONS_AT_ONCE, this::requireIntact);
-      Parallel.forEach(
+      ParallelTasks.forEach(backup.partitions(), PARTITIONS_AT_ONCE, this::requireIntact);
+      ParallelTasks.forEach(
           ClusterStatus.fetch(connection).partitions(),
           PARTITIONS_AT_ONCE,
           group -> requireNoOtherDrops(client, group, backup));
       // All are opened first: from then on a partition holds other batches back until it is
       // restored.
-      List<Backup.Part> parts = backup.partitions().stream().filter(it -> it.drops() > 0).toList();
-      var loads = new ConcurrentHashMap<Backup.Part, Load>();
-      Parallel.forEach(
+      List<BackupManifest.Part> parts =
+          backup.partitions().stream().filter(it -> it.drops() > 0).toList();
+      var loads = new ConcurrentHashMap<BackupManifest.Part, Load>();
+      ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
           part -> loads.put(part, client.open(part.partition(), manifestOf(part))));
       LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
-      Parallel.forEach(
+      ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
           part -> restore(client, shape.space(), Objects.requireNonNull(loads.get(part)), meter));
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
     }
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
-  private static void requireRoom(PartitionClient.Shape shape, Backup backup) {
+  private static void requireRoom(PartitionClient.Shape shape, BackupManifest backup) {
     int partitions = backup.partitions().size();
     if (shape.space() != Space.named(backup.space()) || shape.partitions() < partitions) {
       throw new IllegalArgumentException(
@@ -100,22 +101,22 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void requireIntact(Backup.Part part) throws IOException {
-    requireIntact(Backup.fileOf(directory, part.partition()), part.sha256());
-    requireIntact(Backup.receiptsOf(directory, part.partition()), part.receiptsSha256());
-    requireIntact(Backup.loadsOf(directory, part.partition()), part.loadsSha256());
+  private void requireIntact(BackupManifest.Part part) throws IOException {
+    requireIntact(BackupManifest.fileOf(directory, part.partition()), part.sha256());
+    requireIntact(BackupManifest.receiptsOf(directory, part.partition()), part.receiptsSha256());
+    requireIntact(BackupManifest.loadsOf(directory, part.partition()), part.loadsSha256());
   }
 
   private static void requireIntact(Path file, String sha256) throws IOException {
-    if (!Backup.sha256(file).equals(sha256)) {
+    if (!BackupManifest.sha256(file).equals(sha256)) {
       throw new IllegalArgumentException(file + " has changed since the backup; nothing was sent");
     }
   }
 
   /// Drops that came any other way may be the very ones that the backup holds. The partition checks
   /// this too, but only this check stops the whole restore before it begins.
-  private void requireNoOtherDrops(LoadClient client, ClusterStatus.Group group, Backup backup)
-      throws IOException {
+  private void requireNoOtherDrops(
+      LoadClient client, ClusterStatus.Group group, BackupManifest backup) throws IOException {
     int partition = group.partition().orElseThrow();
     if (group.version().isEmpty()) {
       throw new IOException(
@@ -129,7 +130,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "partition %s has drops already; restore into a new cluster, or --resume an interrupted restore"
               .formatted(partition));
     }
-    Optional<Backup.Part> part =
+    Optional<BackupManifest.Part> part =
         backup.partitions().stream().skip(partition).findFirst().filter(held -> held.drops() > 0);
     if (part.isPresent() && client.find(partition, manifestOf(part.get()).id()).isEmpty()) {
       throw new IllegalArgumentException(
@@ -139,7 +140,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /// The id covers the receipts too: two backups may hold the same drops under other batch ids.
-  private static LoadManifest manifestOf(Backup.Part part) {
+  private static LoadManifest manifestOf(BackupManifest.Part part) {
     String id =
         "restore-" + Digest.of(List.of((part.sha256() + part.receiptsSha256()).getBytes(US_ASCII)));
     return new LoadManifest(id, part.drops(), LoadManifest.MAX_BATCH_ROWS, part.sha256(), true);
@@ -153,7 +154,8 @@ public final class RestoreCommand implements Callable<Integer> {
     } else {
       sendDrops(client, space, load, meter);
     }
-    try (InputStream in = Files.newInputStream(Backup.receiptsOf(directory, load.partition()))) {
+    try (InputStream in =
+        Files.newInputStream(BackupManifest.receiptsOf(directory, load.partition()))) {
       int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
       for (byte[] page = in.readNBytes(pageBytes);
           page.length > 0;
@@ -168,7 +170,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private void sendDrops(LoadClient client, Space space, Load load, LongConsumer meter)
       throws IOException {
     try (BufferedReader rows =
-        Files.newBufferedReader(Backup.fileOf(directory, load.partition()))) {
+        Files.newBufferedReader(BackupManifest.fileOf(directory, load.partition()))) {
       var _ = rows.readLine();
       for (int index = 0; index < load.manifest().batches(); index++) {
         Points batch = next(rows, space, load.manifest().rowsOfBatch(index));
@@ -180,7 +182,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private void sendLoads(LoadClient client, Load restore) throws IOException {
     var page = new ArrayList<Load>();
     int batches = 0;
-    for (String line : Files.readAllLines(Backup.loadsOf(directory, restore.partition()))) {
+    for (String line : Files.readAllLines(BackupManifest.loadsOf(directory, restore.partition()))) {
       Load load = LoadJson.read(JsonMapper.shared().readTree(line));
       batches += load.manifest().batches();
       if (page.size() == LoadQuery.PAGE_LOADS || batches > LoadManifest.MAX_BATCHES) {

@@ -1,8 +1,8 @@
 package depot.cli.local;
 
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /// Starts and stops a cluster of processes on this machine.
 public final class LocalCluster {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration BETWEEN_NOTES = Duration.ofSeconds(5);
   private static final int ATTEMPTS_AT_PORTS = 3;
 
@@ -33,17 +33,17 @@ public final class LocalCluster {
 
   /// Founds a cluster, or starts whichever nodes of an existing one are not running. Returns once
   /// every node is ready and every group has a leader.
-  public static Roster up(Path directory, Shape shape, Consumer<String> progress)
+  public static ClusterFile up(Path directory, LocalClusterSpec shape, Consumer<String> progress)
       throws IOException, InterruptedException {
     Path home = Files.createDirectories(directory).toRealPath();
     var random = new Random();
-    if (Files.exists(Roster.file(home))) {
-      Roster grown = shape.grow(Roster.read(home), home, random);
-      boolean stopped = Processes.running(grown).isEmpty();
-      return start(home, stopped ? Shape.onFreePorts(grown, random) : grown, progress);
+    if (Files.exists(ClusterFile.file(home))) {
+      ClusterFile grown = shape.grow(ClusterFile.read(home), home, random);
+      boolean stopped = NodeProcesses.running(grown).isEmpty();
+      return start(home, stopped ? LocalClusterSpec.onFreePorts(grown, random) : grown, progress);
     }
     for (int attempt = 1; ; attempt++) {
-      Roster roster = (attempt == 1 ? shape : shape.onAnyPorts()).roster(home, random);
+      ClusterFile roster = (attempt == 1 ? shape : shape.onAnyPorts()).roster(home, random);
       requireUnused(roster);
       try {
         return start(home, roster, progress);
@@ -60,22 +60,22 @@ public final class LocalCluster {
 
   /// Stops every node, however it was started, and keeps the data. Returns how many were running.
   public static int down(Path directory) throws IOException, InterruptedException {
-    Map<String, ProcessHandle> running = Processes.running(Roster.read(directory));
-    Processes.stop(running.values());
+    Map<String, ProcessHandle> running = NodeProcesses.running(ClusterFile.read(directory));
+    NodeProcesses.stop(running.values());
     return running.size();
   }
 
-  private static Roster start(Path home, Roster roster, Consumer<String> progress)
+  private static ClusterFile start(Path home, ClusterFile roster, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Map<String, ProcessHandle> running = Processes.running(roster);
-    var started = new HashMap<Roster.Entry, ProcessHandle>();
-    var entries = new ArrayList<Roster.Entry>();
+    Map<String, ProcessHandle> running = NodeProcesses.running(roster);
+    var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
+    var entries = new ArrayList<ClusterFile.Entry>();
     roster.write(home);
     try {
-      for (Roster.Entry node : roster.nodes()) {
+      for (ClusterFile.Entry node : roster.nodes()) {
         ProcessHandle process = running.get(node.id());
         if (process == null) {
-          process = Processes.start(node).toHandle();
+          process = NodeProcesses.start(node).toHandle();
           started.put(node, process);
         }
         entries.add(node.withPid(process.pid()));
@@ -85,17 +85,17 @@ public final class LocalCluster {
       awaitService(roster, started, progress);
       return roster.withNodes(entries);
     } catch (IOException | InterruptedException | IllegalArgumentException failure) {
-      Processes.kill(started.values());
+      NodeProcesses.kill(started.values());
       throw failure;
     }
   }
 
   private static void awaitService(
-      Roster roster, Map<Roster.Entry, ProcessHandle> started, Consumer<String> progress)
+      ClusterFile roster, Map<ClusterFile.Entry, ProcessHandle> started, Consumer<String> progress)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     long notes = 0;
-    try (Connection connection = roster.connect(Duration.ZERO)) {
+    try (ClusterConnection connection = roster.connect(Duration.ZERO)) {
       for (Optional<String> lack = lack(connection, roster);
           lack.isPresent();
           lack = lack(connection, roster)) {
@@ -106,10 +106,9 @@ public final class LocalCluster {
           }
         }
         Duration waited = Duration.ofNanos(System.nanoTime() - start);
-        if (waited.compareTo(PATIENCE) > 0) {
+        if (waited.compareTo(TIMEOUT) > 0) {
           throw new IOException(
-              "the cluster did not come up in %s s: %s"
-                  .formatted(PATIENCE.toSeconds(), lack.get()));
+              "the cluster did not come up in %s s: %s".formatted(TIMEOUT.toSeconds(), lack.get()));
         }
         if (waited.dividedBy(BETWEEN_NOTES) > notes) {
           notes++;
@@ -121,7 +120,7 @@ public final class LocalCluster {
   }
 
   /// What keeps the cluster from serving, if anything does.
-  private static Optional<String> lack(Connection connection, Roster roster) {
+  private static Optional<String> lack(ClusterConnection connection, ClusterFile roster) {
     ClusterStatus status;
     try {
       status = ClusterStatus.fetch(connection);
@@ -143,7 +142,7 @@ public final class LocalCluster {
                     status.problems().stream().findFirst().map(it -> "; " + it).orElse("")));
   }
 
-  private static String lastWords(Roster.Entry node) throws IOException {
+  private static String lastWords(ClusterFile.Entry node) throws IOException {
     List<String> lines = Files.readAllLines(Path.of(node.log()), StandardCharsets.ISO_8859_1);
     return "%s ends with%n%s"
         .formatted(
@@ -152,8 +151,8 @@ public final class LocalCluster {
   }
 
   /// So that [#erase] can only ever delete what this very call created.
-  private static void requireUnused(Roster roster) {
-    for (Roster.Entry node : roster.nodes()) {
+  private static void requireUnused(ClusterFile roster) {
+    for (ClusterFile.Entry node : roster.nodes()) {
       if (Files.exists(Path.of(node.dir()))) {
         throw new IllegalArgumentException(
             "%s exists, but there is no cluster.json beside it".formatted(node.dir()));
@@ -161,10 +160,10 @@ public final class LocalCluster {
     }
   }
 
-  private static void erase(Path home, Roster roster) throws IOException {
-    for (Roster.Entry node : roster.nodes()) {
-      Disk.deleteTree(Path.of(node.dir()));
+  private static void erase(Path home, ClusterFile roster) throws IOException {
+    for (ClusterFile.Entry node : roster.nodes()) {
+      DurableFiles.deleteTree(Path.of(node.dir()));
     }
-    Files.delete(Roster.file(home));
+    Files.delete(ClusterFile.file(home));
   }
 }

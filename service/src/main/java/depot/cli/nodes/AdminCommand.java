@@ -1,11 +1,11 @@
 package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
-import depot.client.Connection;
-import depot.client.Request;
-import depot.cluster.membership.Administration;
+import depot.cli.common.ExitCode;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.NodeAdministration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
@@ -56,7 +56,7 @@ public final class AdminCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Connection connection = cluster.connect(Duration.ofSeconds(30))) {
+    try (ClusterConnection connection = cluster.connect(Duration.ofSeconds(30))) {
       switch (action) {
         case "drain" -> drain(connection);
         case "remove" -> {
@@ -68,9 +68,9 @@ public final class AdminCommand implements Callable<Integer> {
         case "activate" -> post(connection, "activate");
         case "lost" -> {
           if (!acceptRisk) {
-            note(Administration.riskOfLosing(node, ClusterStatus.fetch(connection)));
+            note(NodeAdministration.riskOfLosing(node, ClusterStatus.fetch(connection)));
             note("Nothing was done. To go on, add --accept-risk.");
-            return Exit.FAILED;
+            return ExitCode.FAILED;
           }
           post(connection, "lost?acceptRisk=true");
         }
@@ -79,10 +79,10 @@ public final class AdminCommand implements Callable<Integer> {
                 "unknown action '%s'; expected drain, remove, activate or lost".formatted(action));
       }
     }
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
-  private void drain(Connection connection) throws IOException, InterruptedException {
+  private void drain(ClusterConnection connection) throws IOException, InterruptedException {
     post(connection, "drain");
     String noted = "";
     for (var wait = obstacle(connection); wait.isPresent(); wait = obstacle(connection)) {
@@ -94,15 +94,15 @@ public final class AdminCommand implements Callable<Integer> {
     }
   }
 
-  private Optional<String> obstacle(Connection connection) throws IOException {
-    return Administration.obstacleToRemoving(node, ClusterStatus.fetch(connection));
+  private Optional<String> obstacle(ClusterConnection connection) throws IOException {
+    return NodeAdministration.obstacleToRemoving(node, ClusterStatus.fetch(connection));
   }
 
-  private void post(Connection connection, String ruling) throws IOException {
+  private void post(ClusterConnection connection, String ruling) throws IOException {
     String path =
         "/v1/admin/nodes/%s/%s".formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), ruling);
     byte[] reply =
-        connection.send(Request.of("POST", path, "application/json", new byte[0])).body();
+        connection.send(ApiRequest.of("POST", path, "application/json", new byte[0])).body();
     String standing = JsonMapper.shared().readTree(reply).path("standing").asString();
     spec.commandLine().getOut().printf("%s is %s%n", node, standing).flush();
   }

@@ -1,8 +1,8 @@
 package depot.cli.nodes;
 
-import depot.cli.common.Exit;
-import depot.cli.common.Parallel;
-import depot.cluster.tls.Authority;
+import depot.cli.common.ExitCode;
+import depot.cli.common.ParallelTasks;
+import depot.cluster.tls.CertificateAuthority;
 import depot.cluster.tls.HostNames;
 import depot.cluster.tls.TlsFiles;
 import java.io.IOException;
@@ -53,26 +53,27 @@ public final class CertsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<HostNames> hosts = hosts();
-    boolean founding = !Authority.existsIn(directory);
+    boolean founding = !CertificateAuthority.existsIn(directory);
     if (founding && renew) {
       throw new IllegalArgumentException("there is no CA in %s to renew with".formatted(directory));
     }
-    Authority authority = Authority.in(directory, InstantSource.system());
+    CertificateAuthority authority = CertificateAuthority.in(directory, InstantSource.system());
     if (founding) {
       spec.commandLine()
           .getErr()
           .printf(
               "Made a CA. Give clients %s, and keep %s to yourself.%n",
-              Authority.certificateFile(directory), Authority.keyFile(directory));
+              CertificateAuthority.certificateFile(directory),
+              CertificateAuthority.keyFile(directory));
     }
-    Parallel.forEach(
+    ParallelTasks.forEach(
         hosts,
         Runtime.getRuntime().availableProcessors(),
         host -> {
           TlsFiles files = authority.issue(host, days);
           spec.commandLine().getOut().println(files.certificate().getParent());
         });
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
   /// Every mistake shows before anything is written.
@@ -86,7 +87,7 @@ public final class CertsCommand implements Callable<Integer> {
       if (!seen.add(host.first())) {
         throw new IllegalArgumentException(host.first() + " is given twice");
       }
-      Path certificate = Authority.filesOf(directory, host).certificate();
+      Path certificate = CertificateAuthority.filesOf(directory, host).certificate();
       if (!renew && Files.exists(certificate)) {
         throw new IllegalArgumentException(certificate + " exists; --renew replaces it");
       }

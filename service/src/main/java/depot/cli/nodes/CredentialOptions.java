@@ -2,7 +2,7 @@ package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
 import depot.server.http.Credentials;
-import depot.server.http.Duty;
+import depot.server.http.Permission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -49,8 +49,8 @@ final class CredentialOptions {
   private @Nullable Path adminFile;
 
   Credentials read() throws IOException {
-    var tokens = new EnumMap<Duty, String>(Duty.class);
-    for (Duty duty : Duty.values()) {
+    var tokens = new EnumMap<Permission, String>(Permission.class);
+    for (Permission duty : Permission.values()) {
       Path file =
           switch (duty) {
             case INGEST -> ingestFile;

@@ -1,6 +1,6 @@
 package depot.cli.nodes;
 
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import depot.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +24,6 @@ public final class DownCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     spec.commandLine().getErr().printf("Stopped %s nodes%n", LocalCluster.down(directory)).flush();
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 }

@@ -2,8 +2,8 @@ package depot.cli.nodes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.QuestionJson;
-import depot.cluster.planning.Schedule;
+import depot.cluster.jobs.NightlySchedule;
+import depot.formats.QuestionJson;
 import depot.geometry.Space;
 import depot.plan.Question;
 import java.io.IOException;
@@ -27,14 +27,14 @@ final class NightlyOptions {
       description = "What to ask then, as for POST /v1/plans. It needs a name.")
   private @Nullable String question;
 
-  Optional<Schedule> read(Space space) throws IOException {
+  Optional<NightlySchedule> read(Space space) throws IOException {
     if (at == null && question == null) {
       return Optional.empty();
     }
     if (at == null || question == null) {
       throw new IllegalArgumentException("--nightly-at and --nightly-question go together");
     }
-    return Optional.of(Schedule.of(at, parse(question, space)));
+    return Optional.of(NightlySchedule.of(at, parse(question, space)));
   }
 
   private static Question parse(String text, Space space) throws IOException {

@@ -1,11 +1,11 @@
 package depot.cli.nodes;
 
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import depot.cli.common.PartitionRanges;
-import depot.cluster.catalog.Charter;
+import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
-import depot.cluster.wire.Endpoint;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.server.Node;
@@ -166,7 +166,7 @@ public final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     node.start();
     Thread.sleep(Long.MAX_VALUE);
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
   private static void stop(Node node) {
@@ -182,16 +182,15 @@ public final class NodeCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--repair-after must be positive, not " + repairSeconds);
     }
     String bindHost = Objects.requireNonNullElse(bind, host);
-    List<Endpoint> seedEndpoints = seeds.stream().map(NodeCommand::seed).distinct().toList();
+    List<RpcEndpoint> seedEndpoints = seeds.stream().map(NodeCommand::seed).distinct().toList();
     List<String> clusterHosts =
-        Stream.concat(Stream.of(bindHost, host), seedEndpoints.stream().map(Endpoint::host))
+        Stream.concat(Stream.of(bindHost, host), seedEndpoints.stream().map(RpcEndpoint::host))
             .toList();
     Credentials access = credentials.read();
     boolean hasSecret = access.secret().isPresent();
-    if (maxSeconds < 0 || maxSeconds > Question.MOST_SECONDS) {
+    if (maxSeconds < 0 || maxSeconds > Question.MAX_SECONDS) {
       throw new IllegalArgumentException(
-          "--max-seconds must be from 0 to %s, not %s"
-              .formatted(Question.MOST_SECONDS, maxSeconds));
+          "--max-seconds must be from 0 to %s, not %s".formatted(Question.MAX_SECONDS, maxSeconds));
     }
     return new NodeSettings(
         cluster,
@@ -219,31 +218,32 @@ public final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(replicationPort, port + 1),
         Objects.requireNonNullElse(machine, label),
         roles.stream().map(NodeCommand::role).toList(),
-        PartitionRanges.parse("--home", homes, Charter.MOST_PARTITIONS));
+        PartitionRanges.parse("--home", homes, ClusterConfig.MAX_PARTITIONS));
   }
 
-  private Optional<Charter> charter() {
+  private Optional<ClusterConfig> charter() {
     int replicas = singleCopy ? 1 : 3;
     int nodes = Objects.requireNonNullElse(nodesToForm, replicas);
     return Optional.ofNullable(partitions)
-        .map(count -> new Charter(Space.named(space), count, replicas, nodes));
+        .map(count -> new ClusterConfig(Space.named(space), count, replicas, nodes));
   }
 
-  private static Role role(String name) {
+  private static NodeRole role(String name) {
     if (!name.matches("data|planner|catalog")) {
       throw new IllegalArgumentException(
           "unknown role '%s'; expected data, planner or catalog".formatted(name));
     }
-    return Role.valueOf(name.toUpperCase(Locale.ROOT));
+    return NodeRole.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
-  private static Endpoint seed(String address) {
+  private static RpcEndpoint seed(String address) {
     URI uri = URI.create(address.contains("://") ? address : "http://" + address);
     if (uri.getHost() == null) {
       throw new IllegalArgumentException(
           "a seed is HOST or HOST:PORT, not '%s'".formatted(address));
     }
     String name = uri.getHost().replaceAll("[\\[\\]]", "");
-    return new Endpoint(Endpoint.ANY_NODE, name, uri.getPort() < 0 ? USUAL_PORT : uri.getPort());
+    return new RpcEndpoint(
+        RpcEndpoint.ANY_NODE, name, uri.getPort() < 0 ? USUAL_PORT : uri.getPort());
   }
 }

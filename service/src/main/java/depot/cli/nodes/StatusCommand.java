@@ -1,9 +1,9 @@
 package depot.cli.nodes;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
-import depot.cli.common.Wording;
-import depot.client.Connection;
+import depot.cli.common.ExitCode;
+import depot.cli.common.PlanSummaryText;
+import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.ClusterStatus.Copy;
 import depot.cluster.membership.ClusterStatus.Group;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
     description = "Shows a cluster's nodes and partitions, with leaders, lag and disk.",
     mixinStandardHelpOptions = true)
 public final class StatusCommand implements Callable<Integer> {
-  private static final int MOST_HEALTHY_SHOWN = 30;
+  private static final int MAX_HEALTHY_SHOWN = 30;
 
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
@@ -43,7 +43,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
-    try (Connection connection = cluster.connect(Duration.ofSeconds(3))) {
+    try (ClusterConnection connection = cluster.connect(Duration.ofSeconds(3))) {
       if (json) {
         out.println(connection.getJson("/v1/status").toPrettyString());
       } else {
@@ -51,7 +51,7 @@ public final class StatusCommand implements Callable<Integer> {
       }
     }
     out.flush();
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
   private void print(ClusterStatus status, PrintWriter out) {
@@ -70,12 +70,12 @@ public final class StatusCommand implements Callable<Integer> {
         .plans()
         .ifPresent(plans ->
             out.printf("%s plans, with %s copies missing%n", plans.count(), plans.missingCopies()));
-    Wording.openLoads(status.openLoads()).forEach(out::println);
+    PlanSummaryText.openLoads(status.openLoads()).forEach(out::println);
     table(
         out,
         "NODE URL MACHINE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",
         status.nodes().stream().map(StatusCommand::row));
-    boolean few = all || status.partitions().size() <= MOST_HEALTHY_SHOWN;
+    boolean few = all || status.partitions().size() <= MAX_HEALTHY_SHOWN;
     List<Group> shown =
         status.partitions().stream().filter(it -> few || !it.state().equals("healthy")).toList();
     table(

@@ -1,10 +1,10 @@
 package depot.cli.nodes;
 
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
+import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
-import depot.cli.local.Roster;
-import depot.cli.local.Secrets;
-import depot.cli.local.Shape;
+import depot.cli.local.LocalClusterSpec;
+import depot.cli.local.LocalCredentials;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,27 +69,29 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Shape shape =
-        Files.exists(Roster.file(directory)) ? shapeOf(Roster.read(directory)) : newShape();
-    Roster roster = LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
+    LocalClusterSpec shape =
+        Files.exists(ClusterFile.file(directory))
+            ? shapeOf(ClusterFile.read(directory))
+            : newShape();
+    ClusterFile roster = LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
     if (secure) {
       spec.commandLine()
           .getErr()
           .printf(
               "Clients need --ca-file %1$s/ca.crt and --token-file %1$s/plan-token, or another%n",
-              Secrets.directory(directory));
+              LocalCredentials.directory(directory));
     }
     spec.commandLine().getOut().println(roster.nodes().getFirst().url());
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
-  private Shape newShape() throws IOException {
+  private LocalClusterSpec newShape() throws IOException {
     int count = Objects.requireNonNullElse(nodes, 3);
-    Shape shape = shape(count, count, "geo", singleCopy);
-    return secure ? shape.withNodeOptions(Secrets.provide(directory)) : shape;
+    LocalClusterSpec shape = shape(count, count, "geo", singleCopy);
+    return secure ? shape.withNodeOptions(LocalCredentials.provide(directory)) : shape;
   }
 
-  private Shape shapeOf(Roster existing) {
+  private LocalClusterSpec shapeOf(ClusterFile existing) {
     if (secure && !existing.hasTls()) {
       throw new IllegalArgumentException(
           "the cluster in %s has no TLS, and --secure is only for a new one".formatted(directory));
@@ -99,8 +101,9 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   /// The options that were given, and these for the rest.
-  private Shape shape(int usualNodes, int usualPartitions, String usualSpace, boolean single) {
-    return new Shape(
+  private LocalClusterSpec shape(
+      int usualNodes, int usualPartitions, String usualSpace, boolean single) {
+    return new LocalClusterSpec(
         Objects.requireNonNullElse(nodes, usualNodes),
         Objects.requireNonNullElse(partitions, usualPartitions),
         Space.named(Objects.requireNonNullElse(space, usualSpace)),

@@ -1,14 +1,14 @@
 package depot.cli.plans;
 
-import depot.cli.common.Parallel;
-import depot.cli.common.Wording;
+import depot.cli.common.ParallelTasks;
+import depot.cli.common.PlanSummaryText;
+import depot.client.ClusterConnection;
 import depot.client.ClusterException;
-import depot.client.Connection;
 import depot.client.PartitionClient;
-import depot.client.Plans;
-import depot.client.format.CertificateCsv;
-import depot.client.format.PlanFiles;
-import depot.client.format.PlanJson;
+import depot.client.PlanClient;
+import depot.formats.CertificateCsv;
+import depot.formats.PlanFiles;
+import depot.formats.PlanJson;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import java.io.IOException;
@@ -29,11 +29,11 @@ import tools.jackson.databind.JsonNode;
 /// @param faults each is a reason to reject the plan
 /// @param notes how far its versions lag, and anything that could not be checked
 record ArchiveCheck(List<String> faults, List<String> notes) {
-  static ArchiveCheck of(Plan plan, Connection connection, int threads) throws IOException {
+  static ArchiveCheck of(Plan plan, ClusterConnection connection, int threads) throws IOException {
     var faultByPartition = new ConcurrentSkipListMap<Integer, String>();
     var lagByPartition = new ConcurrentSkipListMap<Integer, Long>();
     var client = new PartitionClient(connection);
-    Parallel.forEach(
+    ParallelTasks.forEach(
         plan.coverage().entries(),
         threads,
         entry -> checkVersion(client, entry, faultByPartition, lagByPartition));
@@ -73,10 +73,10 @@ record ArchiveCheck(List<String> faults, List<String> notes) {
 
   /// A plan that is no longer in the archive passes only if it covers the current versions, since
   /// it can then have left nothing out.
-  private void compareWithArchive(Plan plan, Connection connection, boolean lags)
+  private void compareWithArchive(Plan plan, ClusterConnection connection, boolean lags)
       throws IOException {
     try {
-      List<String> different = differences(plan, new Plans(connection).get(plan.id()));
+      List<String> different = differences(plan, new PlanClient(connection).get(plan.id()));
       if (!different.isEmpty()) {
         faults.add(
             "this is not plan %s of the cluster's archive, which differs in: %s"
@@ -120,7 +120,8 @@ record ArchiveCheck(List<String> faults, List<String> notes) {
     }
     notes.add(
         "Of the plan's %s, %s changed since its cut, and it says nothing of the changes:"
-            .formatted(Wording.count(plan.coverage().entries().size(), "partition"), lags.size()));
+            .formatted(
+                PlanSummaryText.count(plan.coverage().entries().size(), "partition"), lags.size()));
     lags.entrySet().stream()
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .map(lag ->

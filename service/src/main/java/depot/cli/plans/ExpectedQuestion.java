@@ -1,6 +1,6 @@
 package depot.cli.plans;
 
-import depot.cli.common.Wording;
+import depot.cli.common.PlanSummaryText;
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -33,14 +33,14 @@ final class ExpectedQuestion {
   /// The options of a scope go together: with any of them, the others count as empty.
   List<String> differencesFrom(Question asked) {
     var faults = new ArrayList<String>();
-    Siting siting = sites == null ? asked.siting() : Inputs.siting(sites);
+    Siting siting = sites == null ? asked.siting() : QuestionFiles.siting(sites);
     if (siting instanceof Siting.Among own && asked.siting() instanceof Siting.Among stated) {
       compare("candidate sites", "--sites", stated.candidates(), own.candidates(), faults);
     } else if (!siting.equals(asked.siting())) {
       faults.add("the plan was not asked with --sites " + sites);
     }
     if (fixed != null) {
-      Points own = Inputs.sites(fixed, Question.MOST_SITES);
+      Points own = QuestionFiles.sites(fixed, Question.MAX_SITES);
       compare("fixed depots", "--fixed", asked.fixedIn(own.space()), own, faults);
     }
     Scope own = scope.scope();
@@ -86,7 +86,8 @@ final class ExpectedQuestion {
     if (lacking + others > 0) {
       faults.add(
           "the plan's %s lack %s of the %s given by %s, and include %s"
-              .formatted(what, lacking, ownSet.size(), option, Wording.count(others, "other")));
+              .formatted(
+                  what, lacking, ownSet.size(), option, PlanSummaryText.count(others, "other")));
     }
   }
 

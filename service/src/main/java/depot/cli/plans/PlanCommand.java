@@ -3,8 +3,8 @@ package depot.cli.plans;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
-import depot.cli.common.Threads;
-import depot.client.format.Length;
+import depot.cli.common.ThreadsOption;
+import depot.formats.DistanceLiteral;
 import depot.plan.Question;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -111,7 +111,7 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Mixin private FileOptions reading;
 
-  @Mixin private Threads threads;
+  @Mixin private ThreadsOption threads;
 
   @Override
   public Integer call() throws IOException {
@@ -121,28 +121,28 @@ public final class PlanCommand implements Callable<Integer> {
     if (k != null && k == 0) {
       throw new IllegalArgumentException(
           "k must be from 1 to %s, not 0; 'depot score' adds no sites"
-              .formatted(Question.MOST_SITES));
+              .formatted(Question.MAX_SITES));
     }
-    Optional<Length> reach = Optional.ofNullable(radius).map(Length::parse);
+    Optional<DistanceLiteral> reach = Optional.ofNullable(radius).map(DistanceLiteral::parse);
     var question =
         new Question(
             k == null ? 0 : k,
             seconds,
             factor,
             epsilon,
-            Inputs.siting(sites),
+            QuestionFiles.siting(sites),
             allowPartial,
             fresh,
             oneRound,
             threads.asked(),
             name,
-            fixed == null ? null : Inputs.sites(fixed, Question.MOST_SITES),
-            reach.map(Length::value).orElse(0.0),
+            fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES),
+            reach.map(DistanceLiteral::value).orElse(0.0),
             scope.scope());
-    Delivery.requireRoom(spec, out);
+    PlanOutput.requireRoom(spec, out);
     try (Terminal terminal = Terminal.of(spec);
-        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
-      return Delivery.deliver(
+        PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+      return PlanOutput.deliver(
           source.answer(question, space -> reach.ifPresent(length -> length.in(space))),
           out,
           terminal);

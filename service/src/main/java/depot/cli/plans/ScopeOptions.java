@@ -1,7 +1,7 @@
 package depot.cli.plans;
 
 import depot.cli.common.PartitionRanges;
-import depot.client.format.GeoJsonPolygons;
+import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
 import depot.plan.Scope;
 import java.nio.file.Path;
@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 /// The options that narrow a question to some of the drops.
 final class ScopeOptions {
   /// Bounds the list that a range becomes.
-  private static final int MOST_PARTITIONS = 1_000_000;
+  private static final int MAX_PARTITIONS = 1_000_000;
 
   @Option(
       names = "--only",
@@ -38,14 +38,12 @@ final class ScopeOptions {
 
   Scope scope() {
     return new Scope(
-        PartitionRanges.parse("--only", only, MOST_PARTITIONS),
-        polygons(within),
-        polygons(exclude));
+        PartitionRanges.parse("--only", only, MAX_PARTITIONS), polygons(within), polygons(exclude));
   }
 
   private static List<Polygon> polygons(List<Path> files) {
     return files.stream()
-        .flatMap(file -> GeoJsonPolygons.read(file.toString(), Inputs.bytes(file)).stream())
+        .flatMap(file -> GeoJsonPolygons.read(file.toString(), QuestionFiles.bytes(file)).stream())
         .toList();
   }
 }

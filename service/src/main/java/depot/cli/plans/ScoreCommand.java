@@ -3,7 +3,7 @@ package depot.cli.plans;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
-import depot.cli.common.Threads;
+import depot.cli.common.ThreadsOption;
 import depot.plan.Question;
 import depot.search.Siting;
 import java.io.IOException;
@@ -60,7 +60,7 @@ public final class ScoreCommand implements Callable<Integer> {
 
   @Mixin private FileOptions reading;
 
-  @Mixin private Threads threads;
+  @Mixin private ThreadsOption threads;
 
   @Override
   public Integer call() throws IOException {
@@ -76,15 +76,15 @@ public final class ScoreCommand implements Callable<Integer> {
             false,
             threads.asked(),
             name,
-            Inputs.sites(sites, Question.MOST_SITES),
+            QuestionFiles.sites(sites, Question.MAX_SITES),
             0,
             scope.scope());
     if (out != null) {
-      Delivery.requireRoom(spec, out);
+      PlanOutput.requireRoom(spec, out);
     }
     try (Terminal terminal = Terminal.of(spec);
-        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
-      return Delivery.deliver(source.answer(question, _ -> {}), out, terminal);
+        PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+      return PlanOutput.deliver(source.answer(question, _ -> {}), out, terminal);
     }
   }
 }

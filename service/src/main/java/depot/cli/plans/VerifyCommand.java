@@ -1,17 +1,17 @@
 package depot.cli.plans;
 
 import depot.cli.common.ClusterOptions;
-import depot.cli.common.Exit;
+import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
-import depot.cli.common.Threads;
-import depot.cli.common.Wording;
-import depot.client.format.BadInputException;
-import depot.client.format.PlanFiles;
-import depot.client.format.PlanJson;
+import depot.cli.common.ThreadsOption;
+import depot.formats.BadInputException;
+import depot.formats.PlanFiles;
+import depot.formats.PlanJson;
 import depot.plan.Plan;
-import depot.plan.Suspect;
-import depot.verify.Verdict;
+import depot.plan.SuspectSite;
+import depot.verify.VerificationResult;
 import depot.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,27 +59,27 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Mixin private FileOptions reading;
 
-  @Mixin private Threads threads;
+  @Mixin private ThreadsOption threads;
 
   @Override
   public Integer call() throws IOException {
     try (Terminal terminal = Terminal.of(spec);
-        Source source = Source.of(files, reading, cluster, threads.here(), terminal)) {
+        PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       return verify(directory, expected, source, threads.here(), terminal);
     }
   }
 
   /// Says what it found, and returns the exit code.
-  public static int verify(Path directory, Source source, int threads, Terminal terminal)
+  public static int verify(Path directory, PlanSource source, int threads, Terminal terminal)
       throws IOException {
     return verify(directory, new ExpectedQuestion(), source, threads, terminal);
   }
 
   private static int verify(
-      Path directory, ExpectedQuestion expected, Source source, int threads, Terminal terminal)
+      Path directory, ExpectedQuestion expected, PlanSource source, int threads, Terminal terminal)
       throws IOException {
     Plan plan;
-    Optional<List<Suspect>> suspects;
+    Optional<List<SuspectSite>> suspects;
     try {
       plan = PlanFiles.read(directory);
       suspects = PlanJson.suspects(Files.readAllBytes(directory.resolve(PlanFiles.PLAN)));
@@ -88,7 +88,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     var faults = new ArrayList<>(expected.differencesFrom(plan.question()));
     var notes = new ArrayList<String>();
-    if (source instanceof ClusterSource cluster) {
+    if (source instanceof ClusterPlanSource cluster) {
       ArchiveCheck check = ArchiveCheck.of(plan, cluster.connection(), threads);
       faults.addAll(check.faults());
       notes.addAll(check.notes());
@@ -101,9 +101,9 @@ public final class VerifyCommand implements Callable<Integer> {
     Set<Integer> partitions = source.feed(plan, verifier);
     int rows = plan.certificate().rows().size();
     if (rows >= ROWS_WORTH_MENTION) {
-      terminal.note("Checking a certificate of " + Wording.count(rows, "row"));
+      terminal.note("Checking a certificate of " + PlanSummaryText.count(rows, "row"));
     }
-    Verdict verdict = verifier.finish(partitions, threads);
+    VerificationResult verdict = verifier.finish(partitions, threads);
     faults.addAll(verdict.faults());
     suspects.ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
     for (String file : PlanFiles.foreignSiteFiles(plan, directory)) {
@@ -115,10 +115,10 @@ public final class VerifyCommand implements Callable<Integer> {
     terminal.result(
         "Verified: each of %s is within %s of a site%s"
             .formatted(
-                Wording.count(verdict.drops(), "drop"),
-                Wording.radius(plan.space(), plan.radius()),
+                PlanSummaryText.count(verdict.drops(), "drop"),
+                PlanSummaryText.radius(plan.space(), plan.radius()),
                 proved(plan)));
-    Wording.scope(plan).forEach(terminal::result);
+    PlanSummaryText.scope(plan).forEach(terminal::result);
     if (!plan.complete()) {
       terminal.result("PARTIAL: the plan says nothing of the partitions " + plan.missing());
     }
@@ -129,7 +129,7 @@ public final class VerifyCommand implements Callable<Integer> {
           "Not checked: that the plan's question is yours. Give your own files with "
               + String.join(", ", options));
     }
-    return Exit.DONE;
+    return ExitCode.DONE;
   }
 
   private static String proved(Plan plan) {
@@ -137,19 +137,20 @@ public final class VerifyCommand implements Callable<Integer> {
       case PLAN ->
           ", and no %s can do better than %s"
               .formatted(
-                  Wording.added(plan, plan.k()), Wording.bound(plan.space(), plan.lowerBound()));
+                  PlanSummaryText.added(plan, plan.k()),
+                  PlanSummaryText.bound(plan.space(), plan.lowerBound()));
       case FEWEST ->
           ", by %s, and it takes at least %s to reach %s"
               .formatted(
-                  Wording.added(plan, plan.k()),
+                  PlanSummaryText.added(plan, plan.k()),
                   String.format(Locale.ROOT, "%,d", plan.leastSites()),
-                  Wording.radius(plan.space(), plan.question().radius()));
+                  PlanSummaryText.radius(plan.space(), plan.question().radius()));
       case SCORE -> "";
     };
   }
 
   private static int reject(List<String> faults, Terminal terminal) {
     faults.forEach(fault -> terminal.result("REJECTED: " + fault));
-    return Exit.FAILED;
+    return ExitCode.FAILED;
   }
 }

@@ -38,7 +38,7 @@ final class BodyLocations {
   }
 
   /// The listed holders that have a sound copy, in the list's order.
-  List<String> soundHolders(Listing plan) {
+  List<String> soundHolders(PlanListing plan) {
     return plan.holders().stream()
         .filter(node -> {
           Inventory inventory = byNode.get(node);
@@ -48,7 +48,7 @@ final class BodyLocations {
   }
 
   /// The machines on which a member of the cluster has a sound copy.
-  long count(Listing plan) {
+  long count(PlanListing plan) {
     return soundHolders(plan).stream()
         .filter(members::contains)
         .flatMap(node -> map.member(node).stream())
@@ -58,23 +58,23 @@ final class BodyLocations {
   }
 
   /// Whether every holder has said that it has no sound copy, or has left the cluster.
-  boolean lost(Listing plan) {
+  boolean lost(PlanListing plan) {
     return soundHolders(plan).isEmpty()
         && plan.holders().stream()
             .allMatch(node ->
                 answeredInFull(node) || (map.member(node).isPresent() && !members.contains(node)));
   }
 
-  PlanCopies summarize(List<Listing> plans) {
+  PlanCopies summarize(List<PlanListing> plans) {
     // Three where two make a majority, and one in a cluster of single copies.
     int promised = 2 * map.copiesToSave() - 1;
-    List<Listing> kept = plans.stream().filter(plan -> !lost(plan)).toList();
-    List<Listing> lacking = kept.stream().filter(plan -> count(plan) < promised).toList();
+    List<PlanListing> kept = plans.stream().filter(plan -> !lost(plan)).toList();
+    List<PlanListing> lacking = kept.stream().filter(plan -> count(plan) < promised).toList();
     return new PlanCopies(
         plans.size(),
         lacking.stream().mapToLong(plan -> promised - count(plan)).sum(),
-        lacking.stream().map(Listing::id).toList(),
-        plans.stream().filter(this::lost).map(Listing::id).toList(),
+        lacking.stream().map(PlanListing::id).toList(),
+        plans.stream().filter(this::lost).map(PlanListing::id).toList(),
         kept.stream()
             .flatMap(plan -> plan.holders().stream())
             .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())));

@@ -1,7 +1,7 @@
 package depot.cluster.archive;
 
+import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.LeaderTime;
-import depot.cluster.catalog.Ledger;
 import depot.store.UnknownFormatException;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,12 +31,12 @@ import tools.jackson.databind.json.JsonMapper;
 /// The *latest* plan of a name is the newest that is complete, covers all partitions and is no
 /// score. The latest of all must also leave no drop out, unless the schedule made it. Their ids are
 /// recorded when they are published, so the removal of one never makes an older plan the latest.
-public final class PlanChain implements Ledger {
+public final class PlanChain implements CatalogTable {
   public static final String NAME = "plans";
 
   /// A plan is refused if this many others were published while it was on its way. So a body that
   /// stays unlisted for this many plans will never be listed, and can go without asking a clock.
-  static final int LONGEST_LAG = 16;
+  static final int MAX_LAG = 16;
 
   /// A plan is refused if its cut began longer ago than this, by the clock of the catalog's leader.
   static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
@@ -45,8 +45,8 @@ public final class PlanChain implements Ledger {
   private static final String ANY_NAME = "";
 
   private static final int FORMAT = 1;
-  private static final int MOST_UNNAMED = 5_000;
-  private static final int MOST_NOTES = 1_000;
+  private static final int MAX_UNNAMED = 5_000;
+  private static final int MAX_NOTES = 1_000;
 
   private record Saved(
       int format,
@@ -54,11 +54,11 @@ public final class PlanChain implements Ledger {
       LeaderTime time,
       Map<String, Long> latestIds,
       Map<String, String> scheduleNames,
-      Collection<Listing> listings,
+      Collection<PlanListing> listings,
       long[] floors,
       Map<String, String> notes,
       @Nullable Collection<String> closed,
-      List<Turns.Place> turns) {
+      List<PublicationQueue.Place> turns) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -81,7 +81,7 @@ public final class PlanChain implements Ledger {
   /// By planner.
   private SortedMap<String, String> scheduleNames = new TreeMap<>();
 
-  private NavigableMap<Long, Listing> listings = new TreeMap<>();
+  private NavigableMap<Long, PlanListing> listings = new TreeMap<>();
 
   /// Each partition's greatest version in any plan so far, whether partial or expired.
   private long[] floors = {};
@@ -91,62 +91,63 @@ public final class PlanChain implements Ledger {
   /// The noted requests whose clients may have been told that there will be no plan.
   private SortedSet<String> closed = new TreeSet<>();
 
-  private Turns turns = new Turns(List.of());
+  private PublicationQueue turns = new PublicationQueue(List.of());
 
   @Override
   public int validate(byte[] command) {
-    return parse(command, Command.class).formatLevel();
+    return parse(command, PlanChainCommand.class).formatLevel();
   }
 
   @Override
   public byte[] apply(byte[] command, LeaderTime time) {
-    return JsonMapper.shared().writeValueAsBytes(apply(parse(command, Command.class), time));
+    return JsonMapper.shared()
+        .writeValueAsBytes(apply(parse(command, PlanChainCommand.class), time));
   }
 
-  Findings apply(Command command, LeaderTime time) {
+  PlanChainReply apply(PlanChainCommand command, LeaderTime time) {
     now = now.advancedTo(time);
     return switch (command) {
-      case Command.Publish publish -> found(publish(publish, time).stream());
-      case Command.Latest(String name) -> latest(name);
-      case Command.ReadClock() -> found(Stream.empty());
-      case Command.ReserveName(String planner, String name) -> {
+      case PlanChainCommand.Publish publish -> found(publish(publish, time).stream());
+      case PlanChainCommand.Latest(String name) -> latest(name);
+      case PlanChainCommand.ReadClock() -> found(Stream.empty());
+      case PlanChainCommand.ReserveName(String planner, String name) -> {
         scheduleNames.compute(planner, (_, _) -> name);
         yield found(Stream.empty());
       }
-      case Command.Delete(long id) -> found(Stream.ofNullable(listings.remove(id)));
-      case Command.Earlier earlier -> found(earlier(earlier).stream());
-      case Command.Before(long before, String name, int limit) ->
+      case PlanChainCommand.Delete(long id) -> found(Stream.ofNullable(listings.remove(id)));
+      case PlanChainCommand.Earlier earlier -> found(earlier(earlier).stream());
+      case PlanChainCommand.Before(long before, String name, int limit) ->
           found(
               listings.headMap(before, false).reversed().values().stream()
                   .filter(listing -> isNamed(listing.header(), name))
                   .limit(limit));
-      case Command.HeldBy(String node) ->
+      case PlanChainCommand.HeldBy(String node) ->
           found(listings.values().stream().filter(listing -> listing.holders().contains(node)));
-      case Command.Move move -> found(move(move).stream());
-      case Command.Trace trace -> trace(trace);
-      case Command.Close close -> close(close);
-      case Command.Reopen(String request) -> {
+      case PlanChainCommand.Move move -> found(move(move).stream());
+      case PlanChainCommand.Trace trace -> trace(trace);
+      case PlanChainCommand.Close close -> close(close);
+      case PlanChainCommand.Reopen(String request) -> {
         closed.remove(request);
         yield found(Stream.empty());
       }
-      case Command.Attend attend -> findings(0, List.of(), turns.attend(attend), null);
-      case Command.Leave(String ticket) -> {
+      case PlanChainCommand.Attend attend -> findings(0, List.of(), turns.attend(attend), null);
+      case PlanChainCommand.Leave(String ticket) -> {
         turns.leave(ticket);
         yield found(Stream.empty());
       }
     };
   }
 
-  private Optional<Listing> publish(Command.Publish publish, LeaderTime time) {
-    Header header = publish.header();
-    Optional<Listing> answer = answerTo(header.request());
+  private Optional<PlanListing> publish(PlanChainCommand.Publish publish, LeaderTime time) {
+    PlanHeader header = publish.header();
+    Optional<PlanListing> answer = answerTo(header.request());
     Optional<Duration> age = ageOfFreshCut(publish.cutBegan(), time);
     if (answer.isPresent()
         || age.isEmpty()
         || closed.contains(header.request())
         || (publish.requester() == Requester.USER && isReserved(header.name()))
         || goesBack(publish.versions())
-        || newestId - publish.newestSeen() >= LONGEST_LAG) {
+        || newestId - publish.newestSeen() >= MAX_LAG) {
       return answer;
     }
     // Not the leader's time of day, which may have jumped since the cut began.
@@ -154,7 +155,8 @@ public final class PlanChain implements Ledger {
     raiseFloors(publish.versions());
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(old.asSuperseded()));
-    Listing listing = put(new Listing(++newestId, publishedAt, header, publish.holders(), false));
+    PlanListing listing =
+        put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false));
     if (header.isWholePlan() && header.name() != null) {
       latestIds.put(header.name(), newestId);
     }
@@ -199,82 +201,85 @@ public final class PlanChain implements Ledger {
     long bytes = 0;
     int count = 0;
     for (var older = listings.reversed().values().iterator(); older.hasNext(); ) {
-      Listing listing = older.next();
+      PlanListing listing = older.next();
       if (listing.header().name() == null) {
         bytes += listing.header().bodyBytes();
         count++;
         boolean needed = listing.id() == latestId || listing.id() == newestId;
-        if (!needed && (bytes > limitBytes || count > MOST_UNNAMED)) {
+        if (!needed && (bytes > limitBytes || count > MAX_UNNAMED)) {
           older.remove();
         }
       }
     }
   }
 
-  private Optional<Listing> earlier(Command.Earlier earlier) {
-    Predicate<Header> onSubject =
+  private Optional<PlanListing> earlier(PlanChainCommand.Earlier earlier) {
+    Predicate<PlanHeader> onSubject =
         header -> header.complete() && header.subject().equals(earlier.subject());
     return newest(onSubject.and(header -> isNamed(header, earlier.name())))
         .or(() -> newest(onSubject));
   }
 
-  private Optional<Listing> move(Command.Move move) {
+  private Optional<PlanListing> move(PlanChainCommand.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
         .filter(old -> old.holders().equals(move.from()))
         .map(old -> put(old.heldBy(move.to())));
   }
 
-  private Findings trace(Command.Trace trace) {
+  private PlanChainReply trace(PlanChainCommand.Trace trace) {
     if (trace.note() != null) {
       notes.putLast(trace.request(), trace.note());
       closed.remove(trace.request());
-      if (notes.size() > MOST_NOTES) {
+      if (notes.size() > MAX_NOTES) {
         closed.remove(notes.pollFirstEntry().getKey());
       }
     }
-    List<Listing> answer = answerTo(trace.request()).stream().toList();
+    List<PlanListing> answer = answerTo(trace.request()).stream().toList();
     return findings(0, answer, List.of(), notes.get(trace.request()));
   }
 
-  private Findings close(Command.Close close) {
+  private PlanChainReply close(PlanChainCommand.Close close) {
     String note = closed.contains(close.request()) ? null : close.note();
-    Findings findings = trace(new Command.Trace(close.request(), note));
+    PlanChainReply findings = trace(new PlanChainCommand.Trace(close.request(), note));
     closed.add(close.request());
     return findings;
   }
 
-  private Optional<Listing> answerTo(String request) {
+  private Optional<PlanListing> answerTo(String request) {
     return newest(header -> header.request().equals(request));
   }
 
-  private Findings latest(@Nullable String name) {
+  private PlanChainReply latest(@Nullable String name) {
     long id = latestIds.getOrDefault(Objects.requireNonNullElse(name, ANY_NAME), 0L);
     return findings(id, Stream.ofNullable(listings.get(id)).toList(), List.of(), null);
   }
 
-  private Optional<Listing> newest(Predicate<Header> wanted) {
+  private Optional<PlanListing> newest(Predicate<PlanHeader> wanted) {
     return listings.reversed().values().stream()
         .filter(listing -> wanted.test(listing.header()))
         .findFirst();
   }
 
-  private static boolean isNamed(Header header, @Nullable String name) {
+  private static boolean isNamed(PlanHeader header, @Nullable String name) {
     return name == null || name.equals(header.name());
   }
 
-  private Listing put(Listing listing) {
+  private PlanListing put(PlanListing listing) {
     listings.put(listing.id(), listing);
     return listing;
   }
 
-  private Findings found(Stream<Listing> found) {
+  private PlanChainReply found(Stream<PlanListing> found) {
     return findings(0, found.toList(), List.of(), null);
   }
 
-  private Findings findings(
-      long latestId, List<Listing> found, List<Turns.Place> ahead, @Nullable String note) {
+  private PlanChainReply findings(
+      long latestId,
+      List<PlanListing> found,
+      List<PublicationQueue.Place> ahead,
+      @Nullable String note) {
     List<String> names = scheduleNames.values().stream().distinct().sorted().toList();
-    return new Findings(newestId, now, names, latestId, found, ahead, note);
+    return new PlanChainReply(newestId, now, names, latestId, found, ahead, note);
   }
 
   @Override
@@ -310,7 +315,7 @@ public final class PlanChain implements Ledger {
     floors = saved.floors();
     notes = new LinkedHashMap<>(saved.notes());
     closed = new TreeSet<>(Objects.requireNonNullElse(saved.closed(), List.of()));
-    turns = new Turns(saved.turns());
+    turns = new PublicationQueue(saved.turns());
   }
 
   private static <T> T parse(byte[] bytes, Class<T> type) {

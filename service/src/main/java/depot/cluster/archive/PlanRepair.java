@@ -1,7 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
+import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,14 +31,14 @@ final class PlanRepair {
   /// Outlasts a restart, which should not move all of a node's plans.
   private static final Duration SILENCE_BEFORE_REPLACING = Duration.ofSeconds(20);
 
-  private static final Comparator<Listing> NAMED_THEN_NEWEST =
-      Comparator.<Listing, Boolean>comparing(plan -> plan.header().name() == null)
-          .thenComparing(Listing::id, Comparator.reverseOrder());
+  private static final Comparator<PlanListing> NAMED_THEN_NEWEST =
+      Comparator.<PlanListing, Boolean>comparing(plan -> plan.header().name() == null)
+          .thenComparing(PlanListing::id, Comparator.reverseOrder());
 
   private final Topology topology;
-  private final Chain chain;
-  private final Shelf shelf;
-  private final Shelves shelves;
+  private final PlanChainClient chain;
+  private final PlanBodyStore shelf;
+  private final PlanBodyClient shelves;
   private final LongSupplier nanoClock;
   private final String self;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
@@ -47,9 +47,14 @@ final class PlanRepair {
 
   /// The plans that this node should hold, but for those of which no copy is left anywhere. Null
   /// until the catalog has answered this process.
-  private volatile @Nullable List<Listing> owed;
+  private volatile @Nullable List<PlanListing> owed;
 
-  PlanRepair(Topology topology, Chain chain, Shelf shelf, Shelves shelves, LongSupplier nanoClock) {
+  PlanRepair(
+      Topology topology,
+      PlanChainClient chain,
+      PlanBodyStore shelf,
+      PlanBodyClient shelves,
+      LongSupplier nanoClock) {
     this.topology = topology;
     this.chain = chain;
     this.shelf = shelf;
@@ -61,11 +66,11 @@ final class PlanRepair {
 
   /// Why this node is not ready, as far as plans go.
   Optional<String> problem() {
-    List<Listing> plans = owed;
+    List<PlanListing> plans = owed;
     if (plans == null) {
       return Optional.of("checking its copies of plans against the catalog's list");
     }
-    List<Listing> lacking =
+    List<PlanListing> lacking =
         plans.stream().filter(plan -> !shelf.holds(plan.header().body())).toList();
     return lacking.stream()
         .findFirst()
@@ -92,12 +97,12 @@ final class PlanRepair {
     }
     shelf.scrub();
     Set<String> present = shelf.files();
-    Findings held = chain.submit(new Command.HeldBy(self), CATALOG_TIMEOUT);
-    List<Listing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
+    PlanChainReply held = chain.submit(new PlanChainCommand.HeldBy(self), CATALOG_TIMEOUT);
+    List<PlanListing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
     var round = new Round(plans);
     owed = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
     noneListed = plans.isEmpty();
-    for (Listing plan : plans) {
+    for (PlanListing plan : plans) {
       round.repair(plan);
     }
     shelf.sweep(
@@ -111,7 +116,7 @@ final class PlanRepair {
 
     /// The nodes that are neither draining, removed nor known to be away.
     private final Set<String> usable =
-        Arrays.stream(Role.values())
+        Arrays.stream(NodeRole.values())
             .flatMap(role -> topology.map().membersWith(role).stream())
             .map(Member::id)
             .collect(Collectors.toSet());
@@ -119,7 +124,7 @@ final class PlanRepair {
     /// The nodes that have failed to store a body in this round. None is asked twice.
     private final Set<String> refusing = new HashSet<>();
 
-    Round(List<Listing> plans) {
+    Round(List<PlanListing> plans) {
       List<String> holders =
           plans.stream().flatMap(plan -> plan.holders().stream()).distinct().toList();
       copies = shelves.locate(holders);
@@ -128,7 +133,7 @@ final class PlanRepair {
       silent.forEach(node -> silentSinceNanos.putIfAbsent(node, nanoClock.getAsLong()));
     }
 
-    void repair(Listing plan) throws ArchiveUnavailableException {
+    void repair(PlanListing plan) throws ArchiveUnavailableException {
       List<String> sound = copies.soundHolders(plan);
       if (sound.isEmpty()) {
         rereadOwnCopy(plan);
@@ -140,13 +145,14 @@ final class PlanRepair {
     }
 
     /// With no sound copy in reach, one whose read or sync failed only once is the last hope.
-    private void rereadOwnCopy(Listing plan) {
-      if (shelf.get(plan.header().body(), Body.Extent.WHOLE).isPresent()) {
+    private void rereadOwnCopy(PlanListing plan) {
+      if (shelf.get(plan.header().body(), PlanBody.Extent.WHOLE).isPresent()) {
         copyTo(self, plan);
       }
     }
 
-    private void coordinate(Listing plan, List<String> sound) throws ArchiveUnavailableException {
+    private void coordinate(PlanListing plan, List<String> sound)
+        throws ArchiveUnavailableException {
       boolean atRisk = copies.count(plan) < topology.map().copiesToSave();
       var holders = new ArrayList<String>();
       var machines = new HashSet<String>();
@@ -158,8 +164,8 @@ final class PlanRepair {
         }
       }
       int staying = holders.size();
-      for (Member spare : staying < Shelves.COPIES ? spares(holders) : List.<Member>of()) {
-        if (holders.size() < Shelves.COPIES && copyTo(spare.id(), plan)) {
+      for (Member spare : staying < PlanBodyClient.COPIES ? spares(holders) : List.<Member>of()) {
+        if (holders.size() < PlanBodyClient.COPIES && copyTo(spare.id(), plan)) {
           holders.add(spare.id());
         }
       }
@@ -168,14 +174,15 @@ final class PlanRepair {
         plan.holders().stream()
             .filter(node -> !holders.contains(node))
             .sorted(Comparator.comparing(node -> !sound.contains(node)))
-            .limit(Shelves.COPIES - holders.size())
+            .limit(PlanBodyClient.COPIES - holders.size())
             .toList()
             .forEach(holders::add);
-        chain.submit(new Command.Move(plan.id(), plan.holders(), holders), CATALOG_TIMEOUT);
+        chain.submit(
+            new PlanChainCommand.Move(plan.id(), plan.holders(), holders), CATALOG_TIMEOUT);
       }
     }
 
-    private boolean stays(String node, Listing plan, List<String> sound, boolean atRisk) {
+    private boolean stays(String node, PlanListing plan, List<String> sound, boolean atRisk) {
       Long silentSince = silentSinceNanos.get(node);
       if (silentSince != null) {
         long silenceNanos = nanoClock.getAsLong() - silentSince;
@@ -191,7 +198,7 @@ final class PlanRepair {
           holders, node -> !refusing.contains(node) && !silentSinceNanos.containsKey(node));
     }
 
-    private boolean copyTo(String node, Listing plan) {
+    private boolean copyTo(String node, PlanListing plan) {
       boolean copied = !refusing.contains(node) && shelves.copyTo(node, plan);
       if (!copied) {
         refusing.add(node);

@@ -1,2 +1,3 @@
-/// Published plans: their order in the catalog, their bodies on three machines; start at [Archive].
+/// Published plans: their order in the catalog, their bodies on three machines; start at
+/// [PlanArchive].
 package depot.cluster.archive;

@@ -2,12 +2,12 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
+import depot.cluster.replication.RaftReply;
 import depot.cluster.replication.Replica;
-import depot.cluster.replication.Reply;
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -27,9 +27,9 @@ public final class CatalogClient implements Catalog {
   /// A paused leader is given up after about the time that the others need to elect a new one.
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
 
-  private static final long LONGEST_PAUSE_MILLIS = 200;
+  private static final long MAX_PAUSE_MILLIS = 200;
 
-  /// How a [Change] ended.
+  /// How a [MapChange] ended.
   public sealed interface Outcome {
     record Accepted() implements Outcome {}
 
@@ -43,10 +43,10 @@ public final class CatalogClient implements Catalog {
   record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
 
   private final String process = UUID.randomUUID().toString();
-  private final Wire wire;
+  private final RpcTransport wire;
   private final MapCache cache;
   private final CatalogState state;
-  private final Function<Member, Endpoint> endpoints;
+  private final Function<Member, RpcEndpoint> endpoints;
   private final Map<String, Long> timedOutAtNanos = new ConcurrentHashMap<>();
   private volatile String likelyLeader = "";
 
@@ -54,9 +54,9 @@ public final class CatalogClient implements Catalog {
   /// @param state validates each command before this node sends or appends it
   /// @param local this node's replica of the catalog, while it has one
   public CatalogClient(
-      Wire wire,
+      RpcTransport wire,
       MapCache cache,
-      Function<Member, Endpoint> endpoints,
+      Function<Member, RpcEndpoint> endpoints,
       CatalogState state,
       Supplier<Optional<Replica>> local) {
     this.wire = wire;
@@ -67,19 +67,20 @@ public final class CatalogClient implements Catalog {
         METHOD,
         command -> {
           state.validate(command, cache.map().formatLevel());
-          return Codec.encode(answer(local.get(), command));
+          return CatalogCodec.encode(answer(local.get(), command));
         });
   }
 
   private Answer answer(Optional<Replica> local, byte[] command) {
-    Reply reply =
+    RaftReply reply =
         local
             .map(replica -> replica.submit(stamped(command, replica), ATTEMPT).join())
-            .orElse(new Reply.NotLeader(Optional.empty()));
+            .orElse(new RaftReply.NotLeader(Optional.empty()));
     return switch (reply) {
-      case Reply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
-      case Reply.NotLeader other -> new Answer(Optional.empty(), other.leader().map(Peer::id));
-      case Reply.Overloaded _, Reply.Unavailable _ ->
+      case RaftReply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
+      case RaftReply.NotLeader other ->
+          new Answer(Optional.empty(), other.leader().map(RaftMember::id));
+      case RaftReply.Overloaded _, RaftReply.Unavailable _ ->
           new Answer(Optional.empty(), Optional.empty());
     };
   }
@@ -101,8 +102,8 @@ public final class CatalogClient implements Catalog {
   }
 
   /// Commits a change, then brings this node's map up to it if it can.
-  public Outcome change(Change change, Duration timeout) {
-    Optional<Verdict> verdict = commit(CatalogState.MAP, Codec.encode(change), timeout);
+  public Outcome change(MapChange change, Duration timeout) {
+    Optional<Verdict> verdict = commit(CatalogState.MAP, CatalogCodec.encode(change), timeout);
     if (verdict.isEmpty()) {
       return new Outcome.Unknown();
     }
@@ -117,7 +118,7 @@ public final class CatalogClient implements Catalog {
   }
 
   private Optional<Verdict> commit(String ledger, byte[] body, Duration timeout) {
-    byte[] command = Codec.encode(new Command(cache.map().identity(), ledger, body));
+    byte[] command = CatalogCodec.encode(new Command(cache.map().identity(), ledger, body));
     try {
       state.validate(command, cache.map().formatLevel());
     } catch (IllegalArgumentException invalid) {
@@ -138,7 +139,7 @@ public final class CatalogClient implements Catalog {
       Answer answer = ask(asked, command, Math.min(leftNanos, ATTEMPT.toNanos()));
       if (answer.verdict().isPresent()) {
         likelyLeader = asked.id();
-        return answer.verdict().map(bytes -> Codec.decode(bytes, Verdict.class));
+        return answer.verdict().map(bytes -> CatalogCodec.decode(bytes, Verdict.class));
       }
       // One hint at a time: two members may each name the other.
       hinted =
@@ -147,7 +148,7 @@ public final class CatalogClient implements Catalog {
               : answer.leader().filter(this::trusted).flatMap(cache.map()::member);
       if (attempt >= members.size()) {
         cache.doubt();
-        long pauseMillis = Math.min(10L * attempt, LONGEST_PAUSE_MILLIS);
+        long pauseMillis = Math.min(10L * attempt, MAX_PAUSE_MILLIS);
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
       }
     }
@@ -155,7 +156,7 @@ public final class CatalogClient implements Catalog {
   }
 
   private List<Member> worthAsking() {
-    List<Member> members = cache.map().replicas(Assignment.CATALOG);
+    List<Member> members = cache.map().replicas(GroupAssignment.CATALOG);
     List<Member> trusted = members.stream().filter(member -> trusted(member.id())).toList();
     return trusted.isEmpty() ? members : trusted;
   }
@@ -168,11 +169,11 @@ public final class CatalogClient implements Catalog {
 
   private Answer ask(Member member, byte[] command, long nanos) {
     try {
-      return Codec.decode(
+      return CatalogCodec.decode(
           wire.call(endpoints.apply(member), METHOD, command, Duration.ofNanos(nanos)),
           Answer.class);
-    } catch (WireException e) {
-      if (e.kind() == WireException.Kind.NO_REPLY && nanos == ATTEMPT.toNanos()) {
+    } catch (RpcException e) {
+      if (e.kind() == RpcException.Kind.NO_REPLY && nanos == ATTEMPT.toNanos()) {
         timedOutAtNanos.put(member.id(), System.nanoTime());
       }
       if (likelyLeader.equals(member.id())) {

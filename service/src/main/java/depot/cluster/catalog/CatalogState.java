@@ -2,7 +2,7 @@ package depot.cluster.catalog;
 
 import depot.cluster.replication.StateMachine;
 import depot.store.Digest;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// The catalog's replicated state: the [Atlas], and the [Ledger]s beside it.
+/// The catalog's replicated state: the [CatalogMap], and the [CatalogTable]s beside it.
 public final class CatalogState implements StateMachine {
-  /// In place of a ledger's name, for a [Change].
+  /// In place of a ledger's name, for a [MapChange].
   static final String MAP = "map";
 
   /// An entry of the log.
@@ -37,30 +37,32 @@ public final class CatalogState implements StateMachine {
   /// @param epoch of the map after the command
   record Verdict(Optional<String> refusal, long epoch, byte[] reply) {}
 
-  private final Map<String, Supplier<Ledger>> emptyLedgers;
-  private final Consumer<Atlas> onChange;
-  private final Map<String, Ledger> ledgers = new TreeMap<>();
+  private final Map<String, Supplier<CatalogTable>> emptyLedgers;
+  private final Consumer<CatalogMap> onChange;
+  private final Map<String, CatalogTable> ledgers = new TreeMap<>();
 
   /// By file name: the digests of what the last checkpoint wrote.
   private final Map<String, byte[]> written = new ConcurrentHashMap<>();
 
-  private @Nullable Atlas map;
+  private @Nullable CatalogMap map;
 
   /// @param onChange hears of each map once it is committed, though perhaps more than once
-  public CatalogState(Map<String, Supplier<Ledger>> emptyLedgers, Consumer<Atlas> onChange) {
+  public CatalogState(
+      Map<String, Supplier<CatalogTable>> emptyLedgers, Consumer<CatalogMap> onChange) {
     this.emptyLedgers = emptyLedgers;
     this.onChange = onChange;
   }
 
   /// The command that founds a cluster, unless one has been.
-  public static byte[] founding(Change.Found found) {
-    return Codec.encode(new Command(found.identity(), MAP, Codec.encode(found)));
+  public static byte[] founding(MapChange.Found found) {
+    return CatalogCodec.encode(new Command(found.identity(), MAP, CatalogCodec.encode(found)));
   }
 
   /// A valid command, with the time at which the leader received it.
   static byte[] stamped(byte[] bytes, LeaderTime time) {
-    Command command = Codec.decodeStored(bytes, Command.class);
-    return Codec.encode(new Command(command.identity(), command.ledger(), command.body(), time));
+    Command command = CatalogCodec.decodeStored(bytes, Command.class);
+    return CatalogCodec.encode(
+        new Command(command.identity(), command.ledger(), command.body(), time));
   }
 
   /// Checks a command before it is appended, from any thread. One that passes cannot stop a replica
@@ -68,10 +70,10 @@ public final class CatalogState implements StateMachine {
   ///
   /// @throws IllegalArgumentException if it cannot be parsed, or is above the cluster's level
   void validate(byte[] bytes, int clusterLevel) {
-    Command command = Codec.decodeStored(bytes, Command.class);
+    Command command = CatalogCodec.decodeStored(bytes, Command.class);
     int level =
         command.ledger().equals(MAP)
-            ? Codec.decodeStored(command.body(), Change.class).formatLevel()
+            ? CatalogCodec.decodeStored(command.body(), MapChange.class).formatLevel()
             : named(emptyLedgers, command.ledger()).get().validate(command.body());
     if (level > clusterLevel) {
       throw new IllegalArgumentException(FormatLevels.notReached(level, clusterLevel));
@@ -81,7 +83,7 @@ public final class CatalogState implements StateMachine {
   @Override
   public byte[] apply(byte[] bytes) {
     try {
-      return verdict(Optional.empty(), apply(Codec.decodeStored(bytes, Command.class)));
+      return verdict(Optional.empty(), apply(CatalogCodec.decodeStored(bytes, Command.class)));
     } catch (UnknownFormatException unknown) {
       throw unknown;
     } catch (IllegalArgumentException refused) {
@@ -90,17 +92,17 @@ public final class CatalogState implements StateMachine {
   }
 
   private byte[] verdict(Optional<String> refusal, byte[] reply) {
-    return Codec.encode(new Verdict(refusal, map == null ? 0 : map.epoch(), reply));
+    return CatalogCodec.encode(new Verdict(refusal, map == null ? 0 : map.epoch(), reply));
   }
 
   private byte[] apply(Command command) {
     if (!command.ledger().equals(MAP)) {
-      Ledger ledger = named(ledgers, command.ledger());
+      CatalogTable ledger = named(ledgers, command.ledger());
       mapOf(command.identity());
       return ledger.apply(command.body(), command.time());
     }
-    Change change = Codec.decodeStored(command.body(), Change.class);
-    if (map == null && change instanceof Change.Found found) {
+    MapChange change = CatalogCodec.decodeStored(command.body(), MapChange.class);
+    if (map == null && change instanceof MapChange.Found found) {
       adopt(found.firstMap());
     }
     adopt(change.applyTo(mapOf(command.identity())));
@@ -108,7 +110,7 @@ public final class CatalogState implements StateMachine {
   }
 
   /// @throws IllegalArgumentException unless this is the catalog of that cluster
-  private Atlas mapOf(String identity) {
+  private CatalogMap mapOf(String identity) {
     if (map == null || !map.identity().equals(identity)) {
       throw new IllegalArgumentException("this is not the catalog of " + identity);
     }
@@ -123,7 +125,7 @@ public final class CatalogState implements StateMachine {
     return found;
   }
 
-  private void adopt(Atlas next) {
+  private void adopt(CatalogMap next) {
     map = next;
     onChange.accept(next);
   }
@@ -133,21 +135,21 @@ public final class CatalogState implements StateMachine {
     if (map == null) {
       return;
     }
-    write(directory.resolve(MAP), Codec.encodeChecked(map.since(0)));
+    write(directory.resolve(MAP), CatalogCodec.encodeChecked(map.since(0)));
     for (var ledger : ledgers.entrySet()) {
       write(directory.resolve(ledger.getKey()), ledger.getValue().save());
     }
   }
 
   private void write(Path file, byte[] content) throws IOException {
-    written.put(Disk.name(file), Digest.sha256().digest(content));
+    written.put(DurableFiles.name(file), Digest.sha256().digest(content));
     Files.write(file, content);
   }
 
   @Override
   public void verify(Path file) throws IOException {
     byte[] found = Digest.sha256().digest(Files.readAllBytes(file));
-    if (!Arrays.equals(found, written.get(Disk.name(file)))) {
+    if (!Arrays.equals(found, written.get(DurableFiles.name(file)))) {
       throw new IOException(file + " is not what was written");
     }
   }
@@ -156,7 +158,7 @@ public final class CatalogState implements StateMachine {
   public void restore(Path checkpoint) throws IOException {
     map = null;
     emptyLedgers.forEach((name, empty) -> ledgers.put(name, empty.get()));
-    List<String> files = Disk.list(checkpoint).stream().map(Disk::name).toList();
+    List<String> files = DurableFiles.list(checkpoint).stream().map(DurableFiles::name).toList();
     if (files.isEmpty()) {
       return;
     }
@@ -167,7 +169,7 @@ public final class CatalogState implements StateMachine {
       }
     }
     byte[] stored = Files.readAllBytes(checkpoint.resolve(MAP));
-    Codec.verifyChecksum(stored);
-    adopt(Atlas.of(Codec.decodeStored(stored, Atlas.Update.class)));
+    CatalogCodec.verifyChecksum(stored);
+    adopt(CatalogMap.of(CatalogCodec.decodeStored(stored, CatalogMap.Update.class)));
   }
 }

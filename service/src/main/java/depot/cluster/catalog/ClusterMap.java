@@ -27,7 +27,7 @@ public interface ClusterMap {
   List<Member> members();
 
   /// The nodes with a role that are neither draining nor known to be away, in order of id.
-  List<Member> membersWith(Role role);
+  List<Member> membersWith(NodeRole role);
 
   Optional<Member> member(String id);
 

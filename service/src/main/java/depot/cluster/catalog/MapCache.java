@@ -1,9 +1,9 @@
 package depot.cluster.catalog;
 
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
-import depot.store.Disk;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,39 +19,41 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// A node's copy of the [Atlas], kept on disk and spread by [Gossip].
+/// A node's copy of the [CatalogMap], kept on disk and spread by [GossipPartners].
 ///
 /// Only committed maps exist, so of two the newer is simply the better. Two nodes compare epochs,
 /// and whichever is ahead sends the difference.
 public final class MapCache implements Topology {
   private static final Logger log = LoggerFactory.getLogger(MapCache.class);
   private static final String METHOD = "map.exchange";
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /// @param epoch the sender's; 0 if it has no map
-  record Offer(long epoch, Optional<Atlas.Update> update) {}
+  record Offer(long epoch, Optional<CatalogMap.Update> update) {}
 
   private final Member self;
-  private final Wire wire;
+  private final RpcTransport wire;
   private final Path file;
-  private final AtomicReference<@Nullable Atlas> map = new AtomicReference<>();
+  private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean doubted = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long savedEpoch;
 
-  public MapCache(Member self, Wire wire, Path file) {
+  public MapCache(Member self, RpcTransport wire, Path file) {
     this.self = self;
     this.wire = wire;
     this.file = file;
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
-    wire.handle(METHOD, bytes -> Codec.encode(answer(Codec.decode(bytes, Offer.class))));
+    wire.handle(
+        METHOD, bytes -> CatalogCodec.encode(answer(CatalogCodec.decode(bytes, Offer.class))));
   }
 
   /// The map that a cache saved, unless it is missing or damaged.
-  public static Optional<Atlas> read(Path file) {
+  public static Optional<CatalogMap> read(Path file) {
     try {
-      return Optional.of(Atlas.of(Codec.decode(Files.readAllBytes(file), Atlas.Update.class)));
+      return Optional.of(
+          CatalogMap.of(CatalogCodec.decode(Files.readAllBytes(file), CatalogMap.Update.class)));
     } catch (NoSuchFileException e) {
       log.debug("no map of the cluster in {}; asking the seeds", file.getParent());
     } catch (IOException | IllegalArgumentException e) {
@@ -62,9 +64,9 @@ public final class MapCache implements Topology {
 
   /// Writes the map to disk if it has changed.
   public synchronized void save() throws IOException {
-    Atlas current = map.get();
+    CatalogMap current = map.get();
     if (current != null && current.epoch() > savedEpoch) {
-      Disk.replace(file, Codec.encodeChecked(current.since(0)));
+      DurableFiles.replace(file, CatalogCodec.encodeChecked(current.since(0)));
       savedEpoch = current.epoch();
     }
   }
@@ -76,16 +78,16 @@ public final class MapCache implements Topology {
 
   /// Only once a map is [#known].
   @Override
-  public Atlas map() {
+  public CatalogMap map() {
     return Objects.requireNonNull(map.get(), "this node has not found its cluster yet");
   }
 
-  public Optional<Atlas> known() {
+  public Optional<CatalogMap> known() {
     return Optional.ofNullable(map.get());
   }
 
   private long epoch() {
-    return known().map(Atlas::epoch).orElse(0L);
+    return known().map(CatalogMap::epoch).orElse(0L);
   }
 
   @Override
@@ -99,16 +101,16 @@ public final class MapCache implements Topology {
   }
 
   /// Takes a map from this node's replica of the catalog.
-  public void adopt(Atlas committed) {
+  public void adopt(CatalogMap committed) {
     if (committed.epoch() > epoch()) {
       accept(committed.since(epoch()));
     }
   }
 
-  private void accept(Atlas.Update update) {
+  private void accept(CatalogMap.Update update) {
     long before = epoch();
-    map.updateAndGet(
-        old -> old != null ? old.updatedBy(update) : update.since() == 0 ? Atlas.of(update) : null);
+    map.updateAndGet(old ->
+        old != null ? old.updatedBy(update) : update.since() == 0 ? CatalogMap.of(update) : null);
     if (epoch() > before) {
       listeners.forEach(Runnable::run);
     }
@@ -120,7 +122,7 @@ public final class MapCache implements Topology {
   }
 
   /// Leaves this node and another with the newer of their maps. Returns whether it answered.
-  public boolean exchange(Endpoint other) {
+  public boolean exchange(RpcEndpoint other) {
     try {
       Offer theirs = call(other, new Offer(epoch(), Optional.empty()));
       Offer mine = answer(theirs);
@@ -128,19 +130,20 @@ public final class MapCache implements Topology {
         call(other, mine);
       }
       return true;
-    } catch (WireException e) {
+    } catch (RpcException e) {
       log.debug("no exchange of maps: {}", e.getMessage());
       return false;
     }
   }
 
-  private Offer call(Endpoint other, Offer offer) throws WireException {
-    return Codec.decode(wire.call(other, METHOD, Codec.encode(offer), PATIENCE), Offer.class);
+  private Offer call(RpcEndpoint other, Offer offer) throws RpcException {
+    return CatalogCodec.decode(
+        wire.call(other, METHOD, CatalogCodec.encode(offer), TIMEOUT), Offer.class);
   }
 
   private Offer answer(Offer theirs) {
     theirs.update().ifPresent(this::accept);
-    Optional<Atlas> newer = known().filter(mine -> mine.epoch() > theirs.epoch());
+    Optional<CatalogMap> newer = known().filter(mine -> mine.epoch() > theirs.epoch());
     return new Offer(epoch(), newer.map(mine -> mine.since(theirs.epoch())));
   }
 }

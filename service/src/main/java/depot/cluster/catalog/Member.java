@@ -1,6 +1,6 @@
 package depot.cluster.catalog;
 
-import depot.cluster.wire.Endpoint;
+import depot.cluster.rpc.RpcEndpoint;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -16,7 +16,7 @@ public record Member(
     int port,
     int replicationPort,
     String machine,
-    List<Role> roles,
+    List<NodeRole> roles,
     List<Integer> homes,
     FormatLevels formatLevels) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
@@ -26,10 +26,10 @@ public record Member(
       throw new IllegalArgumentException(
           "node '%s' on machine '%s': names must match %s".formatted(id, machine, NAME));
     }
-    var _ = new Endpoint(id, host, port);
+    var _ = new RpcEndpoint(id, host, port);
     roles = roles.stream().distinct().sorted().toList();
     homes = homes.stream().distinct().sorted().toList();
-    if (!homes.isEmpty() && (homes.getFirst() < 0 || !roles.contains(Role.DATA))) {
+    if (!homes.isEmpty() && (homes.getFirst() < 0 || !roles.contains(NodeRole.DATA))) {
       throw new IllegalArgumentException(
           "node '%s' with roles %s cannot be home to %s".formatted(id, roles, homes));
     }
@@ -42,12 +42,12 @@ public record Member(
       int port,
       int replicationPort,
       String machine,
-      List<Role> roles,
+      List<NodeRole> roles,
       List<Integer> homes) {
     this(id, host, port, replicationPort, machine, roles, homes, FormatLevels.supported());
   }
 
-  public boolean has(Role role) {
+  public boolean has(NodeRole role) {
     return roles.contains(role);
   }
 
@@ -57,7 +57,7 @@ public record Member(
     return (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
   }
 
-  public Endpoint endpoint() {
-    return new Endpoint(id, host, port);
+  public RpcEndpoint endpoint() {
+    return new RpcEndpoint(id, host, port);
   }
 }

@@ -13,7 +13,7 @@ public interface Topology {
 
   /// Whether this node gets every question, for as long as it is idle.
   default boolean isFirstPlanner() {
-    return map().membersWith(Role.PLANNER).stream()
+    return map().membersWith(NodeRole.PLANNER).stream()
         .limit(1)
         .anyMatch(first -> first.id().equals(self().id()));
   }

@@ -1,18 +1,18 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.Assignment;
-import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.catalog.Change;
-import depot.cluster.catalog.Charter;
-import depot.cluster.catalog.Codec;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus.Phase;
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -38,49 +38,51 @@ public final class Bootstrap {
   private static final int ROUNDS_BETWEEN_POLLS = 10;
   private static final int MAX_GROUP_PEERS_ASKED = 8;
 
-  private final Wire wire;
+  private final RpcTransport wire;
   private final Member self;
-  private final List<Endpoint> seeds;
-  private final Optional<Charter> charter;
-  private final List<Endpoint> groupPeers;
-  private volatile Supplier<Hello> own;
+  private final List<RpcEndpoint> seeds;
+  private final Optional<ClusterConfig> charter;
+  private final List<RpcEndpoint> groupPeers;
+  private volatile Supplier<BootstrapMessage> own;
   private volatile String waitingFor = "starting";
-  private List<Endpoint> catalogMembers;
+  private List<RpcEndpoint> catalogMembers;
   private boolean isSeed;
 
   /// @param charter what to found, if it comes to that
   /// @param storedCluster the identity on the disk
   /// @param storedMap the map of that cluster on the disk
   public Bootstrap(
-      Wire wire,
+      RpcTransport wire,
       Member self,
-      List<Endpoint> seeds,
-      Optional<Charter> charter,
+      List<RpcEndpoint> seeds,
+      Optional<ClusterConfig> charter,
       Optional<UUID> storedCluster,
-      Optional<Atlas> storedMap) {
+      Optional<CatalogMap> storedMap) {
     this.wire = wire;
     this.self = self;
     this.seeds = seeds;
     this.charter = charter;
-    Optional<Hello.MapSummary> summary = storedMap.map(map -> summary(map, Member::endpoint));
-    var stored = new Hello(self, charter, storedCluster, summary, false, List.of());
+    Optional<BootstrapMessage.MapSummary> summary =
+        storedMap.map(map -> summary(map, Member::endpoint));
+    var stored = new BootstrapMessage(self, charter, storedCluster, summary, false, List.of());
     this.own = () -> stored;
-    this.catalogMembers = summary.map(Hello.MapSummary::catalog).orElse(List.of());
+    this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
-    wire.handle(Wire.HELLO, _ -> Codec.encode(own.get()));
+    wire.handle(RpcTransport.HELLO, _ -> CatalogCodec.encode(own.get()));
   }
 
-  private static Hello.MapSummary summary(Atlas map, Function<Member, Endpoint> endpoints) {
-    List<Endpoint> catalog =
-        map.assignment(Assignment.CATALOG).stream()
+  private static BootstrapMessage.MapSummary summary(
+      CatalogMap map, Function<Member, RpcEndpoint> endpoints) {
+    List<RpcEndpoint> catalog =
+        map.assignment(GroupAssignment.CATALOG).stream()
             .flatMap(group -> group.replicas().stream())
             .map(node -> endpoints.apply(map.enrolled(node).member()))
             .toList();
-    return new Hello.MapSummary(map.epoch(), map.formatLevel(), catalog);
+    return new BootstrapMessage.MapSummary(map.epoch(), map.formatLevel(), catalog);
   }
 
   /// They are asked too, so that a node can start while the seeds and the catalog are down.
-  private static List<Endpoint> groupPeers(Atlas map, String self) {
+  private static List<RpcEndpoint> groupPeers(CatalogMap map, String self) {
     return map.assignmentsOf(self).stream()
         .flatMap(group -> group.hosts().stream())
         .distinct()
@@ -128,17 +130,17 @@ public final class Bootstrap {
       MapCache cache,
       LocalReplicas replicas,
       CatalogState catalog,
-      Relocations relocations)
+      AddressAnnouncements relocations)
       throws InterruptedException {
     own =
         () ->
-            new Hello(
+            new BootstrapMessage(
                 self,
                 charter,
                 Optional.of(cluster),
                 cache.known().map(map -> summary(map, relocations::endpoint)),
                 replicas
-                    .get(Assignment.CATALOG)
+                    .get(GroupAssignment.CATALOG)
                     .filter(it -> it.status().phase() == Phase.LEADING)
                     .isPresent(),
                 replicas.declaredLost());
@@ -148,8 +150,8 @@ public final class Bootstrap {
         Optional<Member> source =
             poll.others().stream()
                 .filter(node -> node.belongsTo(cluster) && node.map().isPresent())
-                .max(Comparator.comparingLong(Hello::epoch))
-                .map(Hello::member);
+                .max(Comparator.comparingLong(BootstrapMessage::epoch))
+                .map(BootstrapMessage::member);
         source.ifPresent(node -> cache.exchange(node.endpoint()));
         String reason =
             source
@@ -163,7 +165,7 @@ public final class Bootstrap {
       pause(round);
     }
     self.formatLevels().require(cache.map().formatLevel(), self.id());
-    Charter actual = cache.map().charter();
+    ClusterConfig actual = cache.map().charter();
     if (charter.filter(given -> !actual.admits(given)).isPresent()) {
       throw new IllegalArgumentException(
           "the cluster has %s, but this node was given %s".formatted(actual, charter.get()));
@@ -172,11 +174,11 @@ public final class Bootstrap {
   }
 
   /// A node may move to a new address, but two that run under one name would share a vote.
-  private void refuseTwin(Atlas map) {
+  private void refuseTwin(CatalogMap map) {
     Optional<Member> twin =
         map.member(self.id())
             .flatMap(known -> hello(anyNodeAt(known.endpoint())))
-            .map(Hello::member)
+            .map(BootstrapMessage::member)
             .filter(other -> other.id().equals(self.id()) && !other.equals(self));
     if (twin.isPresent()) {
       throw new IllegalArgumentException(
@@ -192,19 +194,19 @@ public final class Bootstrap {
         || !catalogMembers.isEmpty()
         || round % ROUNDS_BETWEEN_POLLS == 0
         || hello(seeds.get(ThreadLocalRandom.current().nextInt(seeds.size())))
-            .flatMap(Hello::map)
+            .flatMap(BootstrapMessage::map)
             .isPresent();
   }
 
   private IdentityPoll poll() {
-    List<Endpoint> asked =
+    List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),
                 Stream.concat(catalogMembers.stream(), groupPeers.stream())
                     .map(Bootstrap::anyNodeAt))
             .distinct()
             .toList();
-    List<Optional<Hello>> answers = Fanout.map(asked, this::hello);
+    List<Optional<BootstrapMessage>> answers = BoundedFanOut.map(asked, this::hello);
     var poll =
         new IdentityPoll(
             own.get(),
@@ -215,15 +217,15 @@ public final class Bootstrap {
             seeds.stream().flatMap(seed -> answers.get(asked.indexOf(seed)).stream()).toList(),
             seeds.stream()
                 .filter(seed -> answers.get(asked.indexOf(seed)).isEmpty())
-                .map(Endpoint::address)
+                .map(RpcEndpoint::address)
                 .toList());
     isSeed = poll.isSeed();
     catalogMembers = poll.catalogMembers();
     return poll;
   }
 
-  private static Endpoint anyNodeAt(Endpoint node) {
-    return new Endpoint(Endpoint.ANY_NODE, node.host(), node.port());
+  private static RpcEndpoint anyNodeAt(RpcEndpoint node) {
+    return new RpcEndpoint(RpcEndpoint.ANY_NODE, node.host(), node.port());
   }
 
   private void report(String reason) {
@@ -241,9 +243,12 @@ public final class Bootstrap {
   /// Takes a step towards founding the catalog, and returns what is still lacking.
   private String found(
       UUID cluster, IdentityPoll poll, LocalReplicas replicas, CatalogState catalog) {
-    List<Hello> hellos = poll.seeds();
+    List<BootstrapMessage> hellos = poll.seeds();
     List<Member> founders =
-        hellos.stream().map(Hello::member).sorted(Comparator.comparing(Member::id)).toList();
+        hellos.stream()
+            .map(BootstrapMessage::member)
+            .sorted(Comparator.comparing(Member::id))
+            .toList();
     if (!poll.silentSeeds().isEmpty()) {
       return poll.waitForSeeds().reason();
     }
@@ -260,22 +265,23 @@ public final class Bootstrap {
       return "to found a cluster, give at least %s seeds, each with its own name and machine"
           .formatted(charter.get().replicas());
     }
-    if (replicas.get(Assignment.CATALOG).isEmpty()) {
+    if (replicas.get(GroupAssignment.CATALOG).isEmpty()) {
       replicas.host(
-          Assignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
+          GroupAssignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
-    Replica replica = replicas.get(Assignment.CATALOG).orElseThrow();
-    var found = new Change.Found(cluster.toString(), charter.get(), founders);
+    Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
+    var found = new MapChange.Found(cluster.toString(), charter.get(), founders);
     // Only the leader's has an effect, and the map that results ends the wait.
     replica.submit(CatalogState.founding(found), TIMEOUT).join();
     return "founding the cluster with the other seeds";
   }
 
-  private Optional<Hello> hello(Endpoint node) {
+  private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
       return Optional.of(
-          Codec.decode(wire.call(node, Wire.HELLO, new byte[0], TIMEOUT), Hello.class));
-    } catch (WireException e) {
+          CatalogCodec.decode(
+              wire.call(node, RpcTransport.HELLO, new byte[0], TIMEOUT), BootstrapMessage.class));
+    } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();
     }

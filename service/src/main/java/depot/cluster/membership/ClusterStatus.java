@@ -1,17 +1,17 @@
 package depot.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import depot.client.Connection;
-import depot.cluster.catalog.Assignment;
-import depot.cluster.catalog.Atlas;
-import depot.cluster.catalog.Enrolment;
+import depot.client.ClusterConnection;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
 import depot.cluster.membership.NodeReport.Held;
-import depot.cluster.membership.Tenant.Contents;
+import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
-import depot.cluster.wire.Endpoint;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.load.OpenLoad;
 import java.io.IOException;
 import java.util.Comparator;
@@ -123,7 +123,7 @@ public record ClusterStatus(
       Optional<Long> version,
       Optional<String> move) {}
 
-  public static ClusterStatus fetch(Connection cluster) throws IOException {
+  public static ClusterStatus fetch(ClusterConnection cluster) throws IOException {
     return JsonMapper.shared().treeToValue(cluster.getJson("/v1/status"), ClusterStatus.class);
   }
 
@@ -161,10 +161,10 @@ public record ClusterStatus(
   }
 
   static ClusterStatus of(
-      Atlas map,
+      CatalogMap map,
       ReplicaCopies copies,
       Optional<PlanCopies> plans,
-      Function<Endpoint, String> urls) {
+      Function<RpcEndpoint, String> urls) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, copies)).toList();
     List<Node> nodes =
         map.enrolments().stream()
@@ -212,8 +212,8 @@ public record ClusterStatus(
         .toList();
   }
 
-  private static String state(Atlas map, List<Group> groups, List<String> problems) {
-    if (!map.formed() || !map.assignments().stream().allMatch(Assignment::founded)) {
+  private static String state(CatalogMap map, List<Group> groups, List<String> problems) {
+    if (!map.formed() || !map.assignments().stream().allMatch(GroupAssignment::founded)) {
       return "forming";
     }
     if (groups.stream().anyMatch(group -> group.state().equals(UNAVAILABLE))) {
@@ -223,7 +223,7 @@ public record ClusterStatus(
   }
 
   /// By the replica that has applied the most, so that a partition with no leader is listed too.
-  private static List<OpenLoad> openLoads(Assignment assignment, ReplicaCopies copies) {
+  private static List<OpenLoad> openLoads(GroupAssignment assignment, ReplicaCopies copies) {
     return assignment.hosts().stream()
         .flatMap(node -> copies.report(node).flatMap(it -> it.replica(assignment.group())).stream())
         .filter(held -> held.contents().isPresent())
@@ -236,11 +236,11 @@ public record ClusterStatus(
   }
 
   private static Node node(
-      Enrolment record, Optional<NodeReport> report, Function<Endpoint, String> urls) {
+      NodeRecord record, Optional<NodeReport> report, Function<RpcEndpoint, String> urls) {
     Member member = record.member();
     List<Held> held =
         report.map(NodeReport::replicas).orElse(List.of()).stream()
-            .filter(replica -> replica.group() != Assignment.CATALOG)
+            .filter(replica -> replica.group() != GroupAssignment.CATALOG)
             .toList();
     String state =
         report.map(it -> it.problem().isEmpty() ? "ready" : "unready").orElse("unreachable");
@@ -264,14 +264,14 @@ public record ClusterStatus(
         report.map(NodeReport::diskTotalBytes));
   }
 
-  private static Group group(Assignment assignment, ReplicaCopies copies) {
+  private static Group group(GroupAssignment assignment, ReplicaCopies copies) {
     Optional<String> leader = copies.leader(assignment.group());
     Optional<Held> leaders = leader.flatMap(node -> copies.held(assignment.group(), node));
     long missing = copies.missing(assignment);
     String state = assignment.moving() || copies.strayMember(assignment) ? "moving" : HEALTHY;
     Optional<Contents> contents = leaders.flatMap(Held::contents);
     return new Group(
-        Optional.of(assignment.group()).filter(group -> group != Assignment.CATALOG),
+        Optional.of(assignment.group()).filter(group -> group != GroupAssignment.CATALOG),
         leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state,
         leader,
         contents.map(Contents::version),
@@ -281,7 +281,7 @@ public record ClusterStatus(
   }
 
   private static Copy copy(
-      Assignment assignment, String node, ReplicaCopies copies, Optional<Held> leaders) {
+      GroupAssignment assignment, String node, ReplicaCopies copies, Optional<Held> leaders) {
     Optional<Held> held = copies.held(assignment.group(), node);
     Optional<ReplicaStatus> status = held.map(Held::status);
     Optional<Long> lag =

@@ -1,6 +1,6 @@
 package depot.cluster.membership;
 
-import depot.cluster.wire.Endpoint;
+import depot.cluster.rpc.RpcEndpoint;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/// Decides which cluster a starting node belongs to, from one round of [Hello]s.
+/// Decides which cluster a starting node belongs to, from one round of [BootstrapMessage]s.
 ///
 /// A cluster *has a quorum* if a majority of its catalog's members hold its identity, and *runs* if
 /// its catalog also has a leader. A restarted replica must hear from all its peers, so a minority
@@ -25,7 +25,11 @@ import java.util.stream.Stream;
 /// @param others the answers of all other nodes
 /// @param seeds the answers of the seeds, this node's included if it is one
 /// @param silentSeeds the addresses of those that did not answer
-record IdentityPoll(Hello own, List<Hello> others, List<Hello> seeds, List<String> silentSeeds) {
+record IdentityPoll(
+    BootstrapMessage own,
+    List<BootstrapMessage> others,
+    List<BootstrapMessage> seeds,
+    List<String> silentSeeds) {
   private static final int TIME_SHIFT = 16;
   private static final long RANDOM_BITS = 0xFFF;
   private static final long VERSION_7 = 0x7000;
@@ -95,7 +99,8 @@ record IdentityPoll(Hello own, List<Hello> others, List<Hello> seeds, List<Strin
     if (isSeed() && only.isPresent()) {
       return new Join(only.get());
     }
-    Comparator<Hello> byName = Comparator.comparing(seed -> seed.member().endpoint().toString());
+    Comparator<BootstrapMessage> byName =
+        Comparator.comparing(seed -> seed.member().endpoint().toString());
     return seeds.stream().min(byName).filter(this::isOwn).isPresent()
         ? new DrawIdentity()
         : new Wait("waiting for the seeds to found the cluster");
@@ -137,19 +142,19 @@ record IdentityPoll(Hello own, List<Hello> others, List<Hello> seeds, List<Strin
   private List<String> catalog(UUID cluster) {
     return newestMap(cluster).stream()
         .flatMap(map -> map.catalog().stream())
-        .map(Endpoint::node)
+        .map(RpcEndpoint::node)
         .toList();
   }
 
-  Optional<Hello.MapSummary> newestMap(UUID cluster) {
+  Optional<BootstrapMessage.MapSummary> newestMap(UUID cluster) {
     return everyone()
         .filter(node -> node.belongsTo(cluster))
-        .max(Comparator.comparingLong(Hello::epoch))
-        .flatMap(Hello::map);
+        .max(Comparator.comparingLong(BootstrapMessage::epoch))
+        .flatMap(BootstrapMessage::map);
   }
 
   /// The catalogs' members of all the clusters that were named: whom to ask next.
-  List<Endpoint> catalogMembers() {
+  List<RpcEndpoint> catalogMembers() {
     return clusters().stream()
         .flatMap(cluster -> newestMap(cluster).stream())
         .flatMap(map -> map.catalog().stream())
@@ -160,7 +165,7 @@ record IdentityPoll(Hello own, List<Hello> others, List<Hello> seeds, List<Strin
     return seeds.stream().anyMatch(this::isOwn);
   }
 
-  private boolean isOwn(Hello hello) {
+  private boolean isOwn(BootstrapMessage hello) {
     return hello.member().equals(own.member());
   }
 
@@ -172,14 +177,14 @@ record IdentityPoll(Hello own, List<Hello> others, List<Hello> seeds, List<Strin
     return names(node -> node.belongsTo(cluster));
   }
 
-  private Set<String> names(Predicate<Hello> wanted) {
+  private Set<String> names(Predicate<BootstrapMessage> wanted) {
     return everyone()
         .filter(wanted)
         .map(node -> node.member().id())
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private Stream<Hello> everyone() {
+  private Stream<BootstrapMessage> everyone() {
     return Stream.concat(Stream.of(own), others.stream());
   }
 

@@ -1,9 +1,9 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.Assignment;
-import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.Replication;
 import depot.cluster.replication.StateMachine;
@@ -16,7 +16,8 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 
-/// The replicas that run on this node, by partition, with the catalog's at [Assignment#CATALOG].
+/// The replicas that run on this node, by partition, with the catalog's at
+/// [GroupAssignment#CATALOG].
 public final class LocalReplicas {
   private static final String CATALOG_NAME = "catalog";
   private static final String PARTITION_PREFIX = "partition-";
@@ -37,7 +38,7 @@ public final class LocalReplicas {
     return Collections.unmodifiableSortedMap(replicas);
   }
 
-  Replica host(int group, List<Peer> members, StateMachine machine) {
+  Replica host(int group, List<RaftMember> members, StateMachine machine) {
     Replica replica = replication.host(name(group), members, machine);
     replicas.put(group, replica);
     return replica;
@@ -45,7 +46,7 @@ public final class LocalReplicas {
 
   /// The replica stops even if its files can't be retired, as on a full disk. It is forgotten
   /// either way, so that it can be hosted again.
-  void discard(int group, List<Peer> successors) throws IOException {
+  void discard(int group, List<RaftMember> successors) throws IOException {
     try {
       replication.discard(name(group), successors);
     } finally {
@@ -59,7 +60,7 @@ public final class LocalReplicas {
         .filter(name -> name.matches(CATALOG_NAME + "|" + PARTITION_PREFIX + "\\d{1,9}"))
         .map(name ->
             name.equals(CATALOG_NAME)
-                ? Assignment.CATALOG
+                ? GroupAssignment.CATALOG
                 : Integer.parseInt(name.substring(PARTITION_PREFIX.length())))
         .toList();
   }
@@ -84,15 +85,15 @@ public final class LocalReplicas {
   }
 
   static String name(int group) {
-    return group == Assignment.CATALOG ? CATALOG_NAME : PARTITION_PREFIX + group;
+    return group == GroupAssignment.CATALOG ? CATALOG_NAME : PARTITION_PREFIX + group;
   }
 
-  public static Peer peer(Member member) {
+  public static RaftMember peer(Member member) {
     String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
-    return new Peer(member.id(), host + ":" + member.replicationPort());
+    return new RaftMember(member.id(), host + ":" + member.replicationPort());
   }
 
-  static List<Peer> peers(Atlas map, List<String> nodes) {
+  static List<RaftMember> peers(CatalogMap map, List<String> nodes) {
     return nodes.stream().map(node -> peer(map.enrolled(node).member())).toList();
   }
 }

@@ -1,17 +1,17 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.Assignment;
-import depot.cluster.catalog.Atlas;
 import depot.cluster.catalog.CatalogClient;
-import depot.cluster.catalog.Change;
-import depot.cluster.catalog.Codec;
+import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Standing;
-import depot.cluster.replication.Peer;
+import depot.cluster.catalog.NodeState;
+import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.ReplicaStatus;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
@@ -36,19 +36,21 @@ final class LostNodes {
   /// @param asOf read from the receiver during the command, so that a delayed message does no harm
   record Declaration(String node, ClockReading asOf) {}
 
-  private final Wire wire;
+  private final RpcTransport wire;
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
   private final String process = UUID.randomUUID().toString();
 
-  LostNodes(Wire wire, MapCache cache, CatalogClient catalog, LocalReplicas replicas) {
+  LostNodes(RpcTransport wire, MapCache cache, CatalogClient catalog, LocalReplicas replicas) {
     this.wire = wire;
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
-    wire.handle(READ_CLOCK, _ -> Codec.encode(new ClockReading(process, System.nanoTime())));
-    wire.handle(DECLARE, bytes -> Codec.encode(accept(Codec.decode(bytes, Declaration.class))));
+    wire.handle(READ_CLOCK, _ -> CatalogCodec.encode(new ClockReading(process, System.nanoTime())));
+    wire.handle(
+        DECLARE,
+        bytes -> CatalogCodec.encode(accept(CatalogCodec.decode(bytes, Declaration.class))));
   }
 
   private boolean accept(Declaration declaration) {
@@ -64,7 +66,7 @@ final class LostNodes {
   /// Passes the operator's command to the node's peers directly, because the catalog itself may be
   /// among the groups that wait.
   void announce(String lost) {
-    Atlas map = cache.map();
+    CatalogMap map = cache.map();
     List<Member> peers =
         map.assignmentsOf(lost).stream()
             .flatMap(group -> group.hosts().stream())
@@ -72,37 +74,37 @@ final class LostNodes {
             .filter(peer -> !peer.equals(lost))
             .map(peer -> map.enrolled(peer).member())
             .toList();
-    Fanout.map(peers, peer -> tell(peer, lost));
+    BoundedFanOut.map(peers, peer -> tell(peer, lost));
   }
 
   private boolean tell(Member peer, String lost) {
     try {
       byte[] clock = wire.call(peer.endpoint(), READ_CLOCK, new byte[0], TIMEOUT);
-      var declaration = new Declaration(lost, Codec.decode(clock, ClockReading.class));
-      wire.call(peer.endpoint(), DECLARE, Codec.encode(declaration), TIMEOUT);
+      var declaration = new Declaration(lost, CatalogCodec.decode(clock, ClockReading.class));
+      wire.call(peer.endpoint(), DECLARE, CatalogCodec.encode(declaration), TIMEOUT);
       return true;
-    } catch (WireException silent) {
+    } catch (RpcException silent) {
       return false;
     }
   }
 
   /// Asks the catalog about each peer of a waiting replica that the cached map shows as lost.
   void confirmWithCatalog() {
-    Atlas map = cache.map();
+    CatalogMap map = cache.map();
     var peers = new TreeSet<String>();
     replicas
         .all()
         .forEach((group, replica) -> {
           ReplicaStatus status = replica.status();
           if (!status.phase().running()) {
-            status.members().stream().map(Peer::id).forEach(peers::add);
-            map.assignment(group).map(Assignment::hosts).ifPresent(peers::addAll);
+            status.members().stream().map(RaftMember::id).forEach(peers::add);
+            map.assignment(group).map(GroupAssignment::hosts).ifPresent(peers::addAll);
           }
         });
     for (String peer : peers) {
       long askedAtNanos = System.nanoTime();
-      if (map.enrolment(peer).filter(record -> record.standing() == Standing.LOST).isPresent()
-          && catalog.change(new Change.ConfirmLost(peer), TIMEOUT)
+      if (map.enrolment(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
+          && catalog.change(new MapChange.ConfirmLost(peer), TIMEOUT)
               instanceof CatalogClient.Outcome.Accepted) {
         replicas.stopWaitingFor(peer, askedAtNanos);
       }

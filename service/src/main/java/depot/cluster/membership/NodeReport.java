@@ -15,7 +15,8 @@ public record NodeReport(
     long diskTotalBytes,
     List<Held> replicas) {
   /// One of its replicas. The catalog's has no contents.
-  public record Held(int group, ReplicaStatus status, Optional<Tenant.Contents> contents) {}
+  public record Held(
+      int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}
 
   Optional<Held> replica(int group) {
     return replicas.stream().filter(held -> held.group() == group).findFirst();

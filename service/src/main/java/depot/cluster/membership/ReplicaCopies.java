@@ -1,10 +1,10 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.Assignment;
-import depot.cluster.catalog.Atlas;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.NodeReport.Held;
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import java.util.Comparator;
@@ -21,12 +21,12 @@ import java.util.Set;
 /// counted by the machines on which the nodes say that they run, so an old map can only make the
 /// count too low.
 final class ReplicaCopies {
-  private final Atlas map;
+  private final CatalogMap map;
   private final Map<String, NodeReport> reports;
   private final Map<Integer, Long> dueIndexes = new HashMap<>();
   private final Map<Integer, String> leaders = new HashMap<>();
 
-  ReplicaCopies(Atlas map, Map<String, NodeReport> firstReports) {
+  ReplicaCopies(CatalogMap map, Map<String, NodeReport> firstReports) {
     this.map = map;
     this.reports = new HashMap<>();
     update(firstReports);
@@ -41,7 +41,7 @@ final class ReplicaCopies {
   void update(Map<String, NodeReport> newer) {
     reports.putAll(newer);
     leaders.clear();
-    for (Assignment group : map.assignments()) {
+    for (GroupAssignment group : map.assignments()) {
       // A deposed leader may not know it yet.
       group.hosts().stream()
           .flatMap(node -> status(group.group(), node).map(it -> Map.entry(node, it)).stream())
@@ -82,7 +82,7 @@ final class ReplicaCopies {
     return running(group, node).isPresent() && !lags(group, node);
   }
 
-  long missing(Assignment group) {
+  long missing(GroupAssignment group) {
     long machines =
         group.hosts().stream()
             .filter(node -> caughtUp(group.group(), node))
@@ -110,7 +110,7 @@ final class ReplicaCopies {
   }
 
   /// Whether the leader has a member that the map does not, as after a move that was called off.
-  boolean strayMember(Assignment group) {
+  boolean strayMember(GroupAssignment group) {
     return members(group.group())
         .filter(members -> !group.hosts().containsAll(members))
         .isPresent();
@@ -119,7 +119,7 @@ final class ReplicaCopies {
   private Optional<List<String>> members(int group) {
     return leader(group)
         .flatMap(leader -> status(group, leader))
-        .map(status -> status.members().stream().map(Peer::id).toList());
+        .map(status -> status.members().stream().map(RaftMember::id).toList());
   }
 
   private boolean lags(int group, String node) {

@@ -2,7 +2,7 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.DropBlock;
+import depot.formats.DropBinary;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.store.BatchKey;
@@ -40,7 +40,7 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
     public void add(Points more) {
       drops += more.size();
       if (waiting.size() == 0 && more.size() == blockDrops) {
-        blocks.add(DropBlock.encode(more));
+        blocks.add(DropBinary.encode(more));
         return;
       }
       for (int drop = 0, size = more.size(); drop < size; drop++) {
@@ -60,7 +60,7 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
     }
 
     private void endBlock() {
-      blocks.add(DropBlock.encode(waiting.build()));
+      blocks.add(DropBinary.encode(waiting.build()));
       waiting.clear();
     }
   }

@@ -1,26 +1,26 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.Answer.Kind;
+import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
-import depot.cluster.wire.Wire;
+import depot.cluster.rpc.RpcTransport;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
-import depot.plan.survey.Drill;
-import depot.plan.survey.Holding;
+import depot.query.PartitionSnapshot;
+import depot.query.QueryWarmUp;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;
+import depot.store.BatchPart;
 import depot.store.Digest;
-import depot.store.Disk;
-import depot.store.Lease;
+import depot.store.DurableFiles;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
-import depot.store.Part;
 import depot.store.PartitionStore;
-import depot.store.Tuning;
+import depot.store.SnapshotLease;
+import depot.store.StoreSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -38,35 +38,40 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /// The partitions as one node sees them: its own replicas, and the way to every leader.
-public final class PartitionHost implements Partitions, AutoCloseable {
+public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
 
   private final Topology topology;
   private final Path scratch;
   private final InstantSource clock;
   private final LongSupplier roomBytes;
-  private final Map<Integer, Hosted> hosted = new ConcurrentHashMap<>();
-  private final Admission admission = new Admission();
-  private final Leaders leaders;
-  private final RightOfWay plans = new RightOfWay(System::nanoTime, LockSupport::parkNanos);
-  private final Upkeep upkeep;
+  private final Map<Integer, HostedPartition> hosted = new ConcurrentHashMap<>();
+  private final BatchAdmission admission = new BatchAdmission();
+  private final LeaderForwarder leaders;
+  private final CompactionThrottle plans =
+      new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
+  private final PartitionMaintenance upkeep;
 
   /// Starts with no replica.
   ///
   /// @param scratch a directory of its own, on the checkpoints' file system; it is emptied
-  public PartitionHost(Topology topology, Wire wire, Path scratch, InstantSource clock)
+  public PartitionHost(Topology topology, RpcTransport wire, Path scratch, InstantSource clock)
       throws IOException {
-    this(topology, wire, scratch, clock, new DiskRoom(emptied(scratch)));
+    this(topology, wire, scratch, clock, new DiskSpaceGuard(emptied(scratch)));
   }
 
   PartitionHost(
-      Topology topology, Wire wire, Path scratch, InstantSource clock, LongSupplier roomBytes) {
+      Topology topology,
+      RpcTransport wire,
+      Path scratch,
+      InstantSource clock,
+      LongSupplier roomBytes) {
     this.topology = topology;
     this.scratch = scratch;
     this.clock = clock;
     this.roomBytes = roomBytes;
-    this.leaders = new Leaders(topology, wire, this::find);
-    this.upkeep = new Upkeep(hosted.values(), plans);
+    this.leaders = new LeaderForwarder(topology, wire, this::find);
+    this.upkeep = new PartitionMaintenance(hosted.values(), plans);
   }
 
   /// Takes on a replica.
@@ -75,23 +80,24 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   public Replica host(int partition, Function<StateMachine, Replica> replicate) {
     var replica = new CompletableFuture<Replica>();
     var machine =
-        new PartitionMachine(
+        new PartitionStateMachine(
             partition,
             topology.map().space(),
             scratch,
-            Tuning.USUAL,
+            StoreSettings.USUAL,
             clock,
             reason -> {
               var _ = replica.thenAccept(damaged -> damaged.reportDamage(reason));
             });
     replica.complete(replicate.apply(machine));
-    hosted.put(partition, new Hosted(machine, replica.join(), roomBytes, new Door()));
+    hosted.put(
+        partition, new HostedPartition(machine, replica.join(), roomBytes, new WriteQueue()));
     return replica.join();
   }
 
   /// Frees what a replica held, once its group has been discarded.
   public void release(int partition) throws IOException {
-    Hosted gone = hosted.remove(partition);
+    HostedPartition gone = hosted.remove(partition);
     if (gone != null) {
       gone.machine().close();
     }
@@ -110,16 +116,16 @@ public final class PartitionHost implements Partitions, AutoCloseable {
         .sum();
   }
 
-  /// Takes one of this node's replicas, each in its turn, through a [Drill].
+  /// Takes one of this node's replicas, each in its turn, through a [QueryWarmUp].
   public void drill(int turn) throws IOException {
-    List<Hosted> replicas = List.copyOf(hosted.values());
+    List<HostedPartition> replicas = List.copyOf(hosted.values());
     if (!replicas.isEmpty()) {
       replicas
           .get(turn % replicas.size())
           .machine()
           .use(store -> {
-            try (Lease lease = store.peek()) {
-              Drill.run(topology.map().space(), lease.holding());
+            try (SnapshotLease lease = store.peek()) {
+              QueryWarmUp.run(topology.map().space(), lease.holding());
             }
             return Optional.empty();
           });
@@ -129,22 +135,24 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   /// Has the partition's leader save a batch, from any node. Never answers [Kind#ELSEWHERE].
   ///
   /// @param patience for each part of the batch
-  public Answer save(int partition, Batch batch, Duration patience) throws InterruptedException {
+  public PartitionReply save(int partition, Batch batch, Duration patience)
+      throws InterruptedException {
     return save(partition, batch, Optional.empty(), patience);
   }
 
   /// Saves a batch of a load, under the id that its place there gives it.
-  public Answer save(int partition, Batch batch, LoadBatch place, Duration timeout)
+  public PartitionReply save(int partition, Batch batch, LoadBatch place, Duration timeout)
       throws InterruptedException {
     var key = new BatchKey(place.batchId(), batch.key().content());
     return save(
         partition, new Batch(key, batch.drops(), batch.blocks()), Optional.of(place), timeout);
   }
 
-  private Answer save(int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
+  private PartitionReply save(
+      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
       throws InterruptedException {
     if (!admission.tryEnter(partition)) {
-      return Answer.of(Kind.BUSY, "this node has too many batches under way");
+      return PartitionReply.of(Kind.BUSY, "this node has too many batches under way");
     }
     try {
       return saveParts(partition, batch, inLoad, patience);
@@ -153,16 +161,16 @@ public final class PartitionHost implements Partitions, AutoCloseable {
     }
   }
 
-  private Answer saveParts(
+  private PartitionReply saveParts(
       int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
       throws InterruptedException {
     long request = ThreadLocalRandom.current().nextLong();
     int count = batch.blocks().size();
-    Answer answer = Answer.of(Kind.INCOMPLETE, "it has no drops");
+    PartitionReply answer = PartitionReply.of(Kind.INCOMPLETE, "it has no drops");
     for (int index = 0; index < count && answer.kind() == Kind.INCOMPLETE; index++) {
-      var part = new Part(batch.key(), index, count);
+      var part = new BatchPart(batch.key(), index, count);
       var command =
-          new Command.Save(
+          new PartitionCommand.Save(
               partition, part, request, inLoad, ByteBuffer.wrap(batch.blocks().get(index)));
       answer = leaders.submit(command, after(patience));
     }
@@ -170,24 +178,25 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   }
 
   /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
-  public Answer openLoad(int partition, LoadManifest manifest, Duration timeout)
+  public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new Command.OpenLoad(partition, manifest), after(timeout));
+    return leaders.submit(new PartitionCommand.OpenLoad(partition, manifest), after(timeout));
   }
 
   /// Ends a load as it stands. The answer holds the load.
-  public Answer closeLoad(int partition, String id, Duration timeout) throws InterruptedException {
-    return leaders.submit(new Command.CloseLoad(partition, id), after(timeout));
+  public PartitionReply closeLoad(int partition, String id, Duration timeout)
+      throws InterruptedException {
+    return leaders.submit(new PartitionCommand.CloseLoad(partition, id), after(timeout));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
-  public Answer listLoads(int partition, LoadQuery query, Duration timeout)
+  public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new Command.ListLoads(partition, query), after(timeout));
+    return leaders.submit(new PartitionCommand.ListLoads(partition, query), after(timeout));
   }
 
   /// See [PartitionStore#restore].
-  public Answer restore(
+  public PartitionReply restore(
       int partition,
       String restoreId,
       List<BackupReceipt> receipts,
@@ -195,7 +204,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
       Duration timeout)
       throws InterruptedException {
     return leaders.submit(
-        new Command.Restore(partition, restoreId, loads, receipts), after(timeout));
+        new PartitionCommand.Restore(partition, restoreId, loads, receipts), after(timeout));
   }
 
   @Override
@@ -203,10 +212,10 @@ public final class PartitionHost implements Partitions, AutoCloseable {
     plans.claim();
     Deadline deadline = after(patience);
     try {
-      Answer answer = leaders.submit(new Command.Pin(partition), deadline);
+      PartitionReply answer = leaders.submit(new PartitionCommand.Pin(partition), deadline);
       while (answer.kind() == Kind.BUSY && !deadline.passed()) {
         Thread.sleep(BUSY_PAUSE);
-        answer = leaders.submit(new Command.Pin(partition), deadline);
+        answer = leaders.submit(new PartitionCommand.Pin(partition), deadline);
       }
       return answer.kind() == Kind.DONE
           ? Optional.of(
@@ -222,7 +231,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   }
 
   @Override
-  public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+  public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
     plans.claim();
     return find(partition).flatMap(here -> here.read(version, reader));
   }
@@ -244,7 +253,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
         && statistics(partition).filter(held -> held.version() > version).isPresent();
   }
 
-  private Optional<Hosted> find(int partition) {
+  private Optional<HostedPartition> find(int partition) {
     return Optional.ofNullable(hosted.get(partition));
   }
 
@@ -253,7 +262,7 @@ public final class PartitionHost implements Partitions, AutoCloseable {
   }
 
   private static Path emptied(Path directory) throws IOException {
-    Disk.deleteTree(directory);
+    DurableFiles.deleteTree(directory);
     return Files.createDirectories(directory);
   }
 }

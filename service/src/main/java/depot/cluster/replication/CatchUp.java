@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -43,7 +43,7 @@ final class CatchUp {
     }
   }
 
-  private final Dialer dialer;
+  private final PeerClient dialer;
   private final Semaphore transfers;
   private final StoredReplica stored;
   private final String donor;
@@ -53,7 +53,11 @@ final class CatchUp {
   /// @param transfers bounds the node's pieces in flight, and so their memory
   /// @param onProgress is run whenever entries or a manifest have arrived
   CatchUp(
-      Dialer dialer, Semaphore transfers, StoredReplica stored, String donor, Runnable onProgress) {
+      PeerClient dialer,
+      Semaphore transfers,
+      StoredReplica stored,
+      String donor,
+      Runnable onProgress) {
     this.onProgress = onProgress;
     this.dialer = dialer;
     this.transfers = transfers;
@@ -62,7 +66,7 @@ final class CatchUp {
     this.group = stored.home().group();
   }
 
-  void reach(Position target) throws IOException, InterruptedException {
+  void reach(LogPosition target) throws IOException, InterruptedException {
     if (target.precedes(stored.checkpointPosition())) {
       throw new DonorException("the log of %s ends at entry %d".formatted(donor, target.index()));
     }
@@ -85,16 +89,17 @@ final class CatchUp {
   /// A long log may not fit on the disk, and would have to be replayed as well.
   private boolean checkpointIsCheaper() {
     try {
-      long backlog = ask(Call.BACKLOG, new Call.EntriesAfter(group, stored.log().last()));
-      if (backlog < Trimmer.BUSY_BYTES) {
+      long backlog =
+          ask(PeerMethod.BACKLOG, new PeerMethod.EntriesAfter(group, stored.log().last()));
+      if (backlog < CheckpointPolicy.BUSY_BYTES) {
         return false;
       }
       Set<String> held =
-          stored.items().stream().map(Manifest.Item::digest).collect(Collectors.toSet());
+          stored.items().stream().map(CheckpointManifest.Item::digest).collect(Collectors.toSet());
       return backlog
-          > ask(Call.MANIFEST, group).items().stream()
+          > ask(PeerMethod.MANIFEST, group).items().stream()
               .filter(item -> !held.contains(item.digest()))
-              .mapToLong(Manifest.Item::bytes)
+              .mapToLong(CheckpointManifest.Item::bytes)
               .sum();
     } catch (DonorException noCheckpointToLend) {
       return false;
@@ -102,25 +107,26 @@ final class CatchUp {
   }
 
   /// @return false if the donor's log doesn't continue from `start`
-  private boolean copyEntries(StoredLog log, Position start, Position target)
+  private boolean copyEntries(StoredLog log, LogPosition start, LogPosition target)
       throws IOException, InterruptedException {
     int waits = 0;
-    for (Position at = start; log.last().precedes(target); ) {
+    for (LogPosition at = start; log.last().precedes(target); ) {
       transfers.acquire();
       try {
-        AppendEntriesRequestProto reply = ask(Call.ENTRIES, new Call.EntriesAfter(group, at));
-        Position donorLast = Position.of(TermIndex.valueOf(reply.getPreviousLog()));
+        AppendEntriesRequestProto reply =
+            ask(PeerMethod.ENTRIES, new PeerMethod.EntriesAfter(group, at));
+        LogPosition donorLast = LogPosition.of(TermIndex.valueOf(reply.getPreviousLog()));
         if (!log.last().precedes(donorLast)) {
           throw new DonorException("%s has fallen back to %s".formatted(donor, donorLast));
         }
         if (reply.getEntriesCount() > 0) {
           onProgress.run();
           log.merge(reply.getEntriesList());
-          at = Position.of(reply.getEntriesList().getLast());
+          at = LogPosition.of(reply.getEntriesList().getLast());
           continue;
         }
       } catch (DonorException e) {
-        if (e.getCause() instanceof Refusal) {
+        if (e.getCause() instanceof PeerRefusedException) {
           return false;
         }
         throw e;
@@ -137,7 +143,7 @@ final class CatchUp {
   }
 
   private void copyCheckpoint() throws IOException, InterruptedException {
-    Manifest manifest = ask(Call.MANIFEST, group);
+    CheckpointManifest manifest = ask(PeerMethod.MANIFEST, group);
     if (stored.whole() && !stored.checkpointPosition().precedes(manifest.position())) {
       throw new DonorException(donor + " has neither the entries nor a newer checkpoint");
     }
@@ -149,7 +155,7 @@ final class CatchUp {
     var local = new HashMap<String, Path>();
     stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
     Path files = Checkpoint.begin(stored.home().directory());
-    for (Manifest.Item item : manifest.items()) {
+    for (CheckpointManifest.Item item : manifest.items()) {
       Path source = local.get(item.digest());
       Files.createLink(
           files.resolve(item.name()),
@@ -161,11 +167,11 @@ final class CatchUp {
   /// Lets an older checkpoint replace a damaged one with the log kept: copies the entries between
   /// the two. They join the log only once they have led to the damaged checkpoint's own entry,
   /// which proves that they are committed.
-  private void extendLogBackTo(Position start) throws IOException, InterruptedException {
+  private void extendLogBackTo(LogPosition start) throws IOException, InterruptedException {
     Path staging = stored.home().incoming().resolve("log");
-    Disk.deleteTree(staging);
+    DurableFiles.deleteTree(staging);
     var copied = new StoredLog(Files.createDirectories(staging), start);
-    Position own = stored.checkpointPosition();
+    LogPosition own = stored.checkpointPosition();
     if (!copyEntries(copied, start, own) || !copied.contains(own)) {
       throw new DonorException("the log of %s does not reach entry %s".formatted(donor, own));
     }
@@ -176,7 +182,7 @@ final class CatchUp {
   /// The file is `DIGEST.partial` while it grows, and an interrupted attempt is resumed. It is
   /// `DIGEST.syncing` during its one sync, and never taken up again from there, since a second sync
   /// would hide a failure of the first. Only a synced and verified file is named `DIGEST`.
-  private Path download(Manifest.Item item) throws IOException, InterruptedException {
+  private Path download(CheckpointManifest.Item item) throws IOException, InterruptedException {
     Path file = stored.home().incoming().resolve(item.digest());
     if (item.describes(file)) {
       return file;
@@ -187,7 +193,7 @@ final class CatchUp {
     try (var out =
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (out.size() < item.bytes()) {
-        appendPiece(new Call.FileRange(group, item.digest(), out.size()), out);
+        appendPiece(new PeerMethod.FileRange(group, item.digest(), out.size()), out);
       }
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);
@@ -196,11 +202,11 @@ final class CatchUp {
     return Files.move(syncing, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private void appendPiece(Call.FileRange range, FileChannel out)
+  private void appendPiece(PeerMethod.FileRange range, FileChannel out)
       throws IOException, InterruptedException {
     transfers.acquire();
     try {
-      ByteString piece = ask(Call.FILE, range).getValue();
+      ByteString piece = ask(PeerMethod.FILE, range).getValue();
       if (piece.isEmpty()) {
         throw new DonorException("%s has nothing at %s".formatted(donor, range));
       }
@@ -210,7 +216,7 @@ final class CatchUp {
     }
   }
 
-  private <Q, R> R ask(Call<Q, R> call, Q request) throws DonorException {
+  private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws DonorException {
     try {
       return dialer.call(donor, call, request, CALL_TIMEOUT);
     } catch (IOException e) {

@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 ///
 /// @param serial rises with each checkpoint on this disk. The position may not: a repair can put a
 ///   peer's older checkpoint in the place of a damaged one
-record Checkpoint(Path directory, long serial, Position position) {
+record Checkpoint(Path directory, long serial, LogPosition position) {
   private static final Pattern NAME =
       Pattern.compile("checkpoint-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
   private static final long ALWAYS_VERIFIED_BYTES = 4 << 20;
@@ -26,10 +26,11 @@ record Checkpoint(Path directory, long serial, Position position) {
   /// A replica's checkpoints, oldest first.
   static List<Checkpoint> all(Path home) throws IOException {
     var found = new ArrayList<Checkpoint>();
-    for (Path path : Disk.list(home)) {
-      Matcher name = NAME.matcher(Disk.name(path));
+    for (Path path : DurableFiles.list(home)) {
+      Matcher name = NAME.matcher(DurableFiles.name(path));
       if (name.matches()) {
-        var position = new Position(Long.parseLong(name.group(2)), Long.parseLong(name.group(3)));
+        var position =
+            new LogPosition(Long.parseLong(name.group(2)), Long.parseLong(name.group(3)));
         found.add(new Checkpoint(path, Long.parseLong(name.group(1)), position));
       }
     }
@@ -43,23 +44,23 @@ record Checkpoint(Path directory, long serial, Position position) {
 
   /// An empty directory for the files of the next checkpoint.
   static Path begin(Path home) throws IOException {
-    Disk.deleteTree(home.resolve("unfinished"));
-    Disk.createDirectories(home);
+    DurableFiles.deleteTree(home.resolve("unfinished"));
+    DurableFiles.createDirectories(home);
     return Files.createDirectories(home.resolve("unfinished").resolve("files"));
   }
 
   /// Makes what was put in [#begin]'s directory, and synced, the latest checkpoint.
-  static Checkpoint finish(Path home, Manifest manifest) throws IOException {
+  static Checkpoint finish(Path home, CheckpointManifest manifest) throws IOException {
     Path unfinished = home.resolve("unfinished");
-    Disk.sync(unfinished.resolve("files"));
-    Disk.replace(unfinished.resolve("manifest"), manifest.encode());
-    Disk.sync(unfinished);
+    DurableFiles.sync(unfinished.resolve("files"));
+    DurableFiles.replace(unfinished.resolve("manifest"), manifest.encode());
+    DurableFiles.sync(unfinished);
     long serial = latest(home).map(Checkpoint::serial).orElse(0L) + 1;
-    Position position = manifest.position();
+    LogPosition position = manifest.position();
     Path directory =
         home.resolve("checkpoint-" + serial + "-" + position.term() + "-" + position.index());
     Files.move(unfinished, directory, StandardCopyOption.ATOMIC_MOVE);
-    Disk.sync(home);
+    DurableFiles.sync(home);
     return new Checkpoint(directory, serial, position);
   }
 
@@ -67,17 +68,17 @@ record Checkpoint(Path directory, long serial, Position position) {
   ///
   /// Recovery rule 2: a file's own checksum is verified *after* its digest is taken. So a digest
   /// always names the bytes that the state machine wrote, and any file that matches it is good.
-  List<Manifest.Item> describeSuccessor(Path successorFiles, StateMachine machine)
+  List<CheckpointManifest.Item> describeSuccessor(Path successorFiles, StateMachine machine)
       throws IOException {
-    var known = new HashMap<String, Manifest.Item>();
+    var known = new HashMap<String, CheckpointManifest.Item>();
     manifest().items().forEach(item -> known.put(item.name(), item));
-    var items = new ArrayList<Manifest.Item>();
-    for (Path file : Disk.list(successorFiles)) {
-      Manifest.Item item = known.get(Disk.name(file));
+    var items = new ArrayList<CheckpointManifest.Item>();
+    for (Path file : DurableFiles.list(successorFiles)) {
+      CheckpointManifest.Item item = known.get(DurableFiles.name(file));
       if (item == null || !Files.isSameFile(file, file(item))) {
-        item = Manifest.Item.describe(file, _ -> {});
+        item = CheckpointManifest.Item.describe(file, _ -> {});
         machine.verify(file);
-        Disk.sync(file);
+        DurableFiles.sync(file);
       }
       items.add(item);
     }
@@ -88,12 +89,13 @@ record Checkpoint(Path directory, long serial, Position position) {
     return directory.resolve("files");
   }
 
-  Path file(Manifest.Item item) {
+  Path file(CheckpointManifest.Item item) {
     return files().resolve(item.name());
   }
 
-  Manifest manifest() throws IOException {
-    Manifest manifest = Manifest.decode(Files.readAllBytes(directory.resolve("manifest")));
+  CheckpointManifest manifest() throws IOException {
+    CheckpointManifest manifest =
+        CheckpointManifest.decode(Files.readAllBytes(directory.resolve("manifest")));
     if (!manifest.position().equals(position)) {
       throw new IOException("%s has the manifest of %s".formatted(directory, manifest.position()));
     }
@@ -106,17 +108,17 @@ record Checkpoint(Path directory, long serial, Position position) {
   }
 
   /// Checks that every file is there, and the content of those up to a size.
-  Manifest verify(long maxFileBytes) throws IOException {
-    Manifest manifest = manifest();
-    List<Manifest.Item> items = manifest.items();
-    for (Manifest.Item item : items) {
+  CheckpointManifest verify(long maxFileBytes) throws IOException {
+    CheckpointManifest manifest = manifest();
+    List<CheckpointManifest.Item> items = manifest.items();
+    for (CheckpointManifest.Item item : items) {
       if (item.bytes() <= maxFileBytes) {
         item.verify(file(item), _ -> {});
       } else {
         item.verifySize(file(item));
       }
     }
-    if (!Files.isDirectory(files()) || Disk.list(files()).size() != items.size()) {
+    if (!Files.isDirectory(files()) || DurableFiles.list(files()).size() != items.size()) {
       throw new IOException("%s should hold %d files".formatted(files(), items.size()));
     }
     return manifest;
@@ -129,7 +131,7 @@ record Checkpoint(Path directory, long serial, Position position) {
 
   void deletePredecessors(Path home) throws IOException {
     for (Checkpoint other : predecessors(home)) {
-      Disk.deleteTree(other.directory);
+      DurableFiles.deleteTree(other.directory);
     }
   }
 }

@@ -25,11 +25,11 @@ final class DiskCheck {
     T run() throws IOException;
   }
 
-  private final Applier applier;
+  private final RatisStateMachineAdapter applier;
   private final RaftLog log;
-  private final Home home;
+  private final ReplicaDirectory home;
 
-  DiskCheck(Applier applier, RaftLog log) {
+  DiskCheck(RatisStateMachineAdapter applier, RaftLog log) {
     this.applier = applier;
     this.log = log;
     this.home = applier.home();
@@ -52,7 +52,7 @@ final class DiskCheck {
   }
 
   void checkCheckpointContents(IntConsumer pace) throws IOException, InterruptedException {
-    for (Manifest.Item item : retried(this::checkCheckpointNames).items()) {
+    for (CheckpointManifest.Item item : retried(this::checkCheckpointNames).items()) {
       // A long check outlasts many checkpoints, which link the same large files.
       Checkpoint current = applier.checkpoint();
       try {
@@ -67,7 +67,7 @@ final class DiskCheck {
     }
   }
 
-  private Manifest checkCheckpointNames() throws IOException {
+  private CheckpointManifest checkCheckpointNames() throws IOException {
     return applier.checkpoint().verify(0);
   }
 
@@ -89,7 +89,7 @@ final class DiskCheck {
   /// @param lastHeld the index of the last entry that a file holds
   private void checkLog(ToLongFunction<LogFile> lastHeld) throws IOException, InterruptedException {
     long end = log.getFlushIndex();
-    for (long checked = Position.GENESIS.index(); checked < end; ) {
+    for (long checked = LogPosition.GENESIS.index(); checked < end; ) {
       long next = checked + 1;
       checked = retried(() -> checkLogFrom(next, lastHeld));
     }

@@ -2,7 +2,7 @@ package depot.cluster.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,8 +46,8 @@ record LogFile(Path path, long first, long last) {
   /// In order of first index, and a closed file before an open one of the same.
   static List<LogFile> all(Path directory) throws IOException {
     var found = new ArrayList<LogFile>();
-    for (Path path : Disk.list(directory)) {
-      Matcher name = NAME.matcher(Disk.name(path));
+    for (Path path : DurableFiles.list(directory)) {
+      Matcher name = NAME.matcher(DurableFiles.name(path));
       if (name.matches()) {
         boolean open = name.group(1) != null;
         long last = open ? GROWING : Long.parseLong(name.group(3));
@@ -68,7 +68,7 @@ record LogFile(Path path, long first, long last) {
       buffer.position(start + length).putInt(checksum(buffer.array(), start, length));
     }
     LogFile file = closed(directory, entries.getFirst().getIndex(), entries.getLast().getIndex());
-    Disk.replace(file.path, buffer.array());
+    DurableFiles.replace(file.path, buffer.array());
     return file;
   }
 
@@ -134,7 +134,7 @@ record LogFile(Path path, long first, long last) {
   /// A file is cut at the length that its entries take when written, so they must have taken that.
   private static boolean makesSense(LogEntryProto entry, long storedBytes) {
     try {
-      Membership.of(entry.getIndex(), entry.getConfigurationEntry());
+      GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry());
       return framedBytes(entry) == storedBytes;
     } catch (IllegalArgumentException | IllegalStateException noPeer) {
       return false;

@@ -16,17 +16,17 @@ final class PeerCheck {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   /// With less room, files that were set aside give way to new entries.
-  private static final long MIN_ROOM_BYTES = 8 * Trimmer.BUSY_BYTES;
+  private static final long MIN_ROOM_BYTES = 8 * CheckpointPolicy.BUSY_BYTES;
 
-  private final Engine engine;
+  private final SharedRatisServer engine;
   private final RunningReplica replica;
-  private final Home home;
+  private final ReplicaDirectory home;
   private final Runnable startOver;
   private long dueAtNanos = System.nanoTime() + INTERVAL_NANOS;
   private boolean sawLeader;
   private volatile boolean mayHaveFilesAside = true;
 
-  PeerCheck(Engine engine, RunningReplica replica, Runnable startOver) {
+  PeerCheck(SharedRatisServer engine, RunningReplica replica, Runnable startOver) {
     this.engine = engine;
     this.replica = replica;
     this.home = replica.applier().home();
@@ -53,9 +53,9 @@ final class PeerCheck {
       if (!leaderless && setAside.isEmpty()) {
         return;
       }
-      Map<String, Standing> answers =
+      Map<String, PeerState> answers =
           engine.rollCall.ask(home.group(), replica.standing().referrals());
-      Standing own = replica.standing();
+      PeerState own = replica.standing();
       if (whole(own, answers) || home.roomBytes() < MIN_ROOM_BYTES) {
         SetAside.delete(setAside);
       }
@@ -72,8 +72,8 @@ final class PeerCheck {
     }
   }
 
-  private boolean whole(Standing own, Map<String, Standing> answers) {
-    Position checkpoint = replica.applier().checkpoint().position();
+  private boolean whole(PeerState own, Map<String, PeerState> answers) {
+    LogPosition checkpoint = replica.applier().checkpoint().position();
     return replica.leader().isPresent()
         && own.members().everyone().stream()
             .map(peer -> peer.id().equals(engine.self.id()) ? own : answers.get(peer.id()))

@@ -77,7 +77,7 @@ final class RatisInternals {
   }
 
   private static final class KeptSignal extends AwaitForSignal {
-    private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+    private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
     private final Semaphore signals = new Semaphore(0);
 
@@ -87,7 +87,7 @@ final class RatisInternals {
 
     @Override
     public boolean await(long time, TimeUnit unit) throws InterruptedException {
-      boolean signalled = signals.tryAcquire(LONGEST_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+      boolean signalled = signals.tryAcquire(MAX_WAIT.toNanos(), TimeUnit.NANOSECONDS);
       signals.drainPermits();
       return signalled;
     }

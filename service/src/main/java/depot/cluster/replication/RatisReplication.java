@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -22,25 +22,25 @@ import org.apache.ratis.util.ProtoUtils;
 /// Assembles a node's replication, and routes each call from a peer to its replica.
 final class RatisReplication implements Replication {
   private static final int MAX_LOANS = 3;
-  private static final Duration LOAN_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration LOAN_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path root;
   private final UUID cluster;
-  private final Network network = Network.create();
-  private final Engine engine;
-  private final Listener listener = new Listener();
+  private final NettyResources network = NettyResources.create();
+  private final SharedRatisServer engine;
+  private final PeerServer listener = new PeerServer();
   private final Semaphore loans = new Semaphore(MAX_LOANS, true);
-  private final Map<String, HostedReplica> byName = new ConcurrentHashMap<>();
-  private final Map<RaftGroupId, HostedReplica> byId = new ConcurrentHashMap<>();
+  private final Map<String, ReplicaLifecycle> byName = new ConcurrentHashMap<>();
+  private final Map<RaftGroupId, ReplicaLifecycle> byId = new ConcurrentHashMap<>();
 
   private final Scrubber scrubber;
 
   private RatisReplication(Settings settings) throws IOException {
     root = settings.directory();
     cluster = settings.cluster();
-    Disk.createDirectories(root);
-    Home.emptyTrash(root);
-    engine = new Engine(settings, new Dialer(settings, network), network);
+    DurableFiles.createDirectories(root);
+    ReplicaDirectory.emptyTrash(root);
+    engine = new SharedRatisServer(settings, new PeerClient(settings, network), network);
     scrubber = new Scrubber(byName.values());
   }
 
@@ -58,31 +58,33 @@ final class RatisReplication implements Replication {
   }
 
   private void route() {
-    listener.onEach(Call.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
-    listener.onEachInPlace(Call.PULSE, this::feel);
-    listener.on(Call.VOTE, call -> serving(call.getServerRequest()).vote(call));
-    listener.on(Call.TAKE_OVER, call -> serving(call.getServerRequest()).takeOver(call));
-    listener.on(Call.STANDINGS, this::standings);
-    listener.on(Call.INVITE, call -> hosted(call.group()).invite(call.leader()));
+    listener.onEach(
+        PeerMethod.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
+    listener.onEachInPlace(PeerMethod.PULSE, this::feel);
+    listener.on(PeerMethod.VOTE, call -> serving(call.getServerRequest()).vote(call));
+    listener.on(PeerMethod.TAKE_OVER, call -> serving(call.getServerRequest()).takeOver(call));
+    listener.on(PeerMethod.STANDINGS, this::standings);
+    listener.on(PeerMethod.INVITE, call -> hosted(call.group()).invite(call.leader()));
     listener.on(
-        Call.OVERTAKEN,
+        PeerMethod.OVERTAKEN,
         call -> {
           hosted(call.group()).overtake();
           return true;
         });
-    listener.on(Call.MANIFEST, group -> hosted(group).facade().manifest());
+    listener.on(PeerMethod.MANIFEST, group -> hosted(group).facade().manifest());
     listener.on(
-        Call.BACKLOG, call -> hosted(call.group()).facade().donor().backlogAfter(call.position()));
-    lend(Call.ENTRIES, call -> hosted(call.group()).facade().entriesAfter(call.position()));
-    lend(Call.FILE, call -> BytesValue.of(hosted(call.group()).facade().piece(call)));
+        PeerMethod.BACKLOG,
+        call -> hosted(call.group()).facade().donor().backlogAfter(call.position()));
+    lend(PeerMethod.ENTRIES, call -> hosted(call.group()).facade().entriesAfter(call.position()));
+    lend(PeerMethod.FILE, call -> BytesValue.of(hosted(call.group()).facade().piece(call)));
   }
 
   /// One bit for each beat: whether the replica here follows that leader, and lacks nothing.
   private byte[] feel(byte[] pulse) {
-    List<Beat> beats = Beat.decode(pulse);
+    List<GroupHeartbeat> beats = GroupHeartbeat.decode(pulse);
     var accepted = new BitSet();
     for (int i = 0; i < beats.size(); i++) {
-      Beat beat = beats.get(i);
+      GroupHeartbeat beat = beats.get(i);
       accepted.set(
           i,
           Optional.ofNullable(byId.get(beat.group()))
@@ -94,12 +96,12 @@ final class RatisReplication implements Replication {
   }
 
   /// Bounds the memory that peers' copies take up here.
-  private <Q, R> void lend(Call<Q, R> call, Listener.Handler<Q, R> handler) {
+  private <Q, R> void lend(PeerMethod<Q, R> call, PeerServer.Handler<Q, R> handler) {
     listener.on(
         call,
         request -> {
           try {
-            if (!loans.tryAcquire(LOAN_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (!loans.tryAcquire(LOAN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
               throw new IOException("busy with other copies");
             }
           } catch (InterruptedException e) {
@@ -118,30 +120,32 @@ final class RatisReplication implements Replication {
     return find(byId, id).facade().serving();
   }
 
-  private HostedReplica hosted(String group) throws IOException {
+  private ReplicaLifecycle hosted(String group) throws IOException {
     return find(byName, group);
   }
 
-  private static <K> HostedReplica find(Map<K, HostedReplica> replicas, K group)
+  private static <K> ReplicaLifecycle find(Map<K, ReplicaLifecycle> replicas, K group)
       throws IOException {
     return Optional.ofNullable(replicas.get(group))
         .orElseThrow(() -> new IOException(group + " is not hosted here"));
   }
 
-  private Call.Standings standings(Call.Groups groups) {
-    var answers = new TreeMap<String, Standing>();
+  private PeerMethod.Standings standings(PeerMethod.Groups groups) {
+    var answers = new TreeMap<String, PeerState>();
     for (String group : groups.names()) {
-      HostedReplica replica = byName.get(group);
-      (replica == null ? Home.of(root, cluster, group).retirement() : replica.facade().standing())
+      ReplicaLifecycle replica = byName.get(group);
+      (replica == null
+              ? ReplicaDirectory.of(root, cluster, group).retirement()
+              : replica.facade().standing())
           .ifPresent(standing -> answers.put(group, standing));
     }
-    return new Call.Standings(answers);
+    return new PeerMethod.Standings(answers);
   }
 
   @Override
-  public Replica host(String group, List<Peer> members, StateMachine machine) {
-    Home home = Home.of(root, cluster, group);
-    var replica = new HostedReplica(engine, home, members, machine);
+  public Replica host(String group, List<RaftMember> members, StateMachine machine) {
+    ReplicaDirectory home = ReplicaDirectory.of(root, cluster, group);
+    var replica = new ReplicaLifecycle(engine, home, members, machine);
     if (byName.putIfAbsent(group, replica) != null) {
       throw new IllegalStateException(group + " is already hosted");
     }
@@ -153,13 +157,13 @@ final class RatisReplication implements Replication {
 
   @Override
   public List<String> stored() throws IOException {
-    return Home.stored(root, cluster);
+    return ReplicaDirectory.stored(root, cluster);
   }
 
   @Override
-  public void discard(String group, List<Peer> successors) throws IOException {
-    Home home = Home.of(root, cluster, group);
-    HostedReplica replica = byId.remove(home.id());
+  public void discard(String group, List<RaftMember> successors) throws IOException {
+    ReplicaDirectory home = ReplicaDirectory.of(root, cluster, group);
+    ReplicaLifecycle replica = byId.remove(home.id());
     try {
       if (replica != null) {
         engine.hostedGroups.decrementAndGet();
@@ -173,7 +177,7 @@ final class RatisReplication implements Replication {
   }
 
   @Override
-  public void locate(Peer peer) {
+  public void locate(RaftMember peer) {
     engine.dialer.locate(peer);
   }
 
@@ -191,8 +195,8 @@ final class RatisReplication implements Replication {
   public void close() {
     scrubber.close();
     listener.close();
-    byName.values().forEach(HostedReplica::close);
-    byName.values().forEach(HostedReplica::awaitClosed);
+    byName.values().forEach(ReplicaLifecycle::close);
+    byName.values().forEach(ReplicaLifecycle::awaitClosed);
     engine.close();
     network.close();
   }

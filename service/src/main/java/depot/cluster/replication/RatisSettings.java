@@ -72,7 +72,7 @@ final class RatisSettings {
 
   /// Ratis reads these as it starts a group. It caches about two log files of each, so they are
   /// sized to fit all the groups into a quarter of the heap.
-  static void aimAt(RaftProperties properties, Home home, int groups) {
+  static void aimAt(RaftProperties properties, ReplicaDirectory home, int groups) {
     RaftServerConfigKeys.setStorageDir(properties, List.of(home.directory().toFile()));
     long share = Runtime.getRuntime().maxMemory() / 8 / Math.max(1, groups);
     Log.setSegmentSizeMax(

@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -31,7 +31,7 @@ import org.apache.ratis.util.ProtoUtils;
 /// Plugs our calls into Ratis, as one of its transports.
 final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER = "depot.transport";
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /// Ratis makes one of these from its name.
   static final class Type implements RpcType {
@@ -46,16 +46,16 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private final Dialer dialer;
-  private final Pulse pulse;
+  private final PeerClient dialer;
+  private final HeartbeatBatcher pulse;
   private final Replication.Settings settings;
-  private final Function<RaftGroupId, Applier> appliers;
+  private final Function<RaftGroupId, RatisStateMachineAdapter> appliers;
 
   RatisTransport(
-      Dialer dialer,
-      Pulse pulse,
+      PeerClient dialer,
+      HeartbeatBatcher pulse,
       Replication.Settings settings,
-      Function<RaftGroupId, Applier> appliers) {
+      Function<RaftGroupId, RatisStateMachineAdapter> appliers) {
     this.dialer = dialer;
     this.pulse = pulse;
     this.settings = settings;
@@ -71,26 +71,27 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new Feeder(division, leader, follower, dialer, pulse);
+    return new LogSender(division, leader, follower, dialer, pulse);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftRpcRequestProto header = request.getServerRequest();
-    Applier applier = appliers.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
+    RatisStateMachineAdapter applier =
+        appliers.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
     applier.voteRequests().incrementAndGet();
     if (!request.getPreVote()) {
       // Ratis has renamed its new term into place, but syncs no directory.
-      Disk.sync(applier.home().log());
+      DurableFiles.sync(applier.home().log());
     }
-    return dialer.probe(header.getReplyId().toStringUtf8(), Call.VOTE, request);
+    return dialer.probe(header.getReplyId().toStringUtf8(), PeerMethod.VOTE, request);
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     String recipient = request.getServerRequest().getReplyId().toStringUtf8();
-    return dialer.call(recipient, Call.TAKE_OVER, request, PATIENCE);
+    return dialer.call(recipient, PeerMethod.TAKE_OVER, request, TIMEOUT);
   }
 
   @Override
@@ -105,7 +106,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
-    dialer.suggest(Membership.fromRatis(peers));
+    dialer.suggest(GroupMembers.fromRatis(peers));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /// damaged                 a file of the checkpoint failed its check: read them all at the next start
 /// must-reach-TERM-INDEX   a log that ends before this has lost entries, or is still being repaired
 /// ```
-record RepairMarkers(Home home) {
+record RepairMarkers(ReplicaDirectory home) {
   private static final Pattern MUST_REACH = Pattern.compile("must-reach-(\\d{1,18})-(\\d{1,18})");
 
   boolean damaged() {
@@ -27,33 +27,34 @@ record RepairMarkers(Home home) {
     create(home.directory().resolve("damaged"));
   }
 
-  /// [Position#NOWHERE] if there is no such marker.
-  Position mustReach() throws IOException {
-    Position highest = Position.NOWHERE;
-    for (Path path : Disk.list(home.directory())) {
-      Matcher name = MUST_REACH.matcher(Disk.name(path));
+  /// [LogPosition#NOWHERE] if there is no such marker.
+  LogPosition mustReach() throws IOException {
+    LogPosition highest = LogPosition.NOWHERE;
+    for (Path path : DurableFiles.list(home.directory())) {
+      Matcher name = MUST_REACH.matcher(DurableFiles.name(path));
       if (name.matches()) {
         highest =
-            highest.max(new Position(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+            highest.max(
+                new LogPosition(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
       }
     }
     return highest;
   }
 
-  void setMustReach(Position position) throws IOException {
+  void setMustReach(LogPosition position) throws IOException {
     Path marker = mustReach(position);
     create(marker);
-    for (Path path : Disk.list(home.directory())) {
-      if (MUST_REACH.matcher(Disk.name(path)).matches() && !path.equals(marker)) {
+    for (Path path : DurableFiles.list(home.directory())) {
+      if (MUST_REACH.matcher(DurableFiles.name(path)).matches() && !path.equals(marker)) {
         Files.delete(path);
-        Disk.sync(home.directory());
+        DurableFiles.sync(home.directory());
       }
     }
   }
 
   /// Follows the committed entries of a running replica, so that an open log file that is later cut
   /// short or deleted can't pass for a torn write. It is not synced: an older marker is true too.
-  void advanceMustReach(Position from, Position to) throws IOException {
+  void advanceMustReach(LogPosition from, LogPosition to) throws IOException {
     try {
       Files.move(mustReach(from), mustReach(to), StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException e) {
@@ -65,13 +66,13 @@ record RepairMarkers(Home home) {
     Files.deleteIfExists(home.directory().resolve("damaged"));
   }
 
-  private Path mustReach(Position position) {
+  private Path mustReach(LogPosition position) {
     return home.directory().resolve("must-reach-" + position.term() + "-" + position.index());
   }
 
   private void create(Path marker) throws IOException {
-    Disk.createDirectories(home.log());
+    DurableFiles.createDirectories(home.log());
     Files.write(marker, new byte[0]);
-    Disk.sync(home.directory());
+    DurableFiles.sync(home.directory());
   }
 }

@@ -18,7 +18,7 @@ public interface Replica {
   /// command is committed like any other, but reaches no state machine.
   ///
   /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
-  CompletableFuture<Reply> submit(byte[] command, Duration timeout);
+  CompletableFuture<RaftReply> submit(byte[] command, Duration timeout);
 
   /// On the leader: tells the followers now what is committed, because they are about to be read.
   /// Otherwise they hear within a tenth of a second. Returns at once.
@@ -28,21 +28,21 @@ public interface Replica {
   ReplicaStatus status();
 
   /// On the leader: hands leadership to another member.
-  CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout);
+  CompletableFuture<RaftReply> transferLeadership(String peerId, Duration timeout);
 
   /// On the leader: makes `members` the whole group, one member at a time. A leader that is left
-  /// out hands over and answers [Reply.NotLeader], for its successor to finish.
+  /// out hands over and answers [RaftReply.NotLeader], for its successor to finish.
   ///
   /// Each newcomer must already [host][Replication#host] the group. It copies the state first,
   /// which goes on after a timeout, so repeat the call until it is done. Only then may a replica
   /// that was left out be [discarded][Replication#discard].
   ///
   /// @param permitted every list of ids that the group passes through must pass this
-  CompletableFuture<Reply> changeMembers(
-      List<Peer> members, Predicate<List<String>> permitted, Duration timeout);
+  CompletableFuture<RaftReply> changeMembers(
+      List<RaftMember> members, Predicate<List<String>> permitted, Duration timeout);
 
   /// The same, through any lists.
-  default CompletableFuture<Reply> changeMembers(List<Peer> members, Duration timeout) {
+  default CompletableFuture<RaftReply> changeMembers(List<RaftMember> members, Duration timeout) {
     return changeMembers(members, _ -> true, timeout);
   }
 

@@ -13,8 +13,8 @@ import java.util.Optional;
 public record ReplicaStatus(
     Phase phase,
     String detail,
-    Optional<Peer> leader,
-    List<Peer> members,
+    Optional<RaftMember> leader,
+    List<RaftMember> members,
     long term,
     long appliedIndex,
     List<Follower> followers) {
@@ -46,7 +46,7 @@ public record ReplicaStatus(
   /// @param lagEntries how many of the leader's entries it isn't known to hold
   /// @param silence the time since its node last answered this leader, even if only to say that the
   ///   replica is still catching up; at most the time since the leader first called it
-  public record Follower(Peer peer, long lagEntries, Duration silence) {}
+  public record Follower(RaftMember peer, long lagEntries, Duration silence) {}
 
   public ReplicaStatus {
     members = List.copyOf(members);

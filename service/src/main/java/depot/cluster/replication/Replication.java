@@ -21,13 +21,14 @@ public interface Replication extends AutoCloseable {
   /// @param tls if present, both ends of every connection must show a certificate that it trusts
   record Settings(
       UUID cluster,
-      Peer self,
+      RaftMember self,
       InetSocketAddress bind,
       Path directory,
       Optional<String> secret,
       Optional<SSLContext> tls) {
     /// For groups that belong to no cluster, without TLS.
-    public Settings(Peer self, InetSocketAddress bind, Path directory, Optional<String> secret) {
+    public Settings(
+        RaftMember self, InetSocketAddress bind, Path directory, Optional<String> secret) {
       this(new UUID(0, 0), self, bind, directory, secret, Optional.empty());
     }
   }
@@ -41,7 +42,7 @@ public interface Replication extends AutoCloseable {
   /// only reads. A directory that was renamed from another group's seems to be of some other
   /// cluster.
   static Map<Path, Set<UUID>> clustersOnDisk(Path directory) throws IOException {
-    return Home.clusters(directory);
+    return ReplicaDirectory.clusters(directory);
   }
 
   /// Runs this node's replica of a group, and returns at once. The call is the same for a new
@@ -54,7 +55,7 @@ public interface Replication extends AutoCloseable {
   ///
   /// @param group lower-case letters, digits and hyphens
   /// @throws IllegalStateException if the group is already hosted
-  Replica host(String group, List<Peer> members, StateMachine machine);
+  Replica host(String group, List<RaftMember> members, StateMachine machine);
 
   /// The groups that have a replica on this disk, hosted or not.
   List<String> stored() throws IOException;
@@ -62,10 +63,10 @@ public interface Replication extends AutoCloseable {
   /// Stops and deletes a replica that has been replaced, hosted or not. Its state machine gets no
   /// more calls. From then on this node answers "retired", and refers callers to `successors`,
   /// until it hosts the group again.
-  void discard(String group, List<Peer> successors) throws IOException;
+  void discard(String group, List<RaftMember> successors) throws IOException;
 
   /// Reaches a peer at this address from now on, whatever its groups recorded.
-  void locate(Peer peer);
+  void locate(RaftMember peer);
 
   /// Lets each replica that has not run since `asOfNanos` start, once, without hearing from a peer.
   /// **Acknowledged commands are lost** if that peer and a disk that has since gone back were the

@@ -18,49 +18,49 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It needs every other member, not a majority: the one that is silent may be a leader or a
 /// candidate that is still counting on the forgotten reply. And it takes the
-/// [voters][Standing#holding] from the most advanced log, since its own may list former ones.
+/// [voters][PeerState#holding] from the most advanced log, since its own may list former ones.
 ///
 /// @param hints the members that the node was told of
 /// @param answers one round of answers, by peer id
 /// @param lost the peers that an operator has waived
 record RestartGate(
     String self,
-    List<Peer> hints,
-    Standing own,
-    Map<String, Standing> answers,
+    List<RaftMember> hints,
+    PeerState own,
+    Map<String, PeerState> answers,
     Predicate<String> lost) {
 
   /// Whether this is a new group, and not an emptied disk: all its members say they have nothing. A
   /// minority may be silent, if declared lost.
   boolean unfounded() {
-    return own.kind() == Standing.Kind.BLANK
+    return own.kind() == PeerState.Kind.BLANK
         && holders().isEmpty()
         && others(hints).allMatch(id -> agreesToFound(answers.get(id)) || lost.test(id))
-        && Membership.of(hints)
+        && GroupMembers.of(hints)
             .majority(peer -> peer.id().equals(self) || agreesToFound(answers.get(peer.id())));
   }
 
-  private boolean agreesToFound(@Nullable Standing answer) {
+  private boolean agreesToFound(@Nullable PeerState answer) {
     return answer != null
-        && answer.kind() == Standing.Kind.BLANK
+        && answer.kind() == PeerState.Kind.BLANK
         && ids(answer.members().current()).equals(ids(hints));
   }
 
-  Membership members() {
-    return mostAdvanced().map(Standing::members).orElse(Membership.UNKNOWN);
+  GroupMembers members() {
+    return mostAdvanced().map(PeerState::members).orElse(GroupMembers.UNKNOWN);
   }
 
   /// Of two equal logs, the one that names fewer voters knows more to be committed.
-  private Optional<Standing> mostAdvanced() {
+  private Optional<PeerState> mostAdvanced() {
     return everyStanding()
-        .filter(standing -> standing.kind() == Standing.Kind.HOLDING)
+        .filter(standing -> standing.kind() == PeerState.Kind.HOLDING)
         .filter(standing -> !standing.members().current().isEmpty())
-        .max(Comparator.comparing(Standing::last).thenComparingInt(it -> -it.voters().size()));
+        .max(Comparator.comparing(PeerState::last).thenComparingInt(it -> -it.voters().size()));
   }
 
   /// The peers whose answers are still needed.
   List<String> awaited() {
-    List<Peer> voters = mostAdvanced().map(Standing::voters).orElse(List.of());
+    List<RaftMember> voters = mostAdvanced().map(PeerState::voters).orElse(List.of());
     if (ids(voters).equals(Set.of(self))) {
       // The disk may date from before the group grew, when only the hints can tell.
       return others(hints).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
@@ -75,54 +75,54 @@ record RestartGate(
   /// The members that have lost entries beyond the floor, if this is one of them and they are a
   /// majority. A committed entry may then be gone from every log, so only an operator may go on.
   List<String> damagedMajority() {
-    Membership members = members();
-    Predicate<Peer> damaged = peer -> lostEntries(peer.id());
+    GroupMembers members = members();
+    Predicate<RaftMember> damaged = peer -> lostEntries(peer.id());
     boolean majority =
-        Membership.of(members.current()).majority(damaged)
-            || Membership.of(members.previous()).majority(damaged);
+        GroupMembers.of(members.current()).majority(damaged)
+            || GroupMembers.of(members.previous()).majority(damaged);
     return majority && members.includes(self) && lostEntries(self)
-        ? members.everyone().stream().filter(damaged).map(Peer::id).toList()
+        ? members.everyone().stream().filter(damaged).map(RaftMember::id).toList()
         : List.of();
   }
 
   /// An emptied peer is not counted here. It is awaited, unless the group is just being founded.
   private boolean lostEntries(String id) {
-    Standing standing = id.equals(self) ? own : answers.get(id);
+    PeerState standing = id.equals(self) ? own : answers.get(id);
     return standing != null
         && !lost.test(id)
         && (floor().entry().precedes(standing.reached())
-            || (id.equals(self) && own.kind() != Standing.Kind.HOLDING));
+            || (id.equals(self) && own.kind() != PeerState.Kind.HOLDING));
   }
 
   private boolean heard(String id) {
-    Standing answer = answers.get(id);
-    return lost.test(id) || (answer != null && answer.kind() != Standing.Kind.ELSEWHERE);
+    PeerState answer = answers.get(id);
+    return lost.test(id) || (answer != null && answer.kind() != PeerState.Kind.ELSEWHERE);
   }
 
-  Floor floor() {
+  RecoveryTarget floor() {
     return everyStanding()
-        .map(it -> new Floor(it.term(), it.last()))
-        .reduce(Floor::max)
+        .map(it -> new RecoveryTarget(it.term(), it.last()))
+        .reduce(RecoveryTarget::max)
         .orElseThrow();
   }
 
   /// The peers that hold something, most advanced first.
-  List<Map.Entry<String, Standing>> holders() {
+  List<Map.Entry<String, PeerState>> holders() {
     return answers.entrySet().stream()
-        .filter(answer -> answer.getValue().kind() == Standing.Kind.HOLDING)
+        .filter(answer -> answer.getValue().kind() == PeerState.Kind.HOLDING)
         .sorted(Comparator.comparing(e -> e.getValue().last(), Comparator.reverseOrder()))
         .toList();
   }
 
-  private Stream<Standing> everyStanding() {
+  private Stream<PeerState> everyStanding() {
     return Stream.concat(Stream.of(own), answers.values().stream());
   }
 
-  private Stream<String> others(List<Peer> peers) {
+  private Stream<String> others(List<RaftMember> peers) {
     return ids(peers).stream().filter(id -> !id.equals(self));
   }
 
-  private static Set<String> ids(List<Peer> peers) {
-    return peers.stream().map(Peer::id).collect(Collectors.toCollection(TreeSet::new));
+  private static Set<String> ids(List<RaftMember> peers) {
+    return peers.stream().map(RaftMember::id).collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,35 +29,36 @@ final class RunningReplica {
   record Ending(long term, long syncedIndex) {
     /// The most that was promised. If the log, read again, ends too early, the term of its last
     /// synced entry is not known, but is at most the replica's own.
-    Floor floor(Position last) {
-      return new Floor(term, last.index() >= syncedIndex ? last : new Position(term, syncedIndex));
+    RecoveryTarget floor(LogPosition last) {
+      return new RecoveryTarget(
+          term, last.index() >= syncedIndex ? last : new LogPosition(term, syncedIndex));
     }
   }
 
-  private final Engine engine;
-  private final Applier applier;
+  private final SharedRatisServer engine;
+  private final RatisStateMachineAdapter applier;
   private final RaftServer.Division division;
-  private final Intake intake;
-  private final Requests requests;
+  private final AppendHandler intake;
+  private final RatisRequests requests;
 
-  RunningReplica(Engine engine, Applier applier) throws IOException {
+  RunningReplica(SharedRatisServer engine, RatisStateMachineAdapter applier) throws IOException {
     this.engine = engine;
     this.applier = applier;
     this.division = engine.start(applier);
     RatisInternals.wakeOnlyForCommits(division);
-    this.intake = new Intake(division, applier, engine.dialer.tempo());
-    this.requests = new Requests(engine, division, this::leader);
+    this.intake = new AppendHandler(division, applier, engine.dialer.tempo());
+    this.requests = new RatisRequests(engine, division, this::leader);
   }
 
-  Applier applier() {
+  RatisStateMachineAdapter applier() {
     return applier;
   }
 
-  Requests requests() {
+  RatisRequests requests() {
     return requests;
   }
 
-  Intake intake() {
+  AppendHandler intake() {
     return intake;
   }
 
@@ -65,8 +66,8 @@ final class RunningReplica {
     return division.getRaftLog();
   }
 
-  Membership members() {
-    return Membership.of(division.getRaftConf());
+  GroupMembers members() {
+    return GroupMembers.of(division.getRaftConf());
   }
 
   boolean alive() {
@@ -77,7 +78,7 @@ final class RunningReplica {
     RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
     if (!request.getPreVote()) {
       // Ratis has renamed its vote into place, but syncs no directory.
-      Disk.sync(applier.home().log());
+      DurableFiles.sync(applier.home().log());
     }
     return reply;
   }
@@ -94,13 +95,13 @@ final class RunningReplica {
   /// The entry is read first, so that the term and the members are at least as new.
   ///
   /// @throws IllegalStateException if the log has closed or can't be read
-  Standing standing() {
+  PeerState standing() {
     TermIndex entry = log().getLastEntryTermIndex();
-    Position last = entry == null ? applier.checkpoint().position() : Position.of(entry);
+    LogPosition last = entry == null ? applier.checkpoint().position() : LogPosition.of(entry);
     long applied = applier.getLastAppliedTermIndex().getIndex();
-    Membership committed = applier.members();
-    Membership latest = members();
-    var changes = new ArrayList<Membership>();
+    GroupMembers committed = applier.members();
+    GroupMembers latest = members();
+    var changes = new ArrayList<GroupMembers>();
     long lastCommand = -1;
     if (latest.index() > committed.index()) {
       for (LogEntryHeader header : headersFrom(applied + 1)) {
@@ -113,7 +114,7 @@ final class RunningReplica {
       changes.add(latest);
     }
     long term = division.getInfo().getCurrentTerm();
-    return Standing.holding(term, last, last, committed, changes, lastCommand, true);
+    return PeerState.holding(term, last, last, committed, changes, lastCommand, true);
   }
 
   private LogEntryHeader[] headersFrom(long first) {
@@ -121,18 +122,18 @@ final class RunningReplica {
     return headers == null ? new LogEntryHeader[0] : headers;
   }
 
-  private Optional<Membership> membersAt(long index) {
+  private Optional<GroupMembers> membersAt(long index) {
     try {
       return Optional.ofNullable(log().get(index))
           .filter(LogEntryProto::hasConfigurationEntry)
-          .map(entry -> Membership.of(index, entry.getConfigurationEntry()));
+          .map(entry -> GroupMembers.of(index, entry.getConfigurationEntry()));
     } catch (IOException e) {
       applier.fail("the log can't be read at " + index, e);
       throw new IllegalStateException(e);
     }
   }
 
-  Optional<Peer> leader() {
+  Optional<RaftMember> leader() {
     RaftPeerId id = division.getInfo().getLeaderId();
     if (id == null || (id.equals(division.getId()) && !division.getInfo().isLeaderReady())) {
       return Optional.empty();
@@ -142,10 +143,10 @@ final class RunningReplica {
 
   ReplicaStatus status() {
     boolean leading = division.getInfo().isLeaderReady();
-    List<Peer> members = members().everyone().stream().map(engine.dialer::located).toList();
+    List<RaftMember> members = members().everyone().stream().map(engine.dialer::located).toList();
     var followers = new ArrayList<ReplicaStatus.Follower>();
-    for (Peer member : members) {
-      Feeder feeder = applier.feeders().get(member.id());
+    for (RaftMember member : members) {
+      LogSender feeder = applier.feeders().get(member.id());
       if (leading && feeder != null) {
         long lag = log().getFlushIndex() - feeder.getFollower().getMatchIndex();
         followers.add(new ReplicaStatus.Follower(member, Math.max(0, lag), feeder.silence()));
@@ -161,8 +162,8 @@ final class RunningReplica {
         followers);
   }
 
-  Watchdog newWatchdog() {
-    return new Watchdog(division, applier, intake, requests, engine.dialer.tempo());
+  RatisWatchdog newWatchdog() {
+    return new RatisWatchdog(division, applier, intake, requests, engine.dialer.tempo());
   }
 
   Ending stop() {

@@ -25,11 +25,11 @@ final class Scrubber implements AutoCloseable {
     void run(RunningReplica replica) throws IOException, InterruptedException;
   }
 
-  private final Collection<HostedReplica> replicas;
+  private final Collection<ReplicaLifecycle> replicas;
   private final List<Thread> threads;
 
   /// @param replicas a live view, safe for threads
-  Scrubber(Collection<HostedReplica> replicas) {
+  Scrubber(Collection<ReplicaLifecycle> replicas) {
     this.replicas = replicas;
     this.threads =
         List.of(
@@ -59,7 +59,7 @@ final class Scrubber implements AutoCloseable {
           try {
             while (true) {
               Thread.sleep(interval);
-              for (HostedReplica replica : replicas) {
+              for (ReplicaLifecycle replica : replicas) {
                 check(replica, check);
               }
             }
@@ -70,7 +70,7 @@ final class Scrubber implements AutoCloseable {
     return Thread.ofPlatform().name(name).daemon().start(rounds);
   }
 
-  private static void check(HostedReplica hosted, Check check) throws InterruptedException {
+  private static void check(ReplicaLifecycle hosted, Check check) throws InterruptedException {
     Optional<RunningReplica> running = hosted.facade().running();
     try {
       if (running.isPresent()) {

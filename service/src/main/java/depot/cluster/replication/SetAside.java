@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,21 +19,22 @@ final class SetAside {
   /// Does nothing if there is no such file or directory. The caller syncs its parent.
   static void move(Path path) throws IOException {
     if (Files.exists(path)) {
-      Path aside = path.resolveSibling(PREFIX + UUID.randomUUID() + "-" + Disk.name(path));
+      Path aside = path.resolveSibling(PREFIX + UUID.randomUUID() + "-" + DurableFiles.name(path));
       Files.move(path, aside, StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
-  static List<Path> list(Home home) throws IOException {
-    return Stream.concat(Disk.list(home.directory()).stream(), Disk.list(home.log()).stream())
-        .filter(path -> Disk.name(path).startsWith(PREFIX))
+  static List<Path> list(ReplicaDirectory home) throws IOException {
+    return Stream.concat(
+            DurableFiles.list(home.directory()).stream(), DurableFiles.list(home.log()).stream())
+        .filter(path -> DurableFiles.name(path).startsWith(PREFIX))
         .toList();
   }
 
   /// Only for a replica that holds a verified copy of everything.
   static void delete(List<Path> setAside) throws IOException {
     for (Path path : setAside) {
-      Disk.deleteTree(path);
+      DurableFiles.deleteTree(path);
     }
   }
 }

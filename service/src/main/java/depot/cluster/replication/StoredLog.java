@@ -1,6 +1,6 @@
 package depot.cluster.replication;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,16 +21,20 @@ final class StoredLog {
   /// @param changes the memberships among them
   /// @param lastCommand the index of the last command among them, or -1
   private record Stretch(
-      LogFile file, Position last, boolean intact, List<Membership> changes, long lastCommand) {
+      LogFile file,
+      LogPosition last,
+      boolean intact,
+      List<GroupMembers> changes,
+      long lastCommand) {
     static Stretch of(LogFile file, List<LogEntryProto> entries) {
-      Position last = Position.of(entries.getLast());
+      LogPosition last = LogPosition.of(entries.getLast());
       return new Stretch(
           file,
           last,
           file.last() == last.index() && file.path().toFile().length() == LogFile.bytesFor(entries),
           entries.stream()
               .filter(LogEntryProto::hasConfigurationEntry)
-              .map(entry -> Membership.of(entry.getIndex(), entry.getConfigurationEntry()))
+              .map(entry -> GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry()))
               .toList(),
           entries.stream()
               .filter(LogEntryProto::hasStateMachineLogEntry)
@@ -39,7 +43,7 @@ final class StoredLog {
               .orElse(-1));
     }
 
-    boolean contains(Position position) {
+    boolean contains(LogPosition position) {
       return last.term() == position.term()
           && file.first() <= position.index()
           && position.index() <= last.index();
@@ -47,15 +51,15 @@ final class StoredLog {
   }
 
   private final Path directory;
-  private final Position checkpoint;
+  private final LogPosition checkpoint;
   private final List<Stretch> stretches = new CopyOnWriteArrayList<>();
-  private final Position written;
+  private final LogPosition written;
 
   /// Reads every file and changes none. A file that can't be read counts as corrupt.
-  StoredLog(Path directory, Position checkpoint) throws IOException {
+  StoredLog(Path directory, LogPosition checkpoint) throws IOException {
     this.directory = directory;
     this.checkpoint = checkpoint;
-    Position known = Position.NOWHERE;
+    LogPosition known = LogPosition.NOWHERE;
     long unreadableUpTo = -1;
     for (LogFile file : LogFile.all(directory)) {
       LogFile.Content content = file.read();
@@ -68,7 +72,7 @@ final class StoredLog {
       // Terms never fall, so this file's also bounds those of the unreadable files before it.
       unreadableUpTo = unreadableUpTo <= end ? -1 : unreadableUpTo;
       if (end > checkpoint.index()) {
-        known = known.max(new Position(entries.getFirst().getTerm(), end));
+        known = known.max(new LogPosition(entries.getFirst().getTerm(), end));
       }
       admit(Stretch.of(file, entries));
     }
@@ -76,7 +80,7 @@ final class StoredLog {
       stretches.clear();
     }
     boolean termUnknown = unreadableUpTo > last().index();
-    written = termUnknown ? new Position(Position.UNKNOWN.term(), unreadableUpTo) : known;
+    written = termUnknown ? new LogPosition(LogPosition.UNKNOWN.term(), unreadableUpTo) : known;
   }
 
   private void admit(Stretch next) {
@@ -96,8 +100,8 @@ final class StoredLog {
   }
 
   /// An upper bound on where the log ended before any damage, judging by the files as they were
-  /// first read. The term or the index may be that of [Position#UNKNOWN].
-  Position written() {
+  /// first read. The term or the index may be that of [LogPosition#UNKNOWN].
+  LogPosition written() {
     return written.max(last());
   }
 
@@ -110,16 +114,16 @@ final class StoredLog {
     return stretches.isEmpty() ? checkpoint.index() + 1 : stretches.getFirst().file.first();
   }
 
-  Position last() {
+  LogPosition last() {
     return stretches.isEmpty() ? checkpoint : stretches.getLast().last;
   }
 
-  boolean contains(Position position) {
+  boolean contains(LogPosition position) {
     return stretches.stream().anyMatch(stretch -> stretch.contains(position));
   }
 
   /// The changes of members after the checkpoint, in order.
-  List<Membership> members() {
+  List<GroupMembers> members() {
     return stretches.stream()
         .flatMap(stretch -> stretch.changes.stream())
         .filter(change -> change.index() > checkpoint.index())
@@ -144,7 +148,7 @@ final class StoredLog {
         SetAside.move(file.path());
       }
     }
-    Disk.sync(directory);
+    DurableFiles.sync(directory);
   }
 
   /// Leaves only closed, synced files that hold exactly this log.
@@ -169,20 +173,21 @@ final class StoredLog {
     }
     List<LogEntryProto> kept = content.entries().subList(0, count);
     LogFile fresh = LogFile.write(directory, kept);
-    Disk.sync(directory);
+    DurableFiles.sync(directory);
     if (content.corrupt() || content.entries().size() > count) {
       SetAside.move(old.path());
     } else if (!fresh.equals(old)) {
       Files.delete(old.path());
     }
-    Disk.sync(directory);
+    DurableFiles.sync(directory);
     return Stretch.of(fresh, kept);
   }
 
   /// Does what a Raft follower does with entries whose predecessor it holds: skips those that it
   /// has, and lets the others replace whatever follows.
   void merge(List<LogEntryProto> entries) throws IOException {
-    List<LogEntryProto> fresh = entries.stream().dropWhile(e -> contains(Position.of(e))).toList();
+    List<LogEntryProto> fresh =
+        entries.stream().dropWhile(e -> contains(LogPosition.of(e))).toList();
     if (fresh.isEmpty()) {
       return;
     }
@@ -193,7 +198,7 @@ final class StoredLog {
     }
     truncateFrom(first);
     LogFile file = LogFile.write(directory, fresh);
-    Disk.sync(directory);
+    DurableFiles.sync(directory);
     stretches.add(Stretch.of(file, fresh));
   }
 
@@ -203,7 +208,7 @@ final class StoredLog {
       if (stretch.file.first() >= index) {
         SetAside.move(stretch.file.path());
         stretches.removeLast();
-        Disk.sync(directory);
+        DurableFiles.sync(directory);
       } else {
         stretches.set(stretches.size() - 1, rewrite(stretch, index - 1));
       }

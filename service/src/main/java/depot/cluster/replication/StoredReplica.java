@@ -2,7 +2,7 @@ package depot.cluster.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,39 +20,39 @@ final class StoredReplica {
   /// With less, a replica would start only to fail at its next large entry.
   private static final long MIN_ROOM_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
 
-  private final Home home;
+  private final ReplicaDirectory home;
   private final RepairMarkers markers;
   private final OptionalLong term;
   private final boolean wasBlank;
   private Optional<Checkpoint> checkpoint;
-  private Optional<Manifest> manifest = Optional.empty();
+  private Optional<CheckpointManifest> manifest = Optional.empty();
   private Optional<String> checkpointDamage = Optional.empty();
   private boolean suspect;
   private volatile StoredLog log;
 
   /// No entry after this can have been acknowledged.
-  private Position reached;
+  private LogPosition reached;
 
   /// Reads and checks the disk, and changes nothing. Damage is noted, not thrown, and a file that
   /// can't be read is damaged.
-  StoredReplica(Home home) throws IOException {
+  StoredReplica(ReplicaDirectory home) throws IOException {
     this.home = home;
     this.markers = new RepairMarkers(home);
     suspect = markers.damaged();
     term = readTerm();
     checkpoint = Checkpoint.latest(home.directory());
     log = new StoredLog(home.log(), checkpointPosition());
-    Position written = log.written();
-    if (written.term() == Position.UNKNOWN.term()) {
-      written = new Position(term.orElse(written.term()), written.index());
+    LogPosition written = log.written();
+    if (written.term() == LogPosition.UNKNOWN.term()) {
+      written = new LogPosition(term.orElse(written.term()), written.index());
     }
     reached = written.max(markers.mustReach());
     if (checkpoint.isPresent()) {
       verifyCheckpoint(false);
     } else if (Files.exists(home.termFile()) || lostEntries()) {
       checkpointDamage = Optional.of("there is no checkpoint in " + home.directory());
-      if (Files.exists(home.termFile()) && log.written().equals(Position.NOWHERE)) {
-        reached = Position.UNKNOWN;
+      if (Files.exists(home.termFile()) && log.written().equals(LogPosition.NOWHERE)) {
+        reached = LogPosition.UNKNOWN;
       }
     }
     wasBlank = checkpoint.isEmpty() && checkpointDamage.isEmpty();
@@ -78,7 +78,7 @@ final class StoredReplica {
     }
   }
 
-  private Manifest requireOwn(Manifest found) throws IOException {
+  private CheckpointManifest requireOwn(CheckpointManifest found) throws IOException {
     if (!found.group().equals(home.id().getUuid())) {
       throw new IOException("the checkpoint is of another cluster or group, " + found.group());
     }
@@ -97,11 +97,11 @@ final class StoredReplica {
   }
 
   /// Takes this process's word for how far the log went. It is exact, whereas the files only hint.
-  void recall(Position acknowledged) {
+  void recall(LogPosition acknowledged) {
     reached = acknowledged;
   }
 
-  Home home() {
+  ReplicaDirectory home() {
     return home;
   }
 
@@ -113,13 +113,13 @@ final class StoredReplica {
     return checkpoint;
   }
 
-  Position checkpointPosition() {
-    return checkpoint.map(Checkpoint::position).orElse(Position.NOWHERE);
+  LogPosition checkpointPosition() {
+    return checkpoint.map(Checkpoint::position).orElse(LogPosition.NOWHERE);
   }
 
   /// The files that the checkpoint should have, whether or not it does.
-  List<Manifest.Item> items() {
-    return manifest.map(Manifest::items).orElse(List.of());
+  List<CheckpointManifest.Item> items() {
+    return manifest.map(CheckpointManifest::items).orElse(List.of());
   }
 
   /// Whether the log lacks entries that it may have acknowledged.
@@ -148,13 +148,13 @@ final class StoredReplica {
   }
 
   /// Without a manifest it names no members, since it can't tell which list is committed.
-  Standing standing() {
-    Position last = log.last();
-    return Standing.holding(
+  PeerState standing() {
+    LogPosition last = log.last();
+    return PeerState.holding(
         Math.max(term.orElse(0), last.term()),
         last,
         reached,
-        manifest.map(Manifest::members).orElse(Membership.UNKNOWN),
+        manifest.map(CheckpointManifest::members).orElse(GroupMembers.UNKNOWN),
         manifest.isPresent() ? log.members() : List.of(),
         log.lastCommand(),
         false);
@@ -163,7 +163,7 @@ final class StoredReplica {
   /// The first change to the disk, once the peers have shown that `floor` holds every committed
   /// entry. A replica that lost entries goes on saying so until it has reached the floor, however
   /// often it restarts.
-  void beginRepair(Position floor) throws IOException {
+  void beginRepair(LogPosition floor) throws IOException {
     if (lostEntries() || blank()) {
       markers.setMustReach(floor);
       reached = floor;
@@ -175,7 +175,7 @@ final class StoredReplica {
   /// aside if nothing is missing: a replica that can't start would never trim that.
   void tidy() throws IOException {
     home.reopen();
-    if (whole() && !lostEntries() && home.roomBytes() < Trimmer.BUSY_BYTES) {
+    if (whole() && !lostEntries() && home.roomBytes() < CheckpointPolicy.BUSY_BYTES) {
       log.forgetBeforeCheckpoint();
       log.setLeftoversAside();
       checkpoint.orElseThrow().deletePredecessors(home.directory());
@@ -184,25 +184,25 @@ final class StoredReplica {
     log.tidy();
   }
 
-  void found(List<Peer> members) throws IOException {
+  void found(List<RaftMember> members) throws IOException {
     tidy();
     Checkpoint.begin(home.directory());
     install(
-        new Manifest(
-            Manifest.FORMAT,
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
             home.id().getUuid(),
-            Position.GENESIS,
-            Membership.of(members),
+            LogPosition.GENESIS,
+            GroupMembers.of(members),
             List.of()));
   }
 
   /// Moves in log files of committed entries that end just before this log's first.
   void prependLog(List<LogFile> files) throws IOException {
     for (LogFile file : files.reversed()) {
-      Path name = home.log().resolve(Disk.name(file.path()));
+      Path name = home.log().resolve(DurableFiles.name(file.path()));
       Files.move(file.path(), name, StandardCopyOption.ATOMIC_MOVE);
     }
-    Disk.sync(home.log());
+    DurableFiles.sync(home.log());
     log = rereadLog();
   }
 
@@ -217,7 +217,7 @@ final class StoredReplica {
   /// Recovery rule 1: makes the verified files in [Checkpoint#begin]'s directory the checkpoint,
   /// unless that would give up anything that may be committed. A later checkpoint holds all that is
   /// committed before it. An earlier one must be continued by the whole of this log.
-  void install(Manifest installed) throws IOException {
+  void install(CheckpointManifest installed) throws IOException {
     var continuation = new StoredLog(home.log(), requireOwn(installed).position());
     if (installed.position().index() <= checkpointPosition().index()
         && continuation.last().precedes(log.last())) {
@@ -239,7 +239,7 @@ final class StoredReplica {
   /// Writes Ratis's two unchecksummed files afresh. The vote in `floorTerm` counts as spent, since
   /// the disk may have forgotten it.
   void prepareForRatis(long floorTerm, String self) throws IOException {
-    Disk.deleteTree(home.incoming());
+    DurableFiles.deleteTree(home.incoming());
     long room = home.roomBytes();
     if (room < MIN_ROOM_BYTES) {
       throw new IOException("the disk is full: %d bytes are free".formatted(room));
@@ -250,9 +250,10 @@ final class StoredReplica {
     // A start that failed half way may still hold the lock on the old file.
     Files.deleteIfExists(home.ratis().resolve("in_use.lock"));
     String vote = "term=" + Math.max(floorTerm, standing().term()) + "\nvotedFor=" + self + "\n";
-    Disk.replace(home.termFile(), vote.getBytes(UTF_8));
-    Disk.replace(home.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
-    Disk.sync(home.log());
+    DurableFiles.replace(home.termFile(), vote.getBytes(UTF_8));
+    DurableFiles.replace(
+        home.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
+    DurableFiles.sync(home.log());
     markers.clearDamaged();
   }
 }

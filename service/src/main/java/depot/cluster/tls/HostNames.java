@@ -12,7 +12,7 @@ public record HostNames(List<String> names) {
   private static final Pattern DNS_NAME = Pattern.compile("(%1$s\\.){0,30}%1$s".formatted(LABEL));
   private static final Pattern ADDRESS =
       Pattern.compile("\\d+(\\.\\d+){3}|[0-9A-Fa-f.]*:[0-9A-Fa-f:.]*");
-  private static final int LONGEST_COMMON_NAME = 64;
+  private static final int MAX_COMMON_NAME = 64;
 
   public HostNames {
     names = List.copyOf(names);
@@ -35,7 +35,7 @@ public record HostNames(List<String> names) {
 
   /// For people. Peers look only at the alternative names.
   String commonName() {
-    return first().substring(0, Math.min(first().length(), LONGEST_COMMON_NAME));
+    return first().substring(0, Math.min(first().length(), MAX_COMMON_NAME));
   }
 
   String extension() {

@@ -2,7 +2,7 @@ package depot.cluster.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -55,7 +55,7 @@ final class Keytool {
       keytool.run(command);
       return keytool.made();
     } finally {
-      Disk.deleteTree(scratch);
+      DurableFiles.deleteTree(scratch);
     }
   }
 

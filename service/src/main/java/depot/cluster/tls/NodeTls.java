@@ -16,7 +16,7 @@ public final class NodeTls implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeTls.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
 
-  private record Loaded(Identity identity, SSLContext context) {}
+  private record Loaded(TlsIdentity identity, SSLContext context) {}
 
   private final TlsFiles files;
   private final String host;
@@ -31,13 +31,13 @@ public final class NodeTls implements AutoCloseable {
     this.files = files;
     this.host = host;
     this.clock = clock;
-    Identity identity = Identity.read(files);
+    TlsIdentity identity = TlsIdentity.read(files);
     loaded = new Loaded(identity, identity.contextFor(host));
     watcher.start();
   }
 
   public SSLContext context() {
-    return new LatestContext(() -> loaded.context());
+    return new ReloadableSslContext(() -> loaded.context());
   }
 
   /// Of the certificate in use.
@@ -76,7 +76,7 @@ public final class NodeTls implements AutoCloseable {
 
   private Optional<String> reload() {
     try {
-      Identity identity = Identity.read(files);
+      TlsIdentity identity = TlsIdentity.read(files);
       if (!identity.equals(loaded.identity())) {
         loaded = new Loaded(identity, identity.contextFor(host));
         log.info("Took up new TLS files; {} is valid until {}", files.certificate(), expiry());

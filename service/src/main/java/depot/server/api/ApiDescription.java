@@ -1,6 +1,6 @@
 package depot.server.api;
 
-import depot.server.http.Reply;
+import depot.server.http.HttpReply;
 import depot.server.http.Router;
 import java.io.InputStream;
 import java.util.Objects;
@@ -14,7 +14,8 @@ public final class ApiDescription {
         "/openapi.json",
         _ -> {
           try (InputStream json = ApiDescription.class.getResourceAsStream("openapi.json")) {
-            return Reply.of(200, "application/json", Objects.requireNonNull(json).readAllBytes());
+            return HttpReply.of(
+                200, "application/json", Objects.requireNonNull(json).readAllBytes());
           }
         });
   }

@@ -2,14 +2,14 @@ package depot.server.api;
 
 import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Standing;
+import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.Topology;
-import depot.cluster.membership.Administration;
 import depot.cluster.membership.ClusterStatus;
-import depot.cluster.membership.Membership;
-import depot.server.http.Call;
+import depot.cluster.membership.MembershipService;
+import depot.cluster.membership.NodeAdministration;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
-import depot.server.http.Reply;
 import depot.server.http.Router;
 import java.util.Optional;
 
@@ -18,38 +18,38 @@ public final class ClusterRoutes {
   record Ruling(String node, String standing) {}
 
   private final Topology topology;
-  private final Membership membership;
+  private final MembershipService membership;
 
-  public ClusterRoutes(Topology topology, Membership membership) {
+  public ClusterRoutes(Topology topology, MembershipService membership) {
     this.topology = topology;
     this.membership = membership;
   }
 
   public void addTo(Router router) {
     router
-        .get("/v1/status", _ -> Reply.json(200, membership.reports().cluster()))
-        .post("/v1/admin/nodes/{id}/drain", call -> rule(call, Standing.DRAINING))
-        .post("/v1/admin/nodes/{id}/activate", call -> rule(call, Standing.ACTIVE))
-        .post("/v1/admin/nodes/{id}/remove", call -> rule(call, Standing.REMOVED))
-        .post("/v1/admin/nodes/{id}/lost", call -> rule(call, Standing.LOST));
+        .get("/v1/status", _ -> HttpReply.json(200, membership.reports().cluster()))
+        .post("/v1/admin/nodes/{id}/drain", call -> rule(call, NodeState.DRAINING))
+        .post("/v1/admin/nodes/{id}/activate", call -> rule(call, NodeState.ACTIVE))
+        .post("/v1/admin/nodes/{id}/remove", call -> rule(call, NodeState.REMOVED))
+        .post("/v1/admin/nodes/{id}/lost", call -> rule(call, NodeState.LOST));
   }
 
-  private Reply rule(Call call, Standing standing) {
+  private HttpReply rule(HttpCall call, NodeState standing) {
     String id = call.path("id");
     Member node =
         topology
             .map()
             .member(id)
             .orElseThrow(() -> new ProblemException(404, "there is no node '%s'".formatted(id)));
-    if (standing == Standing.LOST && !call.query("acceptRisk").equals(Optional.of("true"))) {
+    if (standing == NodeState.LOST && !call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(
           400,
-          Administration.riskOfLosing(id, membership.reports().cluster())
+          NodeAdministration.riskOfLosing(id, membership.reports().cluster())
               + " To go on, add ?acceptRisk=true.");
     }
-    if (standing == Standing.REMOVED) {
+    if (standing == NodeState.REMOVED) {
       ClusterStatus status = membership.reports().cluster();
-      Optional<String> obstacle = Administration.obstacleToRemoving(id, status);
+      Optional<String> obstacle = NodeAdministration.obstacleToRemoving(id, status);
       if (obstacle.isPresent()) {
         throw new ProblemException(
             status.groupsOf(id).isEmpty() ? 503 : 409,
@@ -57,7 +57,7 @@ public final class ClusterRoutes {
       }
     }
     return switch (membership.administration().rule(node, standing)) {
-      case Outcome.Accepted _ -> Reply.json(200, new Ruling(id, standing.toString()));
+      case Outcome.Accepted _ -> HttpReply.json(200, new Ruling(id, standing.toString()));
       case Outcome.Refused refused -> throw new ProblemException(409, refused.reason());
       case Outcome.Unknown _ ->
           throw new ProblemException(503, "the catalog did not answer; it is safe to ask again");

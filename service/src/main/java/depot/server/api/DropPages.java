@@ -4,12 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.client.PartitionClient;
-import depot.cluster.partition.Exports;
+import depot.cluster.partition.DropExporter;
 import depot.geometry.Space;
-import depot.index.Places;
+import depot.index.PlaceCursor;
 import depot.index.Segment;
+import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
-import depot.server.http.Reply;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -20,11 +20,11 @@ final class DropPages {
   private DropPages() {}
 
   /// CSV with a count for each place, unless the client accepts a segment.
-  static Reply reply(int partition, long version, Segment page, String accepted) {
-    Reply reply =
+  static HttpReply reply(int partition, long version, Segment page, String accepted) {
+    HttpReply reply =
         accepted.contains(PartitionClient.SEGMENT_MEDIA_TYPE)
-            ? Reply.of(200, PartitionClient.SEGMENT_MEDIA_TYPE, page.bytes().toArray(JAVA_BYTE))
-            : Reply.of(200, "text/csv", csv(page));
+            ? HttpReply.of(200, PartitionClient.SEGMENT_MEDIA_TYPE, page.bytes().toArray(JAVA_BYTE))
+            : HttpReply.of(200, "text/csv", csv(page));
     return lastOfFull(page)
         .map(last ->
             "/v1/partitions/%s/drops?version=%s&after=%s".formatted(partition, version, last))
@@ -50,7 +50,7 @@ final class DropPages {
 
   private static byte[] csv(Segment page) {
     var text = new StringBuilder(String.join(",", page.space().axisNames())).append(",drops\n");
-    for (Places places = page.places(); places.next(); ) {
+    for (PlaceCursor places = page.places(); places.next(); ) {
       text.append(coordinates(places, page.space()))
           .append(',')
           .append(places.count())
@@ -60,8 +60,8 @@ final class DropPages {
   }
 
   private static Optional<String> lastOfFull(Segment page) {
-    Places places = page.places();
-    for (int place = 0; place < Exports.PAGE_PLACES; place++) {
+    PlaceCursor places = page.places();
+    for (int place = 0; place < DropExporter.PAGE_PLACES; place++) {
       if (!places.next()) {
         return Optional.empty();
       }
@@ -69,7 +69,7 @@ final class DropPages {
     return Optional.of(coordinates(places, page.space()));
   }
 
-  private static String coordinates(Places places, Space space) {
+  private static String coordinates(PlaceCursor places, Space space) {
     return Arrays.stream(places.coordinates(), places.offset(), places.offset() + space.axes())
         .mapToObj(Double::toString)
         .collect(Collectors.joining(","));

@@ -2,16 +2,16 @@ package depot.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.LoadJson;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.Answer;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionReply;
+import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.server.http.Call;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
-import depot.server.http.Reply;
 import depot.server.http.Router;
 import depot.store.BackupReceipt;
 import depot.store.LoadBatch;
@@ -65,15 +65,15 @@ public final class LoadRoutes {
         .post("/v1/partitions/{p}/loads/{id}/manifests", this::restoreLoads);
   }
 
-  private Reply open(Call call) throws InterruptedException {
+  private HttpReply open(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     LoadManifest manifest =
         parse(() -> LoadJson.readManifest(id(call), json(call, MAX_MANIFEST_BYTES)));
-    Answer answer = host.openLoad(partition, manifest, TIMEOUT);
-    return Reply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+    PartitionReply answer = host.openLoad(partition, manifest, TIMEOUT);
+    return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
 
-  private Reply save(Call call) throws InterruptedException {
+  private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
     int index = parse(() -> Integer.parseInt(call.path("n")));
@@ -86,21 +86,21 @@ public final class LoadRoutes {
         host.save(partition, batch, place, TIMEOUT));
   }
 
-  private Reply close(Call call) throws InterruptedException {
+  private HttpReply close(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    Answer answer = host.closeLoad(partition, id(call), TIMEOUT);
-    if (answer.kind() == Answer.Kind.REJECTED) {
+    PartitionReply answer = host.closeLoad(partition, id(call), TIMEOUT);
+    if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }
-    return Reply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+    return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
 
-  private Reply restoreReceipts(Call call) throws InterruptedException {
+  private HttpReply restoreReceipts(HttpCall call) throws InterruptedException {
     byte[] body = call.body(MAX_RESTORE_BYTES);
     return restore(call, parse(() -> BackupReceipt.decode(ByteBuffer.wrap(body))), List.of());
   }
 
-  private Reply restoreLoads(Call call) throws InterruptedException {
+  private HttpReply restoreLoads(HttpCall call) throws InterruptedException {
     List<Load> loads =
         parse(() -> json(call, MAX_RESTORE_BYTES).valueStream().map(LoadJson::read).toList());
     long batchCount = loads.stream().mapToLong(load -> load.manifest().batches()).sum();
@@ -116,15 +116,15 @@ public final class LoadRoutes {
     return restore(call, List.of(), loads);
   }
 
-  private Reply restore(Call call, List<BackupReceipt> receipts, List<Load> loads)
+  private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
     var _ = loads(partition, host.restore(partition, id(call), receipts, loads, TIMEOUT));
-    return Reply.json(200, Map.of("partition", partition));
+    return HttpReply.json(200, Map.of("partition", partition));
   }
 
   /// The cursor `after` is `PARTITION:ID`.
-  private Reply list(Call call) {
+  private HttpReply list(HttpCall call) {
     Optional<Integer> only = call.query("partition").map(batches::partition);
     String[] cursor = call.query("after").orElse(only.orElse(0) + ":").split(":", 2);
     int first = Math.max(batches.partition(cursor[0]), only.orElse(0));
@@ -151,11 +151,12 @@ public final class LoadRoutes {
         more = page.size() == LoadQuery.PAGE_LOADS || listed.size() >= MAX_LISTED_LOADS;
       }
     }
-    Reply reply = Reply.json(200, Map.of("loads", listed.stream().map(LoadJson::write).toList()));
+    HttpReply reply =
+        HttpReply.json(200, Map.of("loads", listed.stream().map(LoadJson::write).toList()));
     return more ? reply.withHeader("Link", linkAfter(call, listed.getLast())) : reply;
   }
 
-  private static LoadQuery query(Call call, String afterId) {
+  private static LoadQuery query(HttpCall call, String afterId) {
     return parse(() ->
         new LoadQuery(
             call.query("state").orElse(""),
@@ -173,7 +174,7 @@ public final class LoadRoutes {
     }
   }
 
-  private static String linkAfter(Call call, Load last) {
+  private static String linkAfter(HttpCall call, Load last) {
     String filters =
         Stream.of("partition", "state", "id", "sha256")
             .flatMap(name ->
@@ -186,23 +187,23 @@ public final class LoadRoutes {
         .formatted(filters, URLEncoder.encode(last.partition() + ":" + last.id(), UTF_8));
   }
 
-  private static List<Load> loads(int partition, Answer answer) {
+  private static List<Load> loads(int partition, PartitionReply answer) {
     return switch (answer.kind()) {
       case DONE -> answer.loads();
       case REJECTED, CONFLICT -> throw new ProblemException(409, answer.text());
       case BUSY, INCOMPLETE, REFUSED, UNKNOWN, ELSEWHERE ->
           throw new ProblemException(
-              answer.kind() == Answer.Kind.BUSY ? 429 : 503,
+              answer.kind() == PartitionReply.Kind.BUSY ? 429 : 503,
               "partition %s is unavailable: %s. It is safe to ask again"
                   .formatted(partition, answer.text()));
     };
   }
 
-  private static String id(Call call) {
+  private static String id(HttpCall call) {
     return parse(() -> LoadManifest.requireValidId(call.path("id")));
   }
 
-  private static JsonNode json(Call call, int limitBytes) {
+  private static JsonNode json(HttpCall call, int limitBytes) {
     return JsonMapper.shared().readTree(call.body(limitBytes));
   }
 

@@ -1,17 +1,17 @@
 package depot.server.api;
 
+import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
-import depot.client.Saved;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.Answer;
 import depot.cluster.partition.Batch;
-import depot.cluster.partition.Exports;
+import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
-import depot.cluster.wire.Endpoint;
+import depot.cluster.partition.PartitionReply;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.index.Segment;
-import depot.server.http.Call;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
-import depot.server.http.Reply;
 import depot.server.http.Router;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
@@ -28,24 +28,27 @@ import java.util.regex.Pattern;
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
   /// Outlasts an election, so that a client sees a dead leader as a delay and not as an error.
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
-  private static final int LONGEST_ID = 256;
+  private static final int MAX_ID = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   /// A page is up to 7 MB, and is held until its client has read it, however slowly.
-  private static final int MOST_PAGES = 16;
+  private static final int MAX_PAGES = 16;
 
-  private static final Duration PAGE_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final Semaphore pagesInFlight = new Semaphore(MOST_PAGES, true);
+  private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES, true);
   private final Topology topology;
   private final PartitionHost host;
-  private final Exports exports;
-  private final Function<Endpoint, String> urls;
+  private final DropExporter exports;
+  private final Function<RpcEndpoint, String> urls;
 
   public PartitionRoutes(
-      Topology topology, PartitionHost host, Exports exports, Function<Endpoint, String> urls) {
+      Topology topology,
+      PartitionHost host,
+      DropExporter exports,
+      Function<RpcEndpoint, String> urls) {
     this.urls = urls;
     this.topology = topology;
     this.host = host;
@@ -61,34 +64,34 @@ public final class PartitionRoutes {
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
 
-  private Reply shape() {
+  private HttpReply shape() {
     var map = topology.map();
-    return Reply.json(
+    return HttpReply.json(
         200,
         new TreeMap<>(Map.of("space", map.space().toString(), "partitions", map.partitions())));
   }
 
-  private Reply save(Call call) throws InterruptedException {
+  private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = call.path("id");
-    if (id.length() > LONGEST_ID) {
+    if (id.length() > MAX_ID) {
       throw new ProblemException(
-          400, "a batch id has at most %s characters, not %s".formatted(LONGEST_ID, id.length()));
+          400, "a batch id has at most %s characters, not %s".formatted(MAX_ID, id.length()));
     }
-    Answer answer = host.save(partition, batch(call, id), PATIENCE);
+    PartitionReply answer = host.save(partition, batch(call, id), TIMEOUT);
     return replyToBatch(partition, "batch '%s'".formatted(id), answer);
   }
 
-  Batch batch(Call call, String id) {
-    return BatchBody.parse(
+  Batch batch(HttpCall call, String id) {
+    return BatchBodyParser.parse(
         topology.map().space(),
         id,
         call.header("Content-Type").orElse(""),
-        call.body(BatchBody.LARGEST_BYTES));
+        call.body(BatchBodyParser.LARGEST_BYTES));
   }
 
   /// @param name what to call the batch in an error
-  Reply replyToBatch(int partition, String name, Answer answer) {
+  HttpReply replyToBatch(int partition, String name, PartitionReply answer) {
     return switch (answer.kind()) {
       case DONE ->
           answer.replayed()
@@ -106,7 +109,7 @@ public final class PartitionRoutes {
     };
   }
 
-  private Reply receipts(Call call) {
+  private HttpReply receipts(HttpCall call) {
     int partition = partition(call);
     long version = version(call.query("version").orElse(""));
     Optional<String> after = call.query("after");
@@ -119,7 +122,7 @@ public final class PartitionRoutes {
             partition,
             version,
             after.map(id -> Digest.read(ByteBuffer.wrap(HexFormat.of().parseHex(id)))))
-        .map(page -> Reply.of(200, "application/octet-stream", page))
+        .map(page -> HttpReply.of(200, "application/octet-stream", page))
         .orElseThrow(() ->
             new ProblemException(
                 503,
@@ -127,8 +130,9 @@ public final class PartitionRoutes {
                     .formatted(partition, version)));
   }
 
-  private Reply acknowledge(int partition, Answer answer) {
-    Reply reply = Reply.json(200, new Saved(partition, answer.version(), answer.drops()));
+  private HttpReply acknowledge(int partition, PartitionReply answer) {
+    HttpReply reply =
+        HttpReply.json(200, new BatchAcknowledgment(partition, answer.version(), answer.drops()));
     return answer
         .leader()
         .flatMap(topology.map()::member)
@@ -137,17 +141,16 @@ public final class PartitionRoutes {
         .orElse(reply);
   }
 
-  private static ProblemException tryAgain(int status, int partition, Answer answer) {
+  private static ProblemException tryAgain(int status, int partition, PartitionReply answer) {
     return new ProblemException(
         status,
         "partition %s has not confirmed the batch: %s. Send it again under the same id"
             .formatted(partition, answer.text()));
   }
 
-  private Reply export(Call call) throws InterruptedException {
-    if (!pagesInFlight.tryAcquire(PAGE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
-      throw new ProblemException(
-          429, "this node is sending %s pages already".formatted(MOST_PAGES));
+  private HttpReply export(HttpCall call) throws InterruptedException {
+    if (!pagesInFlight.tryAcquire(PAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+      throw new ProblemException(429, "this node is sending %s pages already".formatted(MAX_PAGES));
     }
     try {
       return page(call).whenSent(pagesInFlight::release);
@@ -157,7 +160,7 @@ public final class PartitionRoutes {
     }
   }
 
-  private Reply describeVersion(Call call) {
+  private HttpReply describeVersion(HttpCall call) {
     int partition = partition(call);
     long version = version(call.path("version"));
     long current = pin(partition);
@@ -173,14 +176,14 @@ public final class PartitionRoutes {
             .orElseThrow(() ->
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));
-    return Reply.json(
+    return HttpReply.json(
             200,
             new PartitionClient.VersionInfo(
                 partition, version, HexFormat.of().toHexDigits(digest), current))
         .withHeader("Cache-Control", "no-store");
   }
 
-  private Reply page(Call call) {
+  private HttpReply page(HttpCall call) {
     int partition = partition(call);
     double[] after =
         call.query("after")
@@ -189,14 +192,14 @@ public final class PartitionRoutes {
     long version =
         call.query("version").map(PartitionRoutes::version).orElseGet(() -> pin(partition));
     return switch (exports.page(partition, version, after)) {
-      case Exports.Outcome.Page(Segment page) ->
+      case DropExporter.Outcome.Page(Segment page) ->
           DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
-      case Exports.Outcome.Gone() ->
+      case DropExporter.Outcome.Gone() ->
           throw new ProblemException(
               410,
               "partition %s no longer keeps version %s apart from later ones; only recent plans can be checked"
                   .formatted(partition, version));
-      case Exports.Outcome.Unavailable() -> {
+      case DropExporter.Outcome.Unavailable() -> {
         long current = pin(partition);
         throw new ProblemException(
             version > current ? 404 : 503,
@@ -207,12 +210,12 @@ public final class PartitionRoutes {
   }
 
   private long pin(int partition) {
-    return host.pin(partition, PATIENCE)
+    return host.pin(partition, TIMEOUT)
         .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"))
         .versionOf(partition);
   }
 
-  int partition(Call call) {
+  int partition(HttpCall call) {
     return partition(call.path("p"));
   }
 

@@ -1,21 +1,21 @@
 package depot.server.api;
 
-import depot.client.format.CertificateCsv;
-import depot.client.format.DropCsv;
-import depot.client.format.PlanJson;
-import depot.client.format.SiteFormats;
-import depot.cluster.archive.Archive;
 import depot.cluster.archive.ArchiveUnavailableException;
-import depot.cluster.archive.Findings;
-import depot.cluster.archive.Header;
-import depot.cluster.archive.Listing;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanChainReply;
+import depot.cluster.archive.PlanHeader;
+import depot.cluster.archive.PlanListing;
+import depot.formats.CertificateCsv;
+import depot.formats.DropCsv;
+import depot.formats.PlanJson;
+import depot.formats.SiteFormats;
 import depot.geometry.Rounding;
 import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.search.Siting;
-import depot.server.http.Call;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
-import depot.server.http.Reply;
 import depot.server.http.Router;
 import java.util.List;
 import java.util.Optional;
@@ -35,13 +35,13 @@ public final class PlanRoutes {
   private static final long CERTIFICATE_SWELL = 8;
 
   private interface FileOfPlan {
-    Reply of(Listing plan) throws Exception;
+    HttpReply of(PlanListing plan) throws Exception;
   }
 
-  private final Archive archive;
-  private final ReplyBudget budget = new ReplyBudget();
+  private final PlanArchive archive;
+  private final ReplyMemoryLimit budget = new ReplyMemoryLimit();
 
-  public PlanRoutes(Archive archive) {
+  public PlanRoutes(PlanArchive archive) {
     this.archive = archive;
   }
 
@@ -66,7 +66,7 @@ public final class PlanRoutes {
       if (!call.path("id").equals("latest")) {
         return file.of(find(call));
       }
-      Listing latest = latest(call);
+      PlanListing latest = latest(call);
       return file.of(latest)
           .withHeader("Content-Location", pathOf(latest.id()) + "/" + name)
           .withHeader("Cache-Control", "no-store");
@@ -88,18 +88,18 @@ public final class PlanRoutes {
   }
 
   /// Outside the budget: the planners bound how many are made, and the work is done.
-  Reply created(Listing listing) throws ArchiveUnavailableException {
+  HttpReply created(PlanListing listing) throws ArchiveUnavailableException {
     return json(201, listing).withHeader("Location", pathOf(listing.id()));
   }
 
-  private Listing latest(Call call) throws ArchiveUnavailableException {
+  private PlanListing latest(HttpCall call) throws ArchiveUnavailableException {
     long atLeast = number(call, "atLeast", 0, Long.MAX_VALUE).orElse(0L);
     Optional<String> name = call.query("name");
     if (name.filter(String::isEmpty).isPresent()) {
       throw new ProblemException(
           400, "name is empty; leave it out for the latest plan of any name");
     }
-    Findings latest = archive.latest(name.orElse(null));
+    PlanChainReply latest = archive.latest(name.orElse(null));
     long id = latest.latestId();
     String plan = "complete plan" + name.map(" named '%s'"::formatted).orElse(" of all the drops");
     if (id > 0 && latest.first().isEmpty()) {
@@ -112,17 +112,17 @@ public final class PlanRoutes {
     return latest.first().orElseThrow(() -> new ProblemException(404, "there is no " + plan));
   }
 
-  private Reply delete(Call call) throws ArchiveUnavailableException {
+  private HttpReply delete(HttpCall call) throws ArchiveUnavailableException {
     archive.delete(find(call).id());
-    return Reply.of(204, "text/plain", new byte[0]);
+    return HttpReply.of(204, "text/plain", new byte[0]);
   }
 
-  private Reply list(Call call) throws ArchiveUnavailableException {
+  private HttpReply list(HttpCall call) throws ArchiveUnavailableException {
     int limit = number(call, "limit", 1, LARGEST_PAGE).map(Long::intValue).orElse(USUAL_PAGE);
     long before = number(call, "before", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     Optional<String> name = call.query("name");
-    Findings findings = archive.before(before, name.orElse(null), limit + 1);
-    List<Listing> found = findings.listings();
+    PlanChainReply findings = archive.before(before, name.orElse(null), limit + 1);
+    List<PlanListing> found = findings.listings();
     ObjectNode page = JsonMapper.shared().createObjectNode();
     findings.scheduleNames().forEach(page.putArray("scheduleNames")::add);
     page.putArray("plans").addAll(found.stream().limit(limit).map(PlanRoutes::summary).toList());
@@ -132,63 +132,65 @@ public final class PlanRoutes {
           "/v1/plans?limit=%s&before=%s%s"
               .formatted(limit, found.get(limit - 1).id(), name.map("&name="::concat).orElse("")));
     }
-    return Reply.json(200, page).withHeader("Cache-Control", "no-store");
+    return HttpReply.json(200, page).withHeader("Cache-Control", "no-store");
   }
 
-  private Reply certificate(Listing listing) throws Exception {
+  private HttpReply certificate(PlanListing listing) throws Exception {
     return budget.spend(
         CERTIFICATE_SWELL * listing.header().bodyBytes(),
-        () -> Reply.of(200, "text/csv", CertificateCsv.write(archive.read(listing).certificate())));
+        () ->
+            HttpReply.of(
+                200, "text/csv", CertificateCsv.write(archive.read(listing).certificate())));
   }
 
-  private Reply candidates(Listing listing) throws Exception {
+  private HttpReply candidates(PlanListing listing) throws Exception {
     return budget.spend(
         CERTIFICATE_SWELL * listing.header().bodyBytes(),
         () -> {
           if (archive.read(listing).question().siting() instanceof Siting.Among among) {
-            return Reply.of(200, "text/csv", DropCsv.write(among.candidates()));
+            return HttpReply.of(200, "text/csv", DropCsv.write(among.candidates()));
           }
           throw new ProblemException(404, "plan %s had no candidate sites".formatted(listing.id()));
         });
   }
 
   /// Answers from a plan's sites, within the budget.
-  private Reply render(Listing listing, Function<Plan, Reply> form) throws Exception {
+  private HttpReply render(PlanListing listing, Function<Plan, HttpReply> form) throws Exception {
     return budget.spend(
         PLAN_SWELL * listing.header().frontBytes(),
         () -> form.apply(archive.readWithoutRows(listing)));
   }
 
-  private static Reply sites(Plan plan) {
-    return Reply.of(200, "text/csv", SiteFormats.csv(plan));
+  private static HttpReply sites(Plan plan) {
+    return HttpReply.of(200, "text/csv", SiteFormats.csv(plan));
   }
 
-  private static Reply geoJson(Plan plan) {
+  private static HttpReply geoJson(Plan plan) {
     if (plan.space() != Space.GEO) {
       throw new ProblemException(404, "a plan in %s has no GeoJSON".formatted(plan.space()));
     }
-    return Reply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
+    return HttpReply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
   }
 
-  private Reply show(Listing listing) throws Exception {
+  private HttpReply show(PlanListing listing) throws Exception {
     return budget.spend(PLAN_SWELL * listing.header().frontBytes(), () -> json(200, listing));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
-  private Reply json(int status, Listing listing) throws ArchiveUnavailableException {
+  private HttpReply json(int status, PlanListing listing) throws ArchiveUnavailableException {
     byte[] json =
         PlanJson.listed(
             archive.readJson(listing), listing.id(), listing.superseded(), listing.publishedAt());
-    return Reply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
+    return HttpReply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
   }
 
-  private Listing find(Call call) throws ArchiveUnavailableException {
+  private PlanListing find(HttpCall call) throws ArchiveUnavailableException {
     String text = call.path("id");
     if (!text.matches("[1-9][0-9]{0,17}")) {
       throw new ProblemException(404, "'%s' is not the id of a plan".formatted(text));
     }
     long id = Long.parseLong(text);
-    Findings findings = archive.before(id + 1, null, 1);
+    PlanChainReply findings = archive.before(id + 1, null, 1);
     if (id > findings.newestId()) {
       throw new ProblemException(404, "there is no plan " + id);
     }
@@ -200,8 +202,8 @@ public final class PlanRoutes {
                 410, "plan %s was deleted, or had no name and has expired".formatted(id)));
   }
 
-  private static ObjectNode summary(Listing listing) {
-    Header header = listing.header();
+  private static ObjectNode summary(PlanListing listing) {
+    PlanHeader header = listing.header();
     ObjectNode tree = JsonMapper.shared().createObjectNode().put("id", listing.id());
     if (header.name() != null) {
       tree.put("name", header.name());
@@ -225,7 +227,7 @@ public final class PlanRoutes {
     };
   }
 
-  private static Optional<Long> number(Call call, String name, long least, long most) {
+  private static Optional<Long> number(HttpCall call, String name, long least, long most) {
     return call.query(name)
         .map(text -> {
           long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;

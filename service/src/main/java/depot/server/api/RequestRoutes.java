@@ -3,20 +3,20 @@ package depot.server.api;
 import static depot.server.api.PlanRoutes.orUnavailable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.QuestionJson;
 import depot.cluster.archive.ArchiveUnavailableException;
-import depot.cluster.archive.Listing;
+import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
-import depot.cluster.planning.NotPermittedException;
-import depot.cluster.planning.OpenRequest;
-import depot.cluster.planning.RequestState;
-import depot.cluster.planning.Requests;
-import depot.plan.Progress;
+import depot.cluster.jobs.NotPermittedException;
+import depot.cluster.jobs.OpenRequest;
+import depot.cluster.jobs.PlanRequests;
+import depot.cluster.jobs.RequestState;
+import depot.formats.QuestionJson;
+import depot.plan.PlanProgress;
 import depot.plan.Question;
-import depot.plan.survey.Drops;
-import depot.server.http.Call;
+import depot.query.DropSource;
+import depot.server.http.HttpCall;
+import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
-import depot.server.http.Reply;
 import depot.server.http.Router;
 import java.time.Duration;
 import java.util.Locale;
@@ -29,7 +29,11 @@ import tools.jackson.databind.node.ObjectNode;
 ///
 /// @param maxSeconds the most that a question may ask for
 public record RequestRoutes(
-    Requests requests, PlanRoutes plans, Drops drops, int maxSeconds, Supplier<UUID> randomIds) {
+    PlanRequests requests,
+    PlanRoutes plans,
+    DropSource drops,
+    int maxSeconds,
+    Supplier<UUID> randomIds) {
   /// One for the process, whose heap and carrier threads it protects.
   private static final ParseLimiter PARSING = new ParseLimiter(Duration.ofSeconds(5));
 
@@ -53,35 +57,35 @@ public record RequestRoutes(
     };
   }
 
-  private Reply ask(Call call) throws ArchiveUnavailableException, InterruptedException {
+  private HttpReply ask(HttpCall call) throws ArchiveUnavailableException, InterruptedException {
     Question question = question(call);
     String request = idOf(call, question);
     var submission =
-        new Requests.Submission(
+        new PlanRequests.Submission(
             request, call.header(KEY_HEADER).isPresent(), question, callerOf(call));
     // A large question would otherwise keep batches out for as long as its plan takes.
     call.forgetBody();
     if (call.header("Prefer").orElse("").toLowerCase(Locale.ROOT).contains("respond-async")) {
-      Requests.SubmissionResult started = requests.start(submission);
-      return Reply.json(202, describe(request, started.state()))
+      PlanRequests.SubmissionResult started = requests.start(submission);
+      return HttpReply.json(202, describe(request, started.state()))
           .withHeader("Location", "/v1/requests/" + request)
           .withHeader("Preference-Applied", "respond-async")
           .markedAsReplay(started.replayed());
     }
-    Requests.SubmissionResult end = requests.answer(submission, call::clientHasLeft);
-    if (end.state() instanceof RequestState.Published(Listing plan, _)) {
+    PlanRequests.SubmissionResult end = requests.answer(submission, call::clientHasLeft);
+    if (end.state() instanceof RequestState.Published(PlanListing plan, _)) {
       return plans.created(plan).markedAsReplay(end.replayed());
     }
     throw refusal(end.state());
   }
 
-  private Reply list() {
-    Requests.Overview overview = requests.list();
+  private HttpReply list() {
+    PlanRequests.Overview overview = requests.list();
     ObjectNode tree = JsonMapper.shared().createObjectNode();
     tree.putArray("requests")
         .addAll(overview.requests().stream().map(RequestRoutes::summary).toList());
     overview.unreachablePlanners().forEach(tree.putArray("unreachablePlanners")::add);
-    return Reply.json(200, tree).withHeader("Cache-Control", "no-store");
+    return HttpReply.json(200, tree).withHeader("Cache-Control", "no-store");
   }
 
   private static ObjectNode summary(OpenRequest open) {
@@ -100,31 +104,31 @@ public record RequestRoutes(
         .put("threads", open.threads());
   }
 
-  private static Requester callerOf(Call call) {
+  private static Requester callerOf(HttpCall call) {
     return call.isAdministrator() ? Requester.ADMINISTRATOR : Requester.USER;
   }
 
-  private Reply follow(Call call) throws ArchiveUnavailableException, InterruptedException {
+  private HttpReply follow(HttpCall call) throws ArchiveUnavailableException, InterruptedException {
     String request = call.path("id");
     RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
     ObjectNode description = describe(request, state);
-    return state instanceof RequestState.Published(Listing plan, _)
-        ? Reply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan.id()))
-        : Reply.json(200, description).withHeader("Cache-Control", "no-store");
+    return state instanceof RequestState.Published(PlanListing plan, _)
+        ? HttpReply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan.id()))
+        : HttpReply.json(200, description).withHeader("Cache-Control", "no-store");
   }
 
-  private Reply withdraw(Call call) throws ArchiveUnavailableException {
+  private HttpReply withdraw(HttpCall call) throws ArchiveUnavailableException {
     if (!requests.withdraw(call.path("id"), callerOf(call))) {
       throw unknown(call.path("id"));
     }
-    return Reply.of(204, "text/plain", new byte[0]);
+    return HttpReply.of(204, "text/plain", new byte[0]);
   }
 
-  private Question question(Call call) throws InterruptedException {
+  private Question question(HttpCall call) throws InterruptedException {
     try {
       Question question =
           PARSING.parse(
-              call.body(Requests.LARGEST_QUESTION_BYTES),
+              call.body(PlanRequests.LARGEST_QUESTION_BYTES),
               json -> QuestionJson.read(json, drops.space()));
       question.requireSuits(drops.space(), drops.partitions());
       if (question.seconds() > maxSeconds) {
@@ -139,7 +143,7 @@ public record RequestRoutes(
   }
 
   /// The question is part of the id, so a key that is used again cannot fetch another's answer.
-  private String idOf(Call call, Question question) {
+  private String idOf(HttpCall call, Question question) {
     return call.header(KEY_HEADER)
         .map(key -> key + new String(QuestionJson.write(question), UTF_8))
         .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)))
@@ -150,9 +154,9 @@ public record RequestRoutes(
   private static ObjectNode describe(String request, RequestState state) {
     ObjectNode tree = JsonMapper.shared().createObjectNode().put("request", request);
     switch (state) {
-      case RequestState.Published(Listing plan, _) ->
+      case RequestState.Published(PlanListing plan, _) ->
           tree.put("state", "published").put("plan", plan.id());
-      case RequestState.Working(String planner, Progress progress) -> {
+      case RequestState.Working(String planner, PlanProgress progress) -> {
         tree.put("state", "working").put("planner", planner);
         if (progress != null && Double.isFinite(progress.factor())) {
           tree.put("seconds", progress.seconds()).put("radius", progress.radius());

@@ -32,11 +32,11 @@ final class AccessLog {
   }
 
   /// For a request that its credentials allow. Returns what to tell of its reply.
-  Consumer<Reply> began(Request request, Caller caller, String pattern) {
+  Consumer<HttpReply> began(Request request, Caller caller, String pattern) {
     String method = request.getMethod();
-    boolean exports = pattern.equals(Duty.DROPS_PATTERN);
+    boolean exports = pattern.equals(Permission.DROPS_PATTERN);
     boolean ingests = method.equals("PUT") && pattern.startsWith("/v1/partitions/");
-    boolean changes = pattern.startsWith("/v1/") && !Duty.reads(method) && !ingests;
+    boolean changes = pattern.startsWith("/v1/") && !Permission.reads(method) && !ingests;
     if (!exports && !changes) {
       return _ -> {};
     }

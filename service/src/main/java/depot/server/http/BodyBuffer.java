@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Collects one request's body. It is charged to the [BodyBudget] as it arrives, whatever length
-/// was announced. A body that is slow, or finds no memory free, goes to a temporary file and waits
-/// for memory only when it is whole. So slow clients hold no memory that others could use.
+/// Collects one request's body. It is charged to the [BodyMemoryLimit] as it arrives, whatever
+/// length was announced. A body that is slow, or finds no memory free, goes to a temporary file and
+/// waits for memory only when it is whole. So slow clients hold no memory that others could use.
 final class BodyBuffer implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(BodyBuffer.class);
 
@@ -34,7 +34,7 @@ final class BodyBuffer implements AutoCloseable {
 
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private final BodyBudget budget;
+  private final BodyMemoryLimit budget;
   private final int maxBytes;
   private byte[] memory = new byte[0];
   private @Nullable FileChannel file;
@@ -43,7 +43,7 @@ final class BodyBuffer implements AutoCloseable {
   private int diskShare;
 
   /// @param maxBytes the announced length, or else the route's limit
-  BodyBuffer(BodyBudget budget, int maxBytes) {
+  BodyBuffer(BodyMemoryLimit budget, int maxBytes) {
     this.budget = budget;
     this.maxBytes = maxBytes;
   }

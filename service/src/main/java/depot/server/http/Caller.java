@@ -8,13 +8,13 @@ import java.util.stream.Collectors;
 /// @param name for the log and for error messages; never the token itself
 /// @param unrestricted it gave the cluster secret, or the cluster has none
 /// @param duties those of its token, in order
-record Caller(String name, boolean unrestricted, List<Duty> duties) {
+record Caller(String name, boolean unrestricted, List<Permission> duties) {
   static final Caller UNKNOWN = new Caller("no valid token", false, List.of());
   static final Caller WITH_SECRET = new Caller("the cluster secret", true, List.of());
   static final Caller OF_OPEN_CLUSTER = new Caller("no token", true, List.of());
 
-  static Caller holding(List<Duty> duties) {
-    String names = duties.stream().map(Duty::toString).collect(Collectors.joining("+"));
+  static Caller holding(List<Permission> duties) {
+    String names = duties.stream().map(Permission::toString).collect(Collectors.joining("+"));
     return duties.isEmpty() ? UNKNOWN : new Caller("the " + names + " token", false, duties);
   }
 
@@ -22,7 +22,7 @@ record Caller(String name, boolean unrestricted, List<Duty> duties) {
     return unrestricted || !duties.isEmpty();
   }
 
-  boolean has(Duty duty) {
+  boolean has(Permission duty) {
     return unrestricted || duties.contains(duty);
   }
 }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 ///
 /// @param secret shared by the nodes; opens everything
 /// @param tokens each opens the routes of its duty. One token may have several duties
-public record Credentials(Optional<String> secret, Map<Duty, String> tokens) {
+public record Credentials(Optional<String> secret, Map<Permission, String> tokens) {
   private static final String SCHEME = "Bearer ";
   private static final Pattern STRONG = Pattern.compile("[!-~]{16,512}");
 
@@ -47,7 +47,7 @@ public record Credentials(Optional<String> secret, Map<Duty, String> tokens) {
       return Caller.WITH_SECRET;
     }
     return Caller.holding(
-        Arrays.stream(Duty.values())
+        Arrays.stream(Permission.values())
             .filter(duty -> tokens.containsKey(duty) && presents(given, tokens.get(duty)))
             .toList());
   }
@@ -61,7 +61,8 @@ public record Credentials(Optional<String> secret, Map<Duty, String> tokens) {
     if (!caller.isAuthenticated()) {
       throw new ProblemException(401, "this cluster needs 'Authorization: Bearer TOKEN'");
     }
-    List<Duty> needed = Duty.opening(method, pattern).stream().map(this::assignedTo).toList();
+    List<Permission> needed =
+        Permission.opening(method, pattern).stream().map(this::assignedTo).toList();
     if (needed.stream().noneMatch(caller::has)) {
       String wanted = needed.isEmpty() ? "cluster secret" : needed.getFirst() + " token";
       throw new ProblemException(403, "this needs the %s, not %s".formatted(wanted, caller.name()));
@@ -69,9 +70,9 @@ public record Credentials(Optional<String> secret, Map<Duty, String> tokens) {
   }
 
   /// The plan token stands in for a read or export token that the cluster does not have.
-  private Duty assignedTo(Duty duty) {
-    boolean optional = duty == Duty.READ || duty == Duty.EXPORT;
-    return optional && !tokens.containsKey(duty) ? Duty.PLAN : duty;
+  private Permission assignedTo(Permission duty) {
+    boolean optional = duty == Permission.READ || duty == Permission.EXPORT;
+    return optional && !tokens.containsKey(duty) ? Permission.PLAN : duty;
   }
 
   private static boolean presents(String given, String expected) {

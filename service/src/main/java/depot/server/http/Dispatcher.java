@@ -35,10 +35,13 @@ final class Dispatcher extends Handler.Abstract {
 
   /// Apart, so that a flood of batches, of questions or of calls between nodes leaves room for the
   /// other two.
-  private final BodyBudget batchBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
+  private final BodyMemoryLimit batchBudget =
+      new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
 
-  private final BodyBudget questionBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
-  private final BodyBudget wireBudget = new BodyBudget(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
+  private final BodyMemoryLimit questionBudget =
+      new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
+  private final BodyMemoryLimit wireBudget =
+      new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final Counter requests;
   private final Histogram seconds;
 
@@ -82,14 +85,14 @@ final class Dispatcher extends Handler.Abstract {
     String encoded = request.getHttpURI().getPath().replace(";", "%3B");
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = router.find(request.getMethod(), path);
-    BodyBudget budget =
+    BodyMemoryLimit budget =
         betweenNodes(match)
             ? wireBudget
             : match.pattern().equals("/v1/plans") ? questionBudget : batchBudget;
     Caller caller =
         credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));
-    var call = new JettyCall(request, match.values(), caller, budget);
-    Reply reply;
+    var call = new JettyHttpCall(request, match.values(), caller, budget);
+    HttpReply reply;
     try (call) {
       reply = answer(match, request, caller, call);
     }
@@ -103,21 +106,21 @@ final class Dispatcher extends Handler.Abstract {
     return match.pattern().startsWith("/wire/");
   }
 
-  private Reply answer(Router.Match match, Request request, Caller caller, Call call) {
+  private HttpReply answer(Router.Match match, Request request, Caller caller, HttpCall call) {
     try {
       admit(match, request, caller);
     } catch (ProblemException e) {
-      Reply refusal = e.reply();
+      HttpReply refusal = e.reply();
       accessLog.refused(request, caller, match.pattern(), refusal.status());
       return refusal;
     }
     if (Credentials.OPEN.contains(match.pattern())) {
       return route(match, call);
     }
-    EndPoint connection = JettyCall.endPointOf(request);
+    EndPoint connection = JettyHttpCall.endPointOf(request);
     connections.requestBegan(connection, caller, betweenNodes(match));
-    Consumer<Reply> logEnd = accessLog.began(request, caller, match.pattern());
-    Reply reply = route(match, call);
+    Consumer<HttpReply> logEnd = accessLog.began(request, caller, match.pattern());
+    HttpReply reply = route(match, call);
     logEnd.accept(reply);
     connections.requestEnded(connection);
     return reply;
@@ -126,7 +129,7 @@ final class Dispatcher extends Handler.Abstract {
   /// @throws ProblemException 400, 401 or 403
   private void admit(Router.Match match, Request request, Caller caller) {
     if (tls) {
-      Https.check(request, betweenNodes(match));
+      HttpsConnector.check(request, betweenNodes(match));
     }
     if (!PROBES.contains(match.pattern())) {
       hosts.check(request.getHeaders());
@@ -134,7 +137,7 @@ final class Dispatcher extends Handler.Abstract {
     credentials.authorize(caller, request.getMethod(), match.pattern());
   }
 
-  private static Reply route(Router.Match match, Call call) {
+  private static HttpReply route(Router.Match match, HttpCall call) {
     try {
       return match.route().answer(call);
     } catch (ProblemException e) {
@@ -145,7 +148,7 @@ final class Dispatcher extends Handler.Abstract {
     }
   }
 
-  static void write(Reply reply, Response response, Callback callback) {
+  static void write(HttpReply reply, Response response, Callback callback) {
     response.setStatus(reply.status());
     reply.headers().forEach(response.getHeaders()::put);
     if (reply.status() == 401) {

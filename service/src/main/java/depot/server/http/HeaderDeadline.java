@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /// would keep a connection for days, before any credentials are checked.
 final class HeaderDeadline {
   private static final Logger log = LoggerFactory.getLogger(HeaderDeadline.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(2);
 
   private HeaderDeadline() {}
@@ -43,7 +43,7 @@ final class HeaderDeadline {
   private static boolean neverAsked(SslConnection tls) {
     return tls.getSslEndPoint().getConnection() instanceof HttpConnection http
         && http.getMessagesIn() == 0
-        && System.currentTimeMillis() - tls.getCreatedTimeStamp() > PATIENCE.toMillis();
+        && System.currentTimeMillis() - tls.getCreatedTimeStamp() > TIMEOUT.toMillis();
   }
 
   private static boolean overdue(EndPoint client) {
@@ -53,7 +53,7 @@ final class HeaderDeadline {
     HttpParser parser = connection.getParser();
     return parser.inHeaderState()
         && !parser.isStart()
-        && System.nanoTime() - parser.getBeginNanoTime() > PATIENCE.toNanos();
+        && System.nanoTime() - parser.getBeginNanoTime() > TIMEOUT.toNanos();
   }
 
   private static void sendAway(EndPoint client) {

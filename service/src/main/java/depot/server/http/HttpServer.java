@@ -109,7 +109,9 @@ public final class HttpServer implements AutoCloseable {
     var factory = new HttpConnectionFactory(http);
     factory.setInputBufferSize(32 << 10);
     ConnectionFactory[] protocols =
-        tls.isPresent() ? Https.around(factory, tls.get()) : new ConnectionFactory[] {factory};
+        tls.isPresent()
+            ? HttpsConnector.around(factory, tls.get())
+            : new ConnectionFactory[] {factory};
     var connector =
         new ServerConnector(server, 1, 1, protocols) {
           @Override

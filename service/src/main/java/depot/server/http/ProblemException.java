@@ -32,9 +32,9 @@ public final class ProblemException extends RuntimeException {
     return this;
   }
 
-  public Reply reply() {
-    Reply reply =
-        Reply.json(status, members).withHeader("Content-Type", "application/problem+json");
+  public HttpReply reply() {
+    HttpReply reply =
+        HttpReply.json(status, members).withHeader("Content-Type", "application/problem+json");
     return status == 429 || status == 503 ? reply.withHeader("Retry-After", "1") : reply;
   }
 }

@@ -19,7 +19,7 @@ public final class Router {
   /// any other exception is logged and answered with a 500.
   @FunctionalInterface
   public interface Route {
-    Reply answer(Call call) throws Exception;
+    HttpReply answer(HttpCall call) throws Exception;
   }
 
   /// A route, with the values that the path gave to its pattern's names.
@@ -91,14 +91,14 @@ public final class Router {
       }
       match.ifPresent(_ -> allowed.add(entry.method()));
     }
-    Reply refusal =
+    HttpReply refusal =
         starting
             .map(reason -> new ProblemException(503, reason).with("missing", List.of()).reply())
             .orElseGet(() -> refusal(method, String.join("/", path), allowed));
     return new Match(NO_PATTERN, _ -> refusal, Map.of());
   }
 
-  private static Reply refusal(String method, String path, Set<String> allowed) {
+  private static HttpReply refusal(String method, String path, Set<String> allowed) {
     return allowed.isEmpty()
         ? new ProblemException(404, "there is nothing at " + path).reply()
         : new ProblemException(405, "%s takes %s, not %s".formatted(path, allowed, method))

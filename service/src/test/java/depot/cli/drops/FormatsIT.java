@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.Run;
-import depot.cli.common.Exit;
-import depot.client.format.PlanFiles;
+import depot.cli.common.ExitCode;
 import depot.cluster.TestCluster;
+import depot.formats.PlanFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,13 +58,13 @@ class FormatsIT {
 
       piped(rows, "ingest", "-", dealt, url).complains("stdin:102: ", "'oops'");
       piped("lat,lon,region\n1,2,0\n1,2,3\n".getBytes(UTF_8), "ingest", "-", dealt, url, rejects)
-          .exits(Exit.BAD_INPUT);
+          .exits(ExitCode.BAD_INPUT);
       Run.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
       assertThat(held(cluster)).isZero();
 
       Process first = process("ingest", csv, parquet, dealt, rejects, url, "--parallel=1").start();
       try {
-        Awaitility.await().atMost(TestCluster.PATIENCE).until(() -> held(cluster) > 0);
+        Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> held(cluster) > 0);
       } finally {
         first.destroyForcibly().waitFor();
       }
@@ -82,7 +82,7 @@ class FormatsIT {
               .send(cluster.nodes().getFirst(), "GET", "/v1/loads?partition=2", "")
               .body()
               .replaceAll(".*\"id\":\"(\\w+)\",\"state\":\"complete\",\"rows\":200000,.*", "$1");
-      assertThat(Run.depot("ingest", csv, dealt, url, "--load", id).exits(Exit.FAILED).err())
+      assertThat(Run.depot("ingest", csv, dealt, url, "--load", id).exits(ExitCode.FAILED).err())
           .contains("has other rows than load");
       for (int run = 0; run < 2; run++) {
         piped(

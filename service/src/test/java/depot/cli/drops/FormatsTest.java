@@ -7,8 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.Run;
-import depot.client.format.DropCsv;
-import depot.client.format.PlanFiles;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.ByteArrayOutputStream;

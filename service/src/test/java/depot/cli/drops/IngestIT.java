@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.Run;
-import depot.cli.common.Exit;
-import depot.client.Connection;
+import depot.cli.common.ExitCode;
+import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RowHasher;
-import depot.client.format.DropCsv;
-import depot.client.format.PlanFiles;
 import depot.cluster.TestCluster;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
@@ -44,7 +44,7 @@ class IngestIT {
   private static final int BATCH_ROWS = 100;
 
   private static TestCluster cluster;
-  private static Connection connection;
+  private static ClusterConnection connection;
 
   private final int partition = NEXT_PARTITION.getAndIncrement();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -81,7 +81,7 @@ class IngestIT {
     assertThat(plan().openLoads()).containsExactly(open);
 
     for (String option : List.of("--parallel=2", "--load=" + id)) {
-      assertThat(ingest(first.concat(more), option).exits(Exit.FAILED).err())
+      assertThat(ingest(first.concat(more), option).exits(ExitCode.FAILED).err())
           .contains("begins with the 1,000 rows", "Finish that load first", id);
     }
     assertThat(held()).isEqualTo(200);
@@ -111,7 +111,7 @@ class IngestIT {
     Files.write(night.resolve(other + ".csv"), DropCsv.write(rows(70)));
 
     Run run =
-        Run.depot("ingest", night, "--load=monday", "--url", cluster.url()).exits(Exit.FAILED);
+        Run.depot("ingest", night, "--load=monday", "--url", cluster.url()).exits(ExitCode.FAILED);
 
     assertThat(run.err())
         .contains("not saved", partition + ".csv has other rows than load 'monday'");
@@ -144,9 +144,12 @@ class IngestIT {
     var rounded = day.coordinates().clone();
     Arrays.setAll(rounded, i -> Math.rint(rounded[i] * 1e5) / 1e5);
 
-    assertThat(ingest(new Points(Space.GEO, rounded), "--load=mon day/é?").exits(Exit.FAILED).err())
+    assertThat(
+            ingest(new Points(Space.GEO, rounded), "--load=mon day/é?")
+                .exits(ExitCode.FAILED)
+                .err())
         .contains("has other rows than", "A saved load cannot be changed");
-    assertThat(ingest(day.concat(rows(5)), "--load=mon day/é?").exits(Exit.FAILED).err())
+    assertThat(ingest(day.concat(rows(5)), "--load=mon day/é?").exits(ExitCode.FAILED).err())
         .contains("begins with the 300 rows", "only the rows after those");
     assertThat(held()).isEqualTo(300);
   }
@@ -165,7 +168,7 @@ class IngestIT {
     Points day = rows(300);
     interrupt("monday", day, 1);
 
-    assertThat(ingest(day).exits(Exit.FAILED).err()).contains("give --load 'monday'");
+    assertThat(ingest(day).exits(ExitCode.FAILED).err()).contains("give --load 'monday'");
     assertThat(ingest(rows(400)).exits(0).err()).contains("'monday'", "is unfinished");
     assertThat(ingest(day, "--load=monday").exits(0).out()).contains("Saved 200 new rows");
     assertThat(held()).isEqualTo(700);
@@ -252,7 +255,7 @@ class IngestIT {
         Run.depot(
             "ingest", grown, "--partition-column=region", "--load=night", "--url", cluster.url());
 
-    assertThat(run.exits(Exit.FAILED).err()).contains("Finish that load first");
+    assertThat(run.exits(ExitCode.FAILED).err()).contains("Finish that load first");
   }
 
   @Test

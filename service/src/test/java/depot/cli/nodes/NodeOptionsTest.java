@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import depot.cli.Run;
-import depot.cluster.catalog.Role;
-import depot.cluster.planning.Schedule;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.jobs.NightlySchedule;
 import depot.server.NodeSettings;
-import depot.server.http.Duty;
+import depot.server.http.Permission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,12 +47,13 @@ class NodeOptionsTest {
     NodeSettings settings = command.settings();
     assertThat(settings.self().id()).isEqualTo("given");
     assertThat(settings.self().port()).isEqualTo(9000);
-    assertThat(settings.self().has(Role.CATALOG)).isFalse();
+    assertThat(settings.self().has(NodeRole.CATALOG)).isFalse();
     assertThat(settings.seeds()).hasSize(2);
     assertThat(settings.charter().orElseThrow().replicas()).isEqualTo(1);
-    assertThat(settings.credentials().tokens()).isEqualTo(Map.of(Duty.PLAN, "the-token-for-plans"));
+    assertThat(settings.credentials().tokens())
+        .isEqualTo(Map.of(Permission.PLAN, "the-token-for-plans"));
     assertThat(settings.toString()).doesNotContain(SECRET, "the-token-for-plans");
-    Schedule schedule = settings.schedule().orElseThrow();
+    NightlySchedule schedule = settings.schedule().orElseThrow();
     assertThat(schedule.time() + " " + schedule.zone()).isEqualTo("02:00 Europe/Oslo");
     assertThat(schedule.question().k()).isEqualTo(7);
   }

@@ -3,8 +3,8 @@ package depot.cli.plans;
 import static depot.cli.Run.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.client.format.DropCsv;
-import depot.client.format.PlanFiles;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;

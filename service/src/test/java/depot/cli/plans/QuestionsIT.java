@@ -3,12 +3,12 @@ package depot.cli.plans;
 import static depot.cli.Run.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.client.Plans;
-import depot.client.format.DropCsv;
-import depot.client.format.PlanFiles;
+import depot.client.PlanClient;
 import depot.cluster.TestCluster;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -36,7 +36,7 @@ class QuestionsIT {
             directory.resolve("zero.geojson"),
             "{\"type\": \"Polygon\", \"coordinates\": [[[-1,-1],[1,-1],[1,1],[-1,1],[-1,-1]]]}");
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 4, "--space", "geo");
-        Connection connection = cluster.connect()) {
+        ClusterConnection connection = cluster.connect()) {
       URI url = cluster.url();
       depot("generate", "courier", "--points", 50_000, "--partitions", 4, "--seed", 1, "--url", url)
           .exits(0);
@@ -56,7 +56,7 @@ class QuestionsIT {
       Plan some = verified(url, "plan", "-k", 40, "--seconds", 0.5, "--only", "1,3");
       assertThat(some.coverage().partitions()).containsExactly(1, 3);
       assertThat(verified(url, "score", today).radius()).isGreaterThan(dirty.radius());
-      assertThat(new Plans(connection).latest().map(Plan::id)).hasValue(fewest.id());
+      assertThat(new PlanClient(connection).latest().map(Plan::id)).hasValue(fewest.id());
       depot("plan", "-k", 1, "--only", 4, "--url", url, "--out", directory)
           .complains("partition 4");
     }

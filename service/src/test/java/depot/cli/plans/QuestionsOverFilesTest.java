@@ -4,7 +4,7 @@ import static depot.cli.Run.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.Run;
-import depot.client.format.PlanFiles;
+import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import java.io.IOException;
 import java.nio.file.Files;

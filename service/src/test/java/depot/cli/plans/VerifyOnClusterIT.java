@@ -4,9 +4,9 @@ import static depot.cli.Run.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.Run;
-import depot.client.format.PlanFiles;
-import depot.client.format.PlanJson;
 import depot.cluster.TestCluster;
+import depot.formats.PlanFiles;
+import depot.formats.PlanJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 class ArchiveFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
-    FormatSamples.checkJson("archive entry", Command.class);
-    FormatSamples.checkJson("archive reply", Findings.class);
-    FormatSamples.checkCodec("stored plans", Shelves.Stored.class);
+    FormatSamples.checkJson("archive entry", PlanChainCommand.class);
+    FormatSamples.checkJson("archive reply", PlanChainReply.class);
+    FormatSamples.checkCodec("stored plans", PlanBodyClient.Stored.class);
     FormatSamples.checkJson("question kinds", Question.Kind[].class);
     FormatSamples.check(
         "archive checkpoint",

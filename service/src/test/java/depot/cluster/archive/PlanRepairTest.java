@@ -8,10 +8,10 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
-import depot.cluster.tree.Suspects;
-import depot.plan.Publisher;
+import depot.cluster.tree.FailureDetector;
+import depot.plan.PlanPublisher;
 import depot.search.Deadline;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ class PlanRepairTest {
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 2);
   private final FakeCatalog catalog = new FakeCatalog();
-  private final Map<String, Archive> archives = new TreeMap<>();
+  private final Map<String, PlanArchive> archives = new TreeMap<>();
 
   enum Damage {
     FLIPPED,
@@ -70,8 +70,8 @@ class PlanRepairTest {
     }
     for (int plan = 0; plan < PLANS; plan++) {
       Deadline deadline = Deadline.after(60, System::nanoTime);
-      Publisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
-      try (Publisher.Turn turn = publisher.awaitTurn(deadline).orElseThrow()) {
+      PlanPublisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
+      try (PlanPublisher.Turn turn = publisher.awaitTurn(deadline).orElseThrow()) {
         assertThat(turn.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
             .isPresent();
       }
@@ -113,7 +113,7 @@ class PlanRepairTest {
 
   @Test
   void aDiskThatIsEmptiedInUseIsNotCountedAndIsFilledAgain() throws IOException {
-    Disk.deleteTree(directory.resolve("n2"));
+    DurableFiles.deleteTree(directory.resolve("n2"));
     assertThat(archive("n2").problem()).get().asString().contains(PLANS + " plans");
     assertThat(count().missingCopies()).isEqualTo(PLANS);
 
@@ -124,7 +124,7 @@ class PlanRepairTest {
 
   @Test
   void aHolderThatRefusesWritesIsReplaced() throws IOException {
-    Disk.deleteTree(directory.resolve("n1"));
+    DurableFiles.deleteTree(directory.resolve("n1"));
     Files.createFile(directory.resolve("n1"));
 
     archive("n0").tend();
@@ -137,13 +137,13 @@ class PlanRepairTest {
   void aDamagedCopyStaysUntilASoundOneReplacesIt() throws IOException {
     damageAll("n0", Damage.FLIPPED);
     network.dead.addAll(List.of("n1", "n2"));
-    Listing plan = listings().getFirst();
+    PlanListing plan = listings().getFirst();
 
     assertThatThrownBy(() -> archive("n0").read(plan))
         .isInstanceOf(ArchiveUnavailableException.class);
     archive("n0").tend();
 
-    assertThat(Disk.list(directory.resolve("n0"))).hasSize(PLANS);
+    assertThat(DurableFiles.list(directory.resolve("n0"))).hasSize(PLANS);
     assertThat(archive("n0").problem()).isPresent();
   }
 
@@ -161,7 +161,7 @@ class PlanRepairTest {
 
   @Test
   void aPlanWithNoCopyLeftIsReportedAndKeepsNoNodeFromBeingReady() throws IOException {
-    Listing plan = listings().getFirst();
+    PlanListing plan = listings().getFirst();
     for (String node : plan.holders()) {
       Files.delete(file(node, plan));
     }
@@ -175,7 +175,7 @@ class PlanRepairTest {
   @Test
   void aLostPlanWhoseFileIsPutBackIsCopiedAgain() throws IOException {
     var files = new HashMap<Path, byte[]>();
-    for (Listing plan : listings()) {
+    for (PlanListing plan : listings()) {
       files.put(file("n0", plan), Files.readAllBytes(file("n0", plan)));
     }
     for (String node : List.of("n0", "n1", "n2")) {
@@ -201,41 +201,41 @@ class PlanRepairTest {
   private void start(String node) throws IOException {
     var topology = network.topologyOf(node);
     var wire = network.wireOf(node);
-    var suspects = new Suspects(topology, wire, System::nanoTime);
+    var suspects = new FailureDetector(topology, wire, System::nanoTime);
     archives.put(
-        node, new Archive(topology, wire, catalog, suspects, directory.resolve(node), 1 << 20));
+        node, new PlanArchive(topology, wire, catalog, suspects, directory.resolve(node), 1 << 20));
   }
 
-  private Archive archive(String node) {
+  private PlanArchive archive(String node) {
     return Objects.requireNonNull(archives.get(node));
   }
 
   private void tendAll() throws IOException {
-    for (Archive archive : archives.values()) {
+    for (PlanArchive archive : archives.values()) {
       archive.tend();
     }
   }
 
   private void damageAll(String node, Damage damage) throws IOException {
-    for (Listing plan : listings()) {
+    for (PlanListing plan : listings()) {
       damage.applyTo(file(node, plan));
     }
   }
 
-  private List<Listing> listings() throws IOException {
+  private List<PlanListing> listings() throws IOException {
     return archive("n4").before(Long.MAX_VALUE, null, PLANS).listings();
   }
 
-  private Path file(String node, Listing plan) {
+  private Path file(String node, PlanListing plan) {
     return directory.resolve(node).resolve(plan.header().body());
   }
 
   private void assertThreeSoundCopies() throws IOException {
-    for (Listing plan : listings()) {
+    for (PlanListing plan : listings()) {
       assertThat(plan.holders()).hasSize(3);
       for (String node : plan.holders()) {
         assertThat(file(node, plan)).isRegularFile();
-        assertThat(new Body(Files.readAllBytes(file(node, plan))).key())
+        assertThat(new PlanBody(Files.readAllBytes(file(node, plan))).key())
             .isEqualTo(plan.header().body());
       }
     }

@@ -6,7 +6,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
-import depot.plan.Publisher;
+import depot.plan.PlanPublisher;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.search.Deadline;
@@ -30,14 +30,14 @@ public final class SamplePlans {
 
   private SamplePlans() {}
 
-  public static Listing listed(long id) {
+  public static PlanListing listed(long id) {
     Plan plan = at(null, 1);
-    return new Listing(
-        id, Instant.EPOCH, Header.of("request", plan, Body.of(plan)), List.of("n0"), false);
+    return new PlanListing(
+        id, Instant.EPOCH, PlanHeader.of("request", plan, PlanBody.of(plan)), List.of("n0"), false);
   }
 
   /// The same plan on a cut that begins now.
-  public static Plan issuedBy(Publisher publisher, Plan plan) {
+  public static Plan issuedBy(PlanPublisher publisher, Plan plan) {
     Instant now =
         publisher
             .beginCut(InstantSource.system(), Deadline.after(60, System::nanoTime))

@@ -9,10 +9,10 @@ class CatalogFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkCodec("catalog entry", CatalogState.Command.class);
-    FormatSamples.checkCodec("map change", Change.class);
-    FormatSamples.checkCodec("map", Atlas.Update.class);
-    FormatSamples.checkCodec("roles", Role[].class);
-    FormatSamples.checkCodec("node states", Standing[].class);
+    FormatSamples.checkCodec("map change", MapChange.class);
+    FormatSamples.checkCodec("map", CatalogMap.Update.class);
+    FormatSamples.checkCodec("roles", NodeRole[].class);
+    FormatSamples.checkCodec("node states", NodeState[].class);
     FormatSamples.checkCodec("spaces", Space[].class);
     FormatSamples.checkCodec("catalog result", CatalogState.Verdict.class);
     FormatSamples.checkCodec("catalog reply", CatalogClient.Answer.class);

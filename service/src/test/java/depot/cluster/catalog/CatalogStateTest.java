@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CatalogStateTest {
   /// Counts its commands.
-  private static final class Counter implements Ledger {
+  private static final class Counter implements CatalogTable {
     private byte count;
 
     @Override
@@ -46,7 +46,7 @@ class CatalogStateTest {
   }
 
   @TempDir Path checkpoint;
-  private final List<Atlas> maps = new ArrayList<>();
+  private final List<CatalogMap> maps = new ArrayList<>();
   private final CatalogState state = new CatalogState(Map.of("counter", Counter::new), maps::add);
 
   @BeforeEach
@@ -57,10 +57,10 @@ class CatalogStateTest {
 
   @Test
   void aRestoreReplacesTheMapAndTheLedgers() throws IOException {
-    change(new Change.Join(node(3, 3)));
+    change(new MapChange.Join(node(3, 3)));
     apply("identity", "counter", new byte[0]);
     state.checkpoint(checkpoint);
-    change(new Change.Join(node(4, 4)));
+    change(new MapChange.Join(node(4, 4)));
     apply("identity", "counter", new byte[0]);
 
     state.restore(checkpoint);
@@ -81,10 +81,10 @@ class CatalogStateTest {
 
   @Test
   void aSecondFoundingAndAnotherClustersCommandsAreRefused() {
-    Change.Found first = Maps.founding(nodes(3), 4);
-    var second = new Change.Found("other", first.charter(), first.founders());
+    MapChange.Found first = Maps.founding(nodes(3), 4);
+    var second = new MapChange.Found("other", first.charter(), first.founders());
 
-    assertThat(apply("other", "map", Codec.encode(second)).refusal()).isPresent();
+    assertThat(apply("other", "map", CatalogCodec.encode(second)).refusal()).isPresent();
     assertThat(apply("other", "counter", new byte[0]).refusal()).isPresent();
     assertThat(maps.getLast().identity()).isEqualTo("identity");
   }
@@ -115,17 +115,17 @@ class CatalogStateTest {
   @Test
   void theFormatLevelRisesOnlyWhenEveryMemberSupportsItAndThenKeepsOlderNodesOut() {
     int level = maps.getLast().formatLevel();
-    var raise = new Change.RaiseFormatLevel(level + 1);
-    change(new Change.Join(upgraded(node(0, 0))));
-    change(new Change.Join(upgraded(node(1, 1))));
-    change(new Change.Away("n2", 1));
+    var raise = new MapChange.RaiseFormatLevel(level + 1);
+    change(new MapChange.Join(upgraded(node(0, 0))));
+    change(new MapChange.Join(upgraded(node(1, 1))));
+    change(new MapChange.Away("n2", 1));
     assertThat(change(raise).refusal().orElseThrow()).contains("n2", "too old");
 
-    change(new Change.Join(upgraded(node(2, 2))));
+    change(new MapChange.Join(upgraded(node(2, 2))));
     assertThat(change(raise).refusal()).isEmpty();
-    change(new Change.RaiseFormatLevel(level));
+    change(new MapChange.RaiseFormatLevel(level));
     assertThat(maps.getLast().formatLevel()).isEqualTo(level + 1);
-    assertThat(change(new Change.Join(node(3, 3))).refusal().orElseThrow()).contains("too old");
+    assertThat(change(new MapChange.Join(node(3, 3))).refusal().orElseThrow()).contains("too old");
   }
 
   private static Member upgraded(Member old) {
@@ -150,7 +150,7 @@ class CatalogStateTest {
   }
 
   private static byte[] entry(String ledger, byte[] body) {
-    return Codec.encode(new Command("identity", ledger, body));
+    return CatalogCodec.encode(new Command("identity", ledger, body));
   }
 
   private static byte[] plain(String json) {
@@ -159,11 +159,11 @@ class CatalogStateTest {
 
   @Test
   void aRepeatedChangeAndAReportOvertakenByAJoinDoNothing() {
-    var report = new Change.Away("n1", 1);
+    var report = new MapChange.Away("n1", 1);
     long away = change(report).epoch();
     assertThat(change(report).epoch()).isEqualTo(away);
 
-    change(new Change.Join(node(1, 1)));
+    change(new MapChange.Join(node(1, 1)));
     change(report);
 
     assertThat(maps.getLast().enrolled("n1").away()).isFalse();
@@ -171,19 +171,19 @@ class CatalogStateTest {
 
   @Test
   void aRemovedNodeCannotJoinAgainByItself() {
-    change(new Change.Join(node(3, 3)));
-    change(new Change.Rule("n3", Standing.REMOVED));
-    change(new Change.Join(node(3, 3)));
+    change(new MapChange.Join(node(3, 3)));
+    change(new MapChange.Rule("n3", NodeState.REMOVED));
+    change(new MapChange.Join(node(3, 3)));
 
     assertThat(maps.getLast().members()).isEqualTo(nodes(3));
   }
 
-  private Verdict change(Change change) {
-    return apply("identity", "map", Codec.encode(change));
+  private Verdict change(MapChange change) {
+    return apply("identity", "map", CatalogCodec.encode(change));
   }
 
   private Verdict apply(String identity, String ledger, byte[] body) {
-    return Codec.decode(
-        state.apply(Codec.encode(new Command(identity, ledger, body))), Verdict.class);
+    return CatalogCodec.decode(
+        state.apply(CatalogCodec.encode(new Command(identity, ledger, body))), Verdict.class);
   }
 }

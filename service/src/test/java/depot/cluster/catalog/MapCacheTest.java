@@ -2,9 +2,9 @@ package depot.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,33 +22,34 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MapCacheTest {
   @TempDir Path directory;
-  private final Map<String, Wire.Handler> handlers = new HashMap<>();
+  private final Map<String, RpcTransport.Handler> handlers = new HashMap<>();
   private final Set<String> links = new HashSet<>();
   private long bytesMoved;
 
   @Test
   void aChangeReachesAThousandNodesInAFewRoundsOfSmallMessages() {
     List<Member> nodes = Maps.nodes(1000);
-    Atlas map = Maps.formed(nodes, 300);
+    CatalogMap map = Maps.formed(nodes, 300);
     List<MapCache> caches = nodes.stream().map(this::cache).toList();
     caches.forEach(cache -> cache.adopt(map));
     var random = new Random(1);
-    List<Gossip> gossips = caches.stream().map(cache -> new Gossip(cache, random)).toList();
-    gossips.forEach(Gossip::round);
+    List<GossipPartners> gossips =
+        caches.stream().map(cache -> new GossipPartners(cache, random)).toList();
+    gossips.forEach(GossipPartners::round);
     links.clear();
-    Atlas changed = Maps.away(map, "n7");
+    CatalogMap changed = Maps.away(map, "n7");
     caches.getFirst().adopt(changed);
     bytesMoved = 0;
 
     int rounds = 0;
     for (; caches.stream().anyMatch(cache -> cache.map().epoch() < changed.epoch()); rounds++) {
       assertThat(rounds).isLessThan(12);
-      gossips.forEach(Gossip::round);
+      gossips.forEach(GossipPartners::round);
     }
 
     assertThat(bytesMoved / (nodes.size() * (long) rounds)).isLessThan(200);
     assertThat(bytesMoved / nodes.size()).isLessThan(1000);
-    IntStream.range(0, 100).forEach(_ -> gossips.forEach(Gossip::round));
+    IntStream.range(0, 100).forEach(_ -> gossips.forEach(GossipPartners::round));
     assertThat(links).hasSizeLessThan(4 * nodes.size());
     assertThat(caches.getLast().map().since(0)).isEqualTo(changed.since(0));
   }
@@ -56,14 +57,15 @@ class MapCacheTest {
   @Test
   void aChangeReachesTheLivingThoughMostOfTheirPartnersAreDead() {
     List<Member> nodes = Maps.nodes(200);
-    Atlas map = Maps.formed(nodes, 60);
+    CatalogMap map = Maps.formed(nodes, 60);
     List<MapCache> living = nodes.subList(100, 120).stream().map(this::cache).toList();
     living.forEach(cache -> cache.adopt(map));
     var random = new Random(1);
-    List<Gossip> gossips = living.stream().map(cache -> new Gossip(cache, random)).toList();
+    List<GossipPartners> gossips =
+        living.stream().map(cache -> new GossipPartners(cache, random)).toList();
     living.getFirst().adopt(Maps.away(map, "n7"));
 
-    IntStream.range(0, 400).forEach(_ -> gossips.forEach(Gossip::round));
+    IntStream.range(0, 400).forEach(_ -> gossips.forEach(GossipPartners::round));
 
     assertThat(living).allMatch(cache -> cache.map().epoch() == map.epoch() + 1);
   }
@@ -94,9 +96,9 @@ class MapCacheTest {
 
   @Test
   void anUpdateThatLeavesAGapOrIsForeignIsIgnored() {
-    Atlas map = Maps.formed(Maps.nodes(4), 2);
-    Atlas later = Maps.away(Maps.away(map, "n0"), "n1");
-    var foreign = new Atlas.Update("other", map.charter(), 1, 0, 99, List.of(), List.of());
+    CatalogMap map = Maps.formed(Maps.nodes(4), 2);
+    CatalogMap later = Maps.away(Maps.away(map, "n0"), "n1");
+    var foreign = new CatalogMap.Update("other", map.charter(), 1, 0, 99, List.of(), List.of());
 
     assertThat(map.updatedBy(later.since(map.epoch() + 1))).isSameAs(map);
     assertThat(map.updatedBy(foreign)).isSameAs(map);
@@ -104,13 +106,13 @@ class MapCacheTest {
 
   private MapCache cache(Member self) {
     var wire =
-        new Wire() {
+        new RpcTransport() {
           @Override
-          public byte[] call(Endpoint node, String method, byte[] request, Duration timeout)
-              throws WireException {
+          public byte[] call(RpcEndpoint node, String method, byte[] request, Duration timeout)
+              throws RpcException {
             links.add(self.id() + " to " + node.node());
             if (!handlers.containsKey(node.node())) {
-              throw new WireException(WireException.Kind.UNREACHABLE, node.node() + " is dead");
+              throw new RpcException(RpcException.Kind.UNREACHABLE, node.node() + " is dead");
             }
             try {
               byte[] reply = Objects.requireNonNull(handlers.get(node.node())).answer(request);

@@ -2,7 +2,7 @@ package depot.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.fail;
 
-import depot.cluster.catalog.Change.Aim.Step;
+import depot.cluster.catalog.MapChange.Aim.Step;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,7 +14,7 @@ public final class Maps {
 
   public static Member node(int number, int machine, Integer... homes) {
     return new Member(
-        "n" + number, "host", 1 + number, 2, "m" + machine, List.of(Role.DATA), List.of(homes));
+        "n" + number, "host", 1 + number, 2, "m" + machine, List.of(NodeRole.DATA), List.of(homes));
   }
 
   /// Each on a machine of its own.
@@ -22,45 +22,45 @@ public final class Maps {
     return IntStream.range(0, count).mapToObj(i -> node(i, i)).toList();
   }
 
-  static Change.Found founding(List<Member> nodes, int partitions) {
-    return new Change.Found(
-        "identity", new Charter(Space.GEO, partitions, 3, nodes.size()), nodes.subList(0, 3));
+  static MapChange.Found founding(List<Member> nodes, int partitions) {
+    return new MapChange.Found(
+        "identity", new ClusterConfig(Space.GEO, partitions, 3, nodes.size()), nodes.subList(0, 3));
   }
 
   /// Just after the first placement, with every group founded.
-  public static Atlas formed(List<Member> nodes, int partitions) {
-    Atlas map = founding(nodes, partitions).firstMap();
+  public static CatalogMap formed(List<Member> nodes, int partitions) {
+    CatalogMap map = founding(nodes, partitions).firstMap();
     for (Member node : nodes) {
-      map = new Change.Join(node).applyTo(map);
+      map = new MapChange.Join(node).applyTo(map);
     }
-    map = new Change.Aim(Placement.next(map)).applyTo(map);
-    return new Change.Founded(IntStream.range(0, partitions).boxed().toList()).applyTo(map);
+    map = new MapChange.Aim(PlacementPolicy.next(map)).applyTo(map);
+    return new MapChange.Founded(IntStream.range(0, partitions).boxed().toList()).applyTo(map);
   }
 
-  static Atlas away(Atlas map, String node) {
-    return new Change.Away(node, map.enrolled(node).epoch()).applyTo(map);
+  static CatalogMap away(CatalogMap map, String node) {
+    return new MapChange.Away(node, map.enrolled(node).epoch()).applyTo(map);
   }
 
   /// Plays the catalog's leader and every group's until nothing is left to do.
   ///
   /// @param observer sees each round's map while its moves are under way
-  static Atlas settled(Atlas start, Consumer<Atlas> observer) {
-    Atlas map = start;
+  static CatalogMap settled(CatalogMap start, Consumer<CatalogMap> observer) {
+    CatalogMap map = start;
     for (int round = 0; round < 1000; round++) {
-      List<Step> steps = Placement.next(map);
-      if (steps.isEmpty() && map.assignments().stream().noneMatch(Assignment::moving)) {
+      List<Step> steps = PlacementPolicy.next(map);
+      if (steps.isEmpty() && map.assignments().stream().noneMatch(GroupAssignment::moving)) {
         return map;
       }
-      map = new Change.Aim(steps).applyTo(map);
+      map = new MapChange.Aim(steps).applyTo(map);
       observer.accept(map);
-      for (Assignment group : map.assignments()) {
-        map = new Change.Moved(group.group(), group.epoch()).applyTo(map);
+      for (GroupAssignment group : map.assignments()) {
+        map = new MapChange.Moved(group.group(), group.epoch()).applyTo(map);
       }
     }
     return fail("the placement never settles");
   }
 
-  static Atlas settled(Atlas start) {
+  static CatalogMap settled(CatalogMap start) {
     return settled(start, _ -> {});
   }
 }

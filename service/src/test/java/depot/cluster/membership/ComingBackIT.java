@@ -2,10 +2,10 @@ package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.local.Processes;
-import depot.cli.local.Roster;
+import depot.cli.local.ClusterFile;
+import depot.cli.local.NodeProcesses;
 import depot.cluster.TestCluster;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -50,7 +50,7 @@ class ComingBackIT {
 
       // These were started by hand, so cluster.json has none of their pids.
       TestCluster.succeed("down", "--dir", directory.toString());
-      assertThat(Processes.running(Roster.read(directory))).isEmpty();
+      assertThat(NodeProcesses.running(ClusterFile.read(directory))).isEmpty();
 
       // Another program has taken a port meanwhile, so every node gets a new address.
       URI before = cluster.url("node-00");
@@ -63,7 +63,7 @@ class ComingBackIT {
 
       // A partition that has lost every disk must stay missing, and not begin again as empty.
       for (String node : cluster.nodes()) {
-        Disk.deleteTree(directory.resolve(node).resolve("groups/partition-1"));
+        DurableFiles.deleteTree(directory.resolve(node).resolve("groups/partition-1"));
       }
       cluster.start("node-00", "node-01", "node-02");
       cluster.awaitStatus(

@@ -3,8 +3,8 @@ package depot.cluster.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.client.Connection;
-import depot.client.Request;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import tools.jackson.databind.JsonNode;
@@ -25,7 +25,7 @@ final class Deliveries {
   /// One batch of two drops for each partition, which must get the very next version.
   void saveRound() throws IOException {
     rounds++;
-    try (Connection connection = cluster.connect()) {
+    try (ClusterConnection connection = cluster.connect()) {
       for (int partition = 0; partition < partitions; partition++) {
         String path = "/v1/partitions/%s/batches/round-%s".formatted(partition, rounds);
         String csv = "lat,lon\n%1$s,%2$s\n-%1$s,%2$s\n".formatted(rounds, partition);
@@ -37,7 +37,7 @@ final class Deliveries {
 
   /// A complete plan covers every round, and follows the earlier plans in the catalog's chain.
   void assertNothingIsLost() throws IOException {
-    try (Connection connection = cluster.connect()) {
+    try (ClusterConnection connection = cluster.connect()) {
       JsonNode plan =
           send(connection, "POST", "/v1/plans", "application/json", "{\"k\":1,\"seconds\":0}");
       assertThat(plan.path("complete").asBoolean()).isTrue();
@@ -48,9 +48,9 @@ final class Deliveries {
   }
 
   private static JsonNode send(
-      Connection connection, String method, String path, String type, String body)
+      ClusterConnection connection, String method, String path, String type, String body)
       throws IOException {
     return JsonMapper.shared()
-        .readTree(connection.send(Request.of(method, path, type, body.getBytes(UTF_8))).body());
+        .readTree(connection.send(ApiRequest.of(method, path, type, body.getBytes(UTF_8))).body());
   }
 }

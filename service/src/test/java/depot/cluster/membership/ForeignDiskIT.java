@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.TestCluster;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +67,7 @@ class ForeignDiskIT {
         cluster.wipe(node);
         Files.move(kept.resolve(node), directory.resolve(node));
       }
-      Disk.deleteTree(directory.resolve(B).resolve("groups/partition-1"));
+      DurableFiles.deleteTree(directory.resolve(B).resolve("groups/partition-1"));
       for (String part : List.of("groups/partition-1", "plans")) {
         copy(former.resolve(B).resolve(part), directory.resolve(B).resolve(part));
       }
@@ -103,7 +103,7 @@ class ForeignDiskIT {
 
   private static void awaitNotReady(TestCluster cluster, String node, String reason) {
     await()
-        .atMost(TestCluster.PATIENCE)
+        .atMost(TestCluster.TIMEOUT)
         .ignoreExceptions()
         .untilAsserted(
             () -> assertThat(cluster.send(node, "GET", "/readyz", "").body()).contains(reason));

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.cli.local.Ports;
-import depot.client.Connection;
+import depot.cli.local.FreePorts;
+import depot.client.ClusterConnection;
 import depot.cluster.TestCluster;
 import depot.cluster.TestCluster.Run;
 import java.io.IOException;
@@ -37,7 +37,7 @@ class FormationIT {
   private final int firstPort;
 
   FormationIT() throws IOException {
-    firstPort = Ports.freeRun(0, 12, Set.of(), new Random());
+    firstPort = FreePorts.freeRun(0, 12, Set.of(), new Random());
   }
 
   @AfterEach
@@ -54,10 +54,10 @@ class FormationIT {
     start(node(2, "--id c --machine east"));
     URI url = URI.create("http://127.0.0.1:" + firstPort);
 
-    try (var trusted = new Connection(List.of(url), Optional.of(SECRET), Duration.ZERO);
-        var stranger = Connection.to(url)) {
+    try (var trusted = new ClusterConnection(List.of(url), Optional.of(SECRET), Duration.ZERO);
+        var stranger = ClusterConnection.to(url)) {
       await()
-          .atMost(TestCluster.PATIENCE)
+          .atMost(TestCluster.TIMEOUT)
           .ignoreExceptions()
           .untilAsserted(() -> {
             ClusterStatus status = ClusterStatus.fetch(trusted);
@@ -88,7 +88,7 @@ class FormationIT {
     URI url = URI.create("http://127.0.0.1:%s/".formatted(firstPort));
 
     await()
-        .atMost(TestCluster.PATIENCE)
+        .atMost(TestCluster.TIMEOUT)
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(url.toURL().openStream()).isNotEmpty());
   }

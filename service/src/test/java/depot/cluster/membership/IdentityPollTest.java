@@ -3,8 +3,8 @@ package depot.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Role;
-import depot.cluster.wire.Endpoint;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.RpcEndpoint;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,15 +101,15 @@ class IdentityPollTest {
     List<Member> nodes =
         IntStream.range(0, disks.length())
             .mapToObj(
-                i -> new Member("n" + i, "h", 1 + i, 9, "m" + i, List.of(Role.DATA), List.of()))
+                i -> new Member("n" + i, "h", 1 + i, 9, "m" + i, List.of(NodeRole.DATA), List.of()))
             .toList();
-    List<Endpoint> catalog = nodes.stream().map(Member::endpoint).toList();
+    List<RpcEndpoint> catalog = nodes.stream().map(Member::endpoint).toList();
     List<String> lost =
         IntStream.range(0, disks.length())
             .filter(i -> disks.charAt(i) == '!')
             .mapToObj(i -> "n" + i)
             .toList();
-    var answers = new ArrayList<Hello>();
+    var answers = new ArrayList<BootstrapMessage>();
     var silent = new ArrayList<String>();
     for (int i = 0; i < disks.length(); i++) {
       char disk = disks.charAt(i);
@@ -118,11 +118,11 @@ class IdentityPollTest {
         silent.add(catalog.get(i).address());
       } else {
         answers.add(
-            new Hello(
+            new BootstrapMessage(
                 nodes.get(i),
                 Optional.empty(),
                 cluster,
-                cluster.map(_ -> new Hello.MapSummary(1, 1, catalog)),
+                cluster.map(_ -> new BootstrapMessage.MapSummary(1, 1, catalog)),
                 Character.isUpperCase(disk),
                 cluster.isPresent() ? lost : List.of()));
       }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.Replication;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,7 +21,7 @@ class LocalReplicasTest {
   @Test
   void aReplicaThatStoppedButCouldNotBeRetiredNoLongerCountsAsHosted(@TempDir Path disk)
       throws IOException {
-    var self = new Peer("a", "127.0.0.1:1");
+    var self = new RaftMember("a", "127.0.0.1:1");
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Path groups = disk.resolve("groups");
     try (var replication =

@@ -8,11 +8,11 @@ import org.junit.jupiter.api.Test;
 class MembershipFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
-    FormatSamples.checkCodec("hello", Hello.class);
-    FormatSamples.checkCodec("node reports", Census.Returns.class);
+    FormatSamples.checkCodec("hello", BootstrapMessage.class);
+    FormatSamples.checkCodec("node reports", StatusCollector.Returns.class);
     FormatSamples.checkCodec("declared loss", LostNodes.Declaration.class);
-    FormatSamples.checkCodec("replica report", Reports.OneReplica.class);
+    FormatSamples.checkCodec("replica report", NodeReporter.OneReplica.class);
     FormatSamples.checkCodec("replica phases", ReplicaStatus.Phase[].class);
-    FormatSamples.checkCodec("new address", Relocations.Notice.class);
+    FormatSamples.checkCodec("new address", AddressAnnouncements.Notice.class);
   }
 }

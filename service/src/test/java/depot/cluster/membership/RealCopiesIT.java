@@ -5,10 +5,10 @@ import static depot.cluster.TestCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.cli.local.Processes;
-import depot.cli.local.Roster;
+import depot.cli.local.ClusterFile;
+import depot.cli.local.NodeProcesses;
 import depot.cluster.TestCluster;
-import depot.cluster.catalog.Codec;
+import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.membership.ClusterStatus.Copy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,7 +42,7 @@ class RealCopiesIT {
       cluster.kill("node-00");
       succeed("admin", "lost", "node-00", "--accept-risk", "--url", url);
       Path map = directory.resolve("node-01/map");
-      await().atMost(TestCluster.PATIENCE).until(() -> savedMapShowsALoss(map));
+      await().atMost(TestCluster.TIMEOUT).until(() -> savedMapShowsALoss(map));
       cluster.signal("node-01", "STOP");
       ComingBackIT.copy(directory.resolve("node-01"), backups.resolve("old"));
       cluster.signal("node-01", "CONT");
@@ -130,18 +130,18 @@ class RealCopiesIT {
 
   private static boolean savedMapShowsALoss(Path map) throws IOException {
     return Files.exists(map)
-        && Codec.decode(Files.readAllBytes(map), JsonNode.class)
+        && CatalogCodec.decode(Files.readAllBytes(map), JsonNode.class)
             .toString()
             .toLowerCase(Locale.ROOT)
             .contains("\"lost\"");
   }
 
-  private static void start(Roster.Entry node, Map<String, String> changedOptions) {
+  private static void start(ClusterFile.Entry node, Map<String, String> changedOptions) {
     var command = new ArrayList<>(node.command());
     changedOptions.forEach((option, value) -> command.set(command.indexOf(option) + 1, value));
     try {
-      Processes.start(
-          new Roster.Entry(
+      NodeProcesses.start(
+          new ClusterFile.Entry(
               node.id(), node.url(), node.raftPort(), 0, node.dir(), node.log(), command));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

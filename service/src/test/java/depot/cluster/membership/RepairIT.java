@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.client.Connection;
-import depot.client.Request;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
 import depot.cluster.TestCluster;
 import depot.cluster.membership.ClusterStatus.Copy;
 import java.io.IOException;
@@ -57,7 +57,7 @@ class RepairIT {
       succeed("admin", "remove", "node-01", "--url", cluster.url().toString());
       cluster.awaitStatus(status -> assertThreeCopiesWithout("node-01", 4, status));
       await()
-          .atMost(TestCluster.PATIENCE)
+          .atMost(TestCluster.TIMEOUT)
           .until(() -> cluster.send("node-01", "GET", "/readyz", "").body().contains("removed"));
       cluster.kill("node-01");
       deliveries.saveRound();
@@ -108,11 +108,11 @@ class RepairIT {
     cluster.kill(
         cluster.nodes().stream().filter(node -> !kept.contains(node)).toArray(String[]::new));
     cluster.awaitStatus(status -> assertThat(status.catalog().state()).isEqualTo("unavailable"));
-    try (Connection connection = cluster.connect()) {
+    try (ClusterConnection connection = cluster.connect()) {
       byte[] csv = "lat,lon\n1,2\n".getBytes(UTF_8);
       assertThat(
               connection
-                  .send(Request.of("PUT", "/v1/partitions/0/batches/last", "text/csv", csv))
+                  .send(ApiRequest.of("PUT", "/v1/partitions/0/batches/last", "text/csv", csv))
                   .statusCode())
           .isEqualTo(200);
     }

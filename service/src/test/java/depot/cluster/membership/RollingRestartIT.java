@@ -3,11 +3,11 @@ package depot.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.cli.local.Processes;
-import depot.cli.local.Roster;
-import depot.client.Connection;
+import depot.cli.local.ClusterFile;
+import depot.cli.local.NodeProcesses;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.client.Plans;
+import depot.client.PlanClient;
 import depot.cluster.TestCluster;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -41,7 +41,7 @@ class RollingRestartIT {
       throws IOException, InterruptedException, ExecutionException {
     try (var cluster = TestCluster.up(directory, 3, PARTITIONS);
         var connection =
-            Connection.to(cluster.nodes().stream().map(cluster::url).toArray(URI[]::new))) {
+            ClusterConnection.to(cluster.nodes().stream().map(cluster::url).toArray(URI[]::new))) {
       var client = new PartitionClient(connection);
       List<Writer> writers =
           IntStream.range(0, PARTITIONS).mapToObj(it -> new Writer(client, it)).toList();
@@ -51,8 +51,8 @@ class RollingRestartIT {
           writers.forEach(Writer::awaitProgress);
           cluster.signal(node, "TERM");
           await()
-              .atMost(TestCluster.PATIENCE)
-              .until(() -> !Processes.running(Roster.read(directory)).containsKey(node));
+              .atMost(TestCluster.TIMEOUT)
+              .until(() -> !NodeProcesses.running(ClusterFile.read(directory)).containsKey(node));
           writers.forEach(Writer::awaitProgress);
           cluster.start(node);
           cluster.awaitHealthy();
@@ -64,7 +64,7 @@ class RollingRestartIT {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         acknowledged[partition] = writers.get(partition).task.get();
       }
-      assertThat(new Plans(connection).plan(Question.of(1, 0)).coverage().entries())
+      assertThat(new PlanClient(connection).plan(Question.of(1, 0)).coverage().entries())
           .map(entry -> new Coverage.Entry(entry.partition(), entry.version(), entry.drops()))
           .containsExactly(acknowledged);
     }
@@ -91,7 +91,7 @@ class RollingRestartIT {
 
     void awaitProgress() {
       long wanted = saved.get() + 10;
-      await().atMost(TestCluster.PATIENCE).until(() -> task.isDone() || saved.get() >= wanted);
+      await().atMost(TestCluster.TIMEOUT).until(() -> task.isDone() || saved.get() >= wanted);
     }
   }
 }

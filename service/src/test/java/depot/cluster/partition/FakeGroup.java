@@ -1,10 +1,10 @@
 package depot.cluster.partition;
 
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
+import depot.cluster.replication.RaftReply;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
-import depot.cluster.replication.Reply;
 import depot.cluster.replication.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 /// A group that applies each command to all its machines at once, and whose leader the test picks.
 final class FakeGroup {
   /// Each is given in place of the true reply to the next command, which is applied all the same.
-  final Queue<Reply> mishaps = new ConcurrentLinkedQueue<>();
+  final Queue<RaftReply> mishaps = new ConcurrentLinkedQueue<>();
 
   final Set<String> damaged = ConcurrentHashMap.newKeySet();
   volatile String leader = "n0";
@@ -40,7 +40,7 @@ final class FakeGroup {
     return new Member(node);
   }
 
-  private synchronized Reply commit(byte[] command) {
+  private synchronized RaftReply commit(byte[] command) {
     var value = new byte[0];
     for (StateMachine machine : machines.values()) {
       try {
@@ -49,11 +49,11 @@ final class FakeGroup {
         throw new UncheckedIOException(e);
       }
     }
-    return mishaps.isEmpty() ? new Reply.Done(value) : mishaps.remove();
+    return mishaps.isEmpty() ? new RaftReply.Done(value) : mishaps.remove();
   }
 
-  private Optional<Peer> leaderPeer() {
-    return Optional.of(new Peer(leader, "nowhere:1"));
+  private Optional<RaftMember> leaderPeer() {
+    return Optional.of(new RaftMember(leader, "nowhere:1"));
   }
 
   private final class Member implements Replica {
@@ -64,12 +64,12 @@ final class FakeGroup {
     }
 
     @Override
-    public CompletableFuture<Reply> submit(byte[] command, Duration timeout) {
+    public CompletableFuture<RaftReply> submit(byte[] command, Duration timeout) {
       if (command.length > MAX_COMMAND_BYTES) {
         throw new IllegalArgumentException(command.length + " bytes");
       }
       return CompletableFuture.completedFuture(
-          node.equals(leader) ? commit(command) : new Reply.NotLeader(leaderPeer()));
+          node.equals(leader) ? commit(command) : new RaftReply.NotLeader(leaderPeer()));
     }
 
     @Override
@@ -91,13 +91,13 @@ final class FakeGroup {
     public void announceCommits() {}
 
     @Override
-    public CompletableFuture<Reply> transferLeadership(String peerId, Duration timeout) {
+    public CompletableFuture<RaftReply> transferLeadership(String peerId, Duration timeout) {
       throw new AssertionError("partitions leave leadership alone");
     }
 
     @Override
-    public CompletableFuture<Reply> changeMembers(
-        List<Peer> members, Predicate<List<String>> permitted, Duration timeout) {
+    public CompletableFuture<RaftReply> changeMembers(
+        List<RaftMember> members, Predicate<List<String>> permitted, Duration timeout) {
       throw new AssertionError("partitions leave membership alone");
     }
   }

@@ -7,8 +7,13 @@ import org.junit.jupiter.api.Test;
 class PartitionFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
-    FormatSamples.checkBinary("partition entry", Command.class, Command::decode, Command::encode);
-    FormatSamples.checkBinary("partition reply", Answer.class, Answer::decode, Answer::encode);
-    FormatSamples.checkJson("partition reply kinds", Answer.Kind[].class);
+    FormatSamples.checkBinary(
+        "partition entry",
+        PartitionCommand.class,
+        PartitionCommand::decode,
+        PartitionCommand::encode);
+    FormatSamples.checkBinary(
+        "partition reply", PartitionReply.class, PartitionReply::decode, PartitionReply::encode);
+    FormatSamples.checkJson("partition reply kinds", PartitionReply.Kind[].class);
   }
 }

@@ -6,15 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
-import depot.cluster.partition.Answer.Kind;
-import depot.cluster.replication.Reply;
+import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.replication.RaftReply;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.plan.survey.Holding;
-import depot.store.Part;
-import depot.store.Tuning;
+import depot.query.PartitionSnapshot;
+import depot.store.BatchPart;
+import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -36,13 +36,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// Partition 0 is on nodes 0 to 2. Node 3 holds nothing, and takes the requests.
 class PartitionHostTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final FakeNetwork network = new FakeNetwork(4, 1);
   private final FakeGroup group = new FakeGroup();
   private final AtomicLong roomBytes = new AtomicLong(Long.MAX_VALUE);
   private final List<PartitionHost> hosts = new ArrayList<>();
-  private final List<Exports> exports = new ArrayList<>();
+  private final List<DropExporter> exports = new ArrayList<>();
   @TempDir Path root;
 
   @BeforeEach
@@ -55,7 +55,7 @@ class PartitionHostTest {
           new PartitionHost(
               topology, wire, root.resolve(node), InstantSource.system(), roomBytes::get);
       hosts.add(host);
-      exports.add(new Exports(topology, wire, host));
+      exports.add(new DropExporter(topology, wire, host));
       if (!node.equals("n3")) {
         host.host(0, machine -> group.join(node, machine, empty));
       }
@@ -74,10 +74,11 @@ class PartitionHostTest {
   void aBatchFindsTheLeaderAndCountsOnceThoughRepliesAreLost() throws Exception {
     network.dead.add("n0");
     group.leader = "n2";
-    group.mishaps.addAll(List.of(new Reply.Unavailable("lost"), new Reply.Unavailable("lost")));
-    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n2"));
-    assertThat(save("a", 6)).isEqualTo(new Answer(Kind.CONFLICT, 1, 0, 0, "n2"));
-    assertThat(outsider().pin(0, PATIENCE).orElseThrow().entries().getFirst())
+    group.mishaps.addAll(
+        List.of(new RaftReply.Unavailable("lost"), new RaftReply.Unavailable("lost")));
+    assertThat(save("a", 5)).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n2"));
+    assertThat(save("a", 6)).isEqualTo(new PartitionReply(Kind.CONFLICT, 1, 0, 0, "n2"));
+    assertThat(outsider().pin(0, TIMEOUT).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(5L, Coverage.Entry::drops);
   }
@@ -87,10 +88,10 @@ class PartitionHostTest {
     network.paused.add("n0");
     var saving = new FutureTask<>(() -> save("a", 5));
     Thread.startVirtualThread(saving);
-    await().until(() -> sent(Rumours.METHOD) >= 4);
-    assertThat(sent(Leaders.SUBMIT)).isEqualTo(1);
+    await().until(() -> sent(LeaderHints.METHOD) >= 4);
+    assertThat(sent(LeaderForwarder.SUBMIT)).isEqualTo(1);
     group.leader = "n1";
-    assertThat(saving.get()).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n1"));
+    assertThat(saving.get()).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n1"));
   }
 
   @Test
@@ -105,45 +106,47 @@ class PartitionHostTest {
   void aNearlyFullDiskRefusesBatchesButNotPins() throws Exception {
     roomBytes.set(-1);
     assertThat(save("a", 5).text()).contains("nearly full");
-    assertThat(outsider().pin(0, PATIENCE)).contains(Coverage.of(new Coverage.Entry(0, 0, 0)));
+    assertThat(outsider().pin(0, TIMEOUT)).contains(Coverage.of(new Coverage.Entry(0, 0, 0)));
     roomBytes.set(1);
     assertThat(save("a", 5).kind()).isEqualTo(Kind.DONE);
   }
 
   @Test
   void pressureGoesBackToTheSenderOfABatchButAPinWaits() throws Exception {
-    group.mishaps.addAll(List.of(new Reply.Overloaded(), new Reply.Overloaded()));
+    group.mishaps.addAll(List.of(new RaftReply.Overloaded(), new RaftReply.Overloaded()));
     assertThat(save("a", 5).kind()).isEqualTo(Kind.BUSY);
-    assertThat(outsider().pin(0, PATIENCE)).isPresent();
+    assertThat(outsider().pin(0, TIMEOUT)).isPresent();
   }
 
   @Test
   void aBatchThatMayHaveBeenSavedIsNeverCalledRefused() throws Exception {
-    group.mishaps.addAll(List.of(new Reply.NotLeader(Optional.empty()), new Reply.Overloaded()));
-    assertThat(save("a", 5)).isEqualTo(new Answer(Kind.DONE, 1, 5, 0, "n0"));
+    group.mishaps.addAll(
+        List.of(new RaftReply.NotLeader(Optional.empty()), new RaftReply.Overloaded()));
+    assertThat(save("a", 5)).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n0"));
   }
 
   @Test
   void aBatchLargerThanAnEntryIsOneVersion() throws Exception {
-    assertThat(save("large", 200_000)).isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0"));
     assertThat(save("large", 200_000))
-        .isEqualTo(new Answer(Kind.DONE, 1, 200_000, 0, "n0", true, List.of()));
+        .isEqualTo(new PartitionReply(Kind.DONE, 1, 200_000, 0, "n0"));
+    assertThat(save("large", 200_000))
+        .isEqualTo(new PartitionReply(Kind.DONE, 1, 200_000, 0, "n0", true, List.of()));
     assertThat(save("large", 200_001).kind()).isEqualTo(Kind.CONFLICT);
-    assertThat(hosts.get(2).read(0, 1, Holding::entry).orElseThrow())
-        .isEqualTo(outsider().pin(0, PATIENCE).orElseThrow().entries().getFirst())
+    assertThat(hosts.get(2).read(0, 1, PartitionSnapshot::entry).orElseThrow())
+        .isEqualTo(outsider().pin(0, TIMEOUT).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(200_000L, Coverage.Entry::drops);
-    assertThat(outsider().read(0, 1, Holding::entry)).isEmpty();
+    assertThat(outsider().read(0, 1, PartitionSnapshot::entry)).isEmpty();
   }
 
   @Test
   void aMalformedCommandIsRefusedAndStopsNoReplica() throws Exception {
-    var part = new Part(batch("a", 5).key(), 0, 1);
+    var part = new BatchPart(batch("a", 5).key(), 0, 1);
     byte[] command =
-        new Command.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
+        new PartitionCommand.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
     var leader = network.replicas(0).getFirst().endpoint();
-    byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, command, PATIENCE);
-    assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.REFUSED);
+    byte[] reply = network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
+    assertThat(PartitionReply.decode(reply).kind()).isEqualTo(Kind.REFUSED);
     assertThat(save("a", 5).version()).isEqualTo(1);
   }
 
@@ -152,9 +155,9 @@ class PartitionHostTest {
     network.setFormatLevel(FormatLevels.FIRST - 1);
     assertThat(save("a", 5).text()).contains("needs format level 1");
     var leader = network.replicas(0).getFirst().endpoint();
-    byte[] pin = new Command.Pin(0).encode();
-    byte[] reply = network.wireOf("n3").call(leader, Leaders.SUBMIT, pin, PATIENCE);
-    assertThat(Answer.decode(reply).kind()).isEqualTo(Kind.ELSEWHERE);
+    byte[] pin = new PartitionCommand.Pin(0).encode();
+    byte[] reply = network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);
+    assertThat(PartitionReply.decode(reply).kind()).isEqualTo(Kind.ELSEWHERE);
 
     network.setFormatLevel(FormatLevels.FIRST);
     assertThat(save("b", 5).version()).isEqualTo(1);
@@ -162,10 +165,11 @@ class PartitionHostTest {
 
   @Test
   void aCommittedEntryOfAnotherFormatIsNeverSkipped() throws Exception {
-    byte[] later = new Command.Pin(0).encode();
+    byte[] later = new PartitionCommand.Pin(0).encode();
     later[0]++;
     try (var machine =
-        new PartitionMachine(0, Space.GEO, root, Tuning.USUAL, InstantSource.system(), _ -> {})) {
+        new PartitionStateMachine(
+            0, Space.GEO, root, StoreSettings.USUAL, InstantSource.system(), _ -> {})) {
       assertThatThrownBy(() -> machine.apply(later)).isInstanceOf(UnknownFormatException.class);
     }
   }
@@ -180,28 +184,28 @@ class PartitionHostTest {
       run.seek(1000);
       run.writeLong(0);
     }
-    var page = (Exports.Outcome.Page) exports.get(3).page(0, 1, new double[0]);
+    var page = (DropExporter.Outcome.Page) exports.get(3).page(0, 1, new double[0]);
     assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
     assertThat(group.damaged).containsExactly("n0");
-    assertThat(hosts.getFirst().read(0, 1, Holding::entry)).isEmpty();
+    assertThat(hosts.getFirst().read(0, 1, PartitionSnapshot::entry)).isEmpty();
   }
 
   @Test
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
-    assertThat(exports.get(3).page(0, 1, new double[0])).isEqualTo(new Exports.Outcome.Gone());
+    assertThat(exports.get(3).page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Gone());
     network.dead.add("n1");
     assertThat(exports.get(3).page(0, 1, new double[0]))
-        .isEqualTo(new Exports.Outcome.Unavailable());
+        .isEqualTo(new DropExporter.Outcome.Unavailable());
   }
 
   private PartitionHost outsider() {
     return hosts.get(3);
   }
 
-  private Answer save(String id, int drops) throws InterruptedException {
-    return outsider().save(0, batch(id, drops), PATIENCE);
+  private PartitionReply save(String id, int drops) throws InterruptedException {
+    return outsider().save(0, batch(id, drops), TIMEOUT);
   }
 
   private long sent(String method) {

@@ -18,22 +18,22 @@ class CheckpointDamageTest {
   private static final int FILE_BYTES = 5 << 20;
 
   @TempDir Path root;
-  private Home home;
-  private Manifest.Item item;
+  private ReplicaDirectory home;
+  private CheckpointManifest.Item item;
 
   @BeforeEach
   void makeDamagedCheckpoint() throws IOException {
-    home = Home.of(root, new UUID(0, 0), Trial.GROUP);
+    home = ReplicaDirectory.of(root, new UUID(0, 0), Trial.GROUP);
     var stored = new StoredReplica(home);
-    stored.found(List.of(new Peer("a", "127.0.0.1:1")));
+    stored.found(List.of(new RaftMember("a", "127.0.0.1:1")));
     Path file = Checkpoint.begin(home.directory()).resolve("large");
-    item = Manifest.Item.describe(Files.write(file, new byte[FILE_BYTES]), _ -> {});
+    item = CheckpointManifest.Item.describe(Files.write(file, new byte[FILE_BYTES]), _ -> {});
     Trial.flipBit(file, 100);
     stored.install(
-        new Manifest(
-            Manifest.FORMAT,
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
             home.id().getUuid(),
-            new Position(2, 9),
+            new LogPosition(2, 9),
             stored.standing().members(),
             List.of(item)));
   }
@@ -41,12 +41,13 @@ class CheckpointDamageTest {
   @Test
   void aDonorWithholdsTheLastPieceAndReportsItsOwnDamage() throws IOException {
     var reports = new ArrayList<String>();
-    var donor = new Donor(home, reports::add);
+    var donor = new CatchUpSource(home, reports::add);
     donor.manifest();
     assertThatThrownBy(
             () -> {
               for (long lent = 0; lent < FILE_BYTES; ) {
-                lent += donor.piece(new Call.FileRange(Trial.GROUP, item.digest(), lent)).size();
+                lent +=
+                    donor.piece(new PeerMethod.FileRange(Trial.GROUP, item.digest(), lent)).size();
               }
             })
         .hasMessageContaining("fails its checksum");
@@ -71,13 +72,13 @@ class CheckpointDamageTest {
     var stored = new StoredReplica(home);
     Checkpoint.begin(home.directory());
     var earlier =
-        new Manifest(
-            Manifest.FORMAT,
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
             home.id().getUuid(),
-            new Position(2, 5),
+            new LogPosition(2, 5),
             stored.standing().members(),
             List.of());
     assertThatThrownBy(() -> stored.install(earlier)).hasMessageContaining("would give up");
-    assertThat(new StoredReplica(home).log().last()).isEqualTo(new Position(2, 9));
+    assertThat(new StoredReplica(home).log().last()).isEqualTo(new LogPosition(2, 9));
   }
 }

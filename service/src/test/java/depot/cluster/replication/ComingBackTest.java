@@ -68,7 +68,7 @@ class ComingBackTest {
     try (var trial = new Trial(root, 3, 3)) {
       var nodes = Setting.prepare(trial, loss);
       trial.stopAll();
-      Position held = new StoredReplica(nodes.a.home()).log().last();
+      LogPosition held = new StoredReplica(nodes.a.home()).log().last();
       trial.isolate(nodes.c, false);
       // The holder answers but can't call, so it never runs: no leader feeds the other two.
       trial.link(nodes.a, nodes.b).cut(true);
@@ -102,7 +102,7 @@ class ComingBackTest {
       byte[] conflicting = "conflicting".getBytes(UTF_8);
       Trial.forAWhile(() ->
           !(deposed.replica().submit(conflicting, Duration.ofSeconds(1)).join()
-              instanceof Reply.Done));
+              instanceof RaftReply.Done));
       trial.nodes().forEach(node -> trial.isolate(node, false));
       trial.assertNothingLost();
     }
@@ -114,8 +114,8 @@ class ComingBackTest {
       trial.write(1);
       Node deposed = trial.leader();
       trial.isolate(deposed, true);
-      assertThat(deposed.replica().submit(new byte[0], Trial.PATIENCE).join())
-          .isInstanceOf(Reply.NotLeader.class);
+      assertThat(deposed.replica().submit(new byte[0], Trial.TIMEOUT).join())
+          .isInstanceOf(RaftReply.NotLeader.class);
     }
   }
 

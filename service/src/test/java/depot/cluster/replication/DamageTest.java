@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Trial.Node;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -49,8 +49,8 @@ class DamageTest {
         var newest = new TreeMap<String, Path>();
         paths
             .sorted()
-            .filter(p -> Disk.name(p).startsWith(prefix))
-            .forEach(p -> newest.put(Disk.name(p), p));
+            .filter(p -> DurableFiles.name(p).startsWith(prefix))
+            .forEach(p -> newest.put(DurableFiles.name(p), p));
         assertThat(newest).isNotEmpty();
         for (Path file : newest.values()) {
           Trial.flipBit(file, Files.size(file) / 2);
@@ -126,8 +126,8 @@ class DamageTest {
       Node victim = trial.node("a");
       Checkpoint checkpoint = checkpoint(victim);
       trial.assertNothingLost();
-      Home home = victim.home();
-      Position held = new StoredLog(home.log(), checkpoint.position()).last();
+      ReplicaDirectory home = victim.home();
+      LogPosition held = new StoredLog(home.log(), checkpoint.position()).last();
       Path file =
           switch (target) {
             case OPEN_LOG_FILE -> LogFile.all(home.log()).getLast().path();
@@ -138,7 +138,7 @@ class DamageTest {
             case WHOLE_DIRECTORY -> home.directory();
           };
       if (deleted) {
-        Disk.deleteTree(file);
+        DurableFiles.deleteTree(file);
       } else {
         Trial.flipBit(file, target == Target.OPEN_LOG_FILE ? 20 : 2);
       }
@@ -147,7 +147,7 @@ class DamageTest {
     }
   }
 
-  private static boolean isGoodCopy(Home home, Position held) {
+  private static boolean isGoodCopy(ReplicaDirectory home, LogPosition held) {
     try {
       Optional<Checkpoint> checkpoint = Checkpoint.latest(home.directory());
       if (checkpoint.isEmpty()) {
@@ -283,7 +283,7 @@ class DamageTest {
       leader.stop();
       Trial.forAWhile(() -> followers.stream().noneMatch(node -> node.phase() == Phase.LEADING));
       for (Path obstacle : obstacles) {
-        Disk.deleteTree(requireNonNull(obstacle.getParent()));
+        DurableFiles.deleteTree(requireNonNull(obstacle.getParent()));
       }
       trial.assertNothingLost(followers);
     }

@@ -2,7 +2,7 @@ package depot.cluster.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,11 +41,12 @@ final class Diary implements StateMachine {
       faultInNextRestore = false;
       throw new InternalError("a fault occurred in an unsafe memory access operation");
     }
-    Disk.deleteTree(directory);
+    DurableFiles.deleteTree(directory);
     Files.createDirectories(directory);
     lines.clear();
-    for (Path file : Disk.list(checkpoint)) {
-      lines.addAll(Files.readAllLines(Files.createLink(directory.resolve(Disk.name(file)), file)));
+    for (Path file : DurableFiles.list(checkpoint)) {
+      lines.addAll(
+          Files.readAllLines(Files.createLink(directory.resolve(DurableFiles.name(file)), file)));
     }
     filed = lines.size();
   }
@@ -68,7 +69,7 @@ final class Diary implements StateMachine {
   @Override
   public synchronized void verify(Path file) throws IOException {
     List<String> found = Files.readAllLines(file);
-    int first = Integer.parseInt(Disk.name(file));
+    int first = Integer.parseInt(DurableFiles.name(file));
     if (!found.equals(lines.subList(first, Math.min(lines.size(), first + found.size())))) {
       throw new IOException(file + " is not what was written");
     }
@@ -85,8 +86,8 @@ final class Diary implements StateMachine {
       }
       filed = lines.size();
     }
-    for (Path file : Disk.list(directory)) {
-      Files.createLink(into.resolve(Disk.name(file)), file);
+    for (Path file : DurableFiles.list(directory)) {
+      Files.createLink(into.resolve(DurableFiles.name(file)), file);
     }
   }
 }

@@ -42,7 +42,7 @@ class ForeignReplicaTest {
       trial.write(3);
       Node victim = trial.node("b");
       victim.stop();
-      plantCheckpoint(victim, Home.of(root, OTHER, Trial.GROUP));
+      plantCheckpoint(victim, ReplicaDirectory.of(root, OTHER, Trial.GROUP));
 
       assertThat(Replication.clustersOnDisk(victim.directory).get(victim.home().directory()))
           .containsOnly(victim.cluster, OTHER);
@@ -63,7 +63,7 @@ class ForeignReplicaTest {
               .directory()
               .resolve("manifest");
       String json = "{\"format\":99}";
-      String later = new String(Manifest.digestOf(json.getBytes(UTF_8)), UTF_8) + json;
+      String later = new String(CheckpointManifest.digestOf(json.getBytes(UTF_8)), UTF_8) + json;
       Files.writeString(file, later);
       victim.start();
 
@@ -73,15 +73,15 @@ class ForeignReplicaTest {
     }
   }
 
-  private static void plantCheckpoint(Node victim, Home of) throws IOException {
+  private static void plantCheckpoint(Node victim, ReplicaDirectory of) throws IOException {
     Checkpoint.begin(victim.home().directory());
     Checkpoint.finish(
         victim.home().directory(),
-        new Manifest(
-            Manifest.FORMAT,
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
             of.id().getUuid(),
-            new Position(99, 999),
-            Membership.of(victim.hints),
+            new LogPosition(99, 999),
+            GroupMembers.of(victim.hints),
             List.of()));
   }
 }

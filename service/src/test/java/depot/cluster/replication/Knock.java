@@ -13,16 +13,17 @@ public final class Knock {
   private Knock() {}
 
   /// @throws IOException unless it is answered
-  public static void at(Peer node, UUID cluster, Optional<String> secret, Optional<SSLContext> tls)
+  public static void at(
+      RaftMember node, UUID cluster, Optional<String> secret, Optional<SSLContext> tls)
       throws IOException {
-    var caller = new Peer("caller", "127.0.0.1:1");
+    var caller = new RaftMember("caller", "127.0.0.1:1");
     var settings =
         new Replication.Settings(
             cluster, caller, new InetSocketAddress(0), Path.of(""), secret, tls);
-    try (Network network = Network.create();
-        var dialer = new Dialer(settings, network)) {
+    try (NettyResources network = NettyResources.create();
+        var dialer = new PeerClient(settings, network)) {
       dialer.locate(node);
-      dialer.call(node.id(), Call.STANDINGS, new Call.Groups(List.of()), Trial.PATIENCE);
+      dialer.call(node.id(), PeerMethod.STANDINGS, new PeerMethod.Groups(List.of()), Trial.TIMEOUT);
     }
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.replication.Trial.Node;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -35,7 +35,7 @@ class RepairFaultsTest {
       Node a = trial.node("a");
       Node b = trial.node("b");
       leaveBehind(trial, b, List.of(a));
-      Position acknowledged = lastOnDisk(a);
+      LogPosition acknowledged = lastOnDisk(a);
       trial.node("c").stop();
       damageCheckpoint(a);
       Trial.eventually(() -> a.phase() != Phase.LEADING && a.phase() != Phase.FOLLOWING);
@@ -113,8 +113,8 @@ class RepairFaultsTest {
   }
 
   private static boolean hasFilesSetAside(Node node) throws IOException {
-    return Disk.list(node.home().directory()).stream()
-        .anyMatch(path -> Disk.name(path).startsWith("replaced-"));
+    return DurableFiles.list(node.home().directory()).stream()
+        .anyMatch(path -> DurableFiles.name(path).startsWith("replaced-"));
   }
 
   @Test
@@ -130,7 +130,7 @@ class RepairFaultsTest {
       Node leader = trial.leader();
       Node restarted = trial.node(leader.id().equals("b") ? "c" : "b");
       restarted.stop();
-      Position acknowledged = lastOnDisk(restarted);
+      LogPosition acknowledged = lastOnDisk(restarted);
       leader.replica().submit("under-way".getBytes(UTF_8), BRIEFLY).join();
 
       // The donor takes the leader's entries into memory, while its files still hold the old ones.
@@ -179,10 +179,11 @@ class RepairFaultsTest {
     node.replica().reportDamage("a scrub found it");
   }
 
-  private static Position lastOnDisk(Node node) {
+  private static LogPosition lastOnDisk(Node node) {
     while (true) {
       try {
-        Position checkpoint = Checkpoint.latest(node.home().directory()).orElseThrow().position();
+        LogPosition checkpoint =
+            Checkpoint.latest(node.home().directory()).orElseThrow().position();
         return new StoredLog(node.home().log(), checkpoint).last();
       } catch (IOException renamedMeanwhile) {
         Thread.onSpinWait();
@@ -190,14 +191,14 @@ class RepairFaultsTest {
     }
   }
 
-  private static Position standing(Node node) {
-    return ((HostedReplica) node.replica()).facade().standing().orElseThrow().last();
+  private static LogPosition standing(Node node) {
+    return ((ReplicaLifecycle) node.replica()).facade().standing().orElseThrow().last();
   }
 
   /// Ratis waits for this future as it closes the open file, the first step of a truncation.
   @SuppressWarnings("unchecked")
   private static CompletableFuture<Void> delayNextTruncation(Node node) throws Exception {
-    Object owner = ((HostedReplica) node.replica()).facade().running().orElseThrow().log();
+    Object owner = ((ReplicaLifecycle) node.replica()).facade().running().orElseThrow().log();
     for (String name : List.of("fileLogWorker", "out", "out", "flushFuture")) {
       Field field = owner.getClass().getDeclaredField(name);
       field.setAccessible(true);

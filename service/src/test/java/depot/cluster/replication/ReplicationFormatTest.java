@@ -7,36 +7,40 @@ import org.junit.jupiter.api.Test;
 class ReplicationFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
-    FormatSamples.check("checkpoint manifest", Manifest.class, Manifest::decode, Manifest::encode);
+    FormatSamples.check(
+        "checkpoint manifest",
+        CheckpointManifest.class,
+        CheckpointManifest::decode,
+        CheckpointManifest::encode);
     FormatSamples.check(
         "replica states",
-        Call.Standings.class,
-        bytes -> Json.decode(bytes, Call.Standings.class),
-        Json::encode);
+        PeerMethod.Standings.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.Standings.class),
+        ReplicationJson::encode);
     FormatSamples.check(
         "replica state kinds",
-        Standing.Kind[].class,
-        bytes -> Json.decode(bytes, Standing.Kind[].class),
-        Json::encode);
+        PeerState.Kind[].class,
+        bytes -> ReplicationJson.decode(bytes, PeerState.Kind[].class),
+        ReplicationJson::encode);
     FormatSamples.check(
         "group names",
-        Call.Groups.class,
-        bytes -> Json.decode(bytes, Call.Groups.class),
-        Json::encode);
+        PeerMethod.Groups.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.Groups.class),
+        ReplicationJson::encode);
     FormatSamples.check(
         "invitation",
-        Call.Summons.class,
-        bytes -> Json.decode(bytes, Call.Summons.class),
-        Json::encode);
+        PeerMethod.Summons.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.Summons.class),
+        ReplicationJson::encode);
     FormatSamples.check(
         "entries request",
-        Call.EntriesAfter.class,
-        bytes -> Json.decode(bytes, Call.EntriesAfter.class),
-        Json::encode);
+        PeerMethod.EntriesAfter.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.EntriesAfter.class),
+        ReplicationJson::encode);
     FormatSamples.check(
         "file request",
-        Call.FileRange.class,
-        bytes -> Json.decode(bytes, Call.FileRange.class),
-        Json::encode);
+        PeerMethod.FileRange.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.FileRange.class),
+        ReplicationJson::encode);
   }
 }

@@ -44,13 +44,13 @@ class ReplicationTest {
   void aFollowerNamesTheLeaderAndCanTakeOver() throws Exception {
     try (var trial = new Trial(root, 3, 3)) {
       Node heir = trial.followers().getFirst();
-      trial.request(replica -> replica.transferLeadership(heir.id(), Trial.PATIENCE));
+      trial.request(replica -> replica.transferLeadership(heir.id(), Trial.TIMEOUT));
       Trial.eventually(() -> heir.phase() == Phase.LEADING);
       Node follower = trial.followers().getFirst();
       Trial.eventually(() ->
-          follower.replica().submit(new byte[0], Trial.PATIENCE).join()
-                  instanceof Reply.NotLeader(Optional<Peer> hint)
-              && hint.map(Peer::id).equals(Optional.of(trial.leader().id())));
+          follower.replica().submit(new byte[0], Trial.TIMEOUT).join()
+                  instanceof RaftReply.NotLeader(Optional<RaftMember> hint)
+              && hint.map(RaftMember::id).equals(Optional.of(trial.leader().id())));
     }
   }
 
@@ -103,12 +103,12 @@ class ReplicationTest {
       Node leader = trial.leader();
       trial.isolate(leader, true);
       var command = ("bulk " + "x".repeat(1_000_000)).getBytes(UTF_8);
-      List<CompletableFuture<Reply>> replies =
+      List<CompletableFuture<RaftReply>> replies =
           IntStream.range(0, 20)
-              .mapToObj(_ -> leader.replica().submit(command, Trial.PATIENCE))
+              .mapToObj(_ -> leader.replica().submit(command, Trial.TIMEOUT))
               .toList();
-      assertThat(replies.getLast().join()).isInstanceOf(Reply.Overloaded.class);
-      assertThat(replies.getFirst().join()).isInstanceOf(Reply.NotLeader.class);
+      assertThat(replies.getLast().join()).isInstanceOf(RaftReply.Overloaded.class);
+      assertThat(replies.getFirst().join()).isInstanceOf(RaftReply.NotLeader.class);
       trial.write(1);
       trial.isolate(leader, false);
       trial.assertNothingLost();

@@ -2,7 +2,7 @@ package depot.cluster.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,14 +31,14 @@ class StoredLogTest {
         .toList();
   }
 
-  private StoredLog open(Position checkpoint) throws IOException {
+  private StoredLog open(LogPosition checkpoint) throws IOException {
     var log = new StoredLog(directory, checkpoint);
     log.tidy();
     return log;
   }
 
   private List<String> names() throws IOException {
-    return LogFile.all(directory).stream().map(file -> Disk.name(file.path())).toList();
+    return LogFile.all(directory).stream().map(file -> DurableFiles.name(file.path())).toList();
   }
 
   /// The old file's pages may be in the cache only, if its last sync failed.
@@ -47,7 +47,7 @@ class StoredLogTest {
     Path open = directory.resolve("log_inprogress_1");
     Files.move(LogFile.write(directory, entries(2, 1, 4)).path(), open);
     Path old = Files.createLink(directory.resolve("old"), open);
-    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(2, 4));
+    assertThat(open(LogPosition.GENESIS).last()).isEqualTo(new LogPosition(2, 4));
     assertThat(names()).containsExactly("log_1-4");
     assertThat(Files.isSameFile(old, directory.resolve("log_1-4"))).isFalse();
   }
@@ -78,8 +78,8 @@ class StoredLogTest {
     LogFile.write(directory, entries(2, 7, 9));
     LogFile.write(directory, entries(3, 10, 11));
     LogFile.write(directory, entries(3, 14, 15));
-    StoredLog log = open(new Position(2, 8));
-    assertThat(log.last()).isEqualTo(new Position(3, 11));
+    StoredLog log = open(new LogPosition(2, 8));
+    assertThat(log.last()).isEqualTo(new LogPosition(3, 11));
     assertThat(log.corrupt()).isTrue();
     assertThat(names()).containsExactly("log_7-9", "log_10-11");
   }
@@ -87,7 +87,7 @@ class StoredLogTest {
   @Test
   void aLogThatContradictsTheCheckpointIsDropped() throws IOException {
     LogFile.write(directory, entries(2, 1, 9));
-    assertThat(open(new Position(3, 5)).last()).isEqualTo(new Position(3, 5));
+    assertThat(open(new LogPosition(3, 5)).last()).isEqualTo(new LogPosition(3, 5));
     assertThat(names()).isEmpty();
   }
 
@@ -96,7 +96,7 @@ class StoredLogTest {
     Files.move(LogFile.write(directory, entries(2, 1, 6)).path(), directory.resolve("log_1-3"));
     LogFile.write(directory, entries(3, 4, 6));
     LogFile.write(directory, entries(4, 7, 8));
-    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(4, 8));
+    assertThat(open(LogPosition.GENESIS).last()).isEqualTo(new LogPosition(4, 8));
     assertThat(names()).containsExactly("log_1-3", "log_4-6", "log_7-8");
     assertThat(LogFile.parse(Files.readAllBytes(directory.resolve("log_1-3")), 1).entries())
         .isEqualTo(entries(2, 1, 3));
@@ -106,18 +106,18 @@ class StoredLogTest {
   void aFileThatOutlivesAnUnsyncedDeletionIsNotSplicedOn() throws IOException {
     LogFile.write(directory, entries(3, 1, 4));
     LogFile.write(directory, entries(2, 5, 9));
-    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(3, 4));
+    assertThat(open(LogPosition.GENESIS).last()).isEqualTo(new LogPosition(3, 4));
   }
 
   @Test
   void mergingKeepsWhatAgreesAndReplacesTheRest() throws IOException {
-    StoredLog log = open(Position.GENESIS);
+    StoredLog log = open(LogPosition.GENESIS);
     log.merge(entries(2, 1, 6));
     log.merge(entries(3, 7, 8));
     log.merge(entries(2, 1, 4));
-    assertThat(log.last()).isEqualTo(new Position(3, 8));
+    assertThat(log.last()).isEqualTo(new LogPosition(3, 8));
     log.merge(entries(4, 5, 5));
-    assertThat(open(Position.GENESIS).last()).isEqualTo(new Position(4, 5));
+    assertThat(open(LogPosition.GENESIS).last()).isEqualTo(new LogPosition(4, 5));
     assertThat(names()).containsExactly("log_1-4", "log_5-5");
   }
 }

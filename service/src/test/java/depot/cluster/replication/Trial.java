@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /// a [Link] in each direction.
 final class Trial implements AutoCloseable {
   static final String GROUP = "diary";
-  static final Duration PATIENCE = Duration.ofSeconds(90);
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /// Long enough for several elections, had they been possible.
   private static final Duration A_WHILE = Duration.ofSeconds(3);
@@ -48,10 +48,10 @@ final class Trial implements AutoCloseable {
   private final AtomicInteger serial = new AtomicInteger();
 
   final class Node {
-    final Peer peer;
+    final RaftMember peer;
     final Path directory;
     final Diary diary;
-    List<Peer> hints = List.of();
+    List<RaftMember> hints = List.of();
     UUID cluster = new UUID(0, 0);
     Optional<String> secret = Optional.of("shared");
     volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -59,7 +59,7 @@ final class Trial implements AutoCloseable {
     private volatile @Nullable Replica replica;
 
     Node(String id, Path root) {
-      peer = new Peer(id, "127.0.0.1:1");
+      peer = new RaftMember(id, "127.0.0.1:1");
       directory = root.resolve(id);
       diary = new Diary(root.resolve(id + "-diary"));
     }
@@ -79,7 +79,7 @@ final class Trial implements AutoCloseable {
         }
       }
       for (Node other : nodes.values()) {
-        replication().locate(new Peer(other.id(), link(this, other).address()));
+        replication().locate(new RaftMember(other.id(), link(this, other).address()));
       }
     }
 
@@ -114,8 +114,8 @@ final class Trial implements AutoCloseable {
       return hosted == null ? ReplicaStatus.Phase.FAILED : hosted.status().phase();
     }
 
-    Home home() {
-      return Home.of(directory, cluster, GROUP);
+    ReplicaDirectory home() {
+      return ReplicaDirectory.of(directory, cluster, GROUP);
     }
 
     /// Copies the disk, and returns what puts the copy back.
@@ -129,7 +129,7 @@ final class Trial implements AutoCloseable {
     }
 
     Path wipe() throws IOException {
-      Disk.deleteTree(directory);
+      DurableFiles.deleteTree(directory);
       return directory;
     }
 
@@ -164,8 +164,8 @@ final class Trial implements AutoCloseable {
       return;
     }
     if (Files.isDirectory(to)) {
-      for (Path entry : Disk.list(from)) {
-        copyTree(entry, to.resolve(Disk.name(entry)));
+      for (Path entry : DurableFiles.list(from)) {
+        copyTree(entry, to.resolve(DurableFiles.name(entry)));
       }
     }
   }
@@ -179,12 +179,12 @@ final class Trial implements AutoCloseable {
     }
   }
 
-  static List<Peer> peers(List<Node> nodes) {
+  static List<RaftMember> peers(List<Node> nodes) {
     return nodes.stream().map(node -> node.peer).toList();
   }
 
   static void eventually(Callable<Boolean> condition) {
-    await().pollInterval(Duration.ofMillis(20)).atMost(PATIENCE).until(condition);
+    await().pollInterval(Duration.ofMillis(20)).atMost(TIMEOUT).until(condition);
   }
 
   static void forAWhile(Callable<Boolean> condition) throws Exception {
@@ -230,13 +230,13 @@ final class Trial implements AutoCloseable {
   }
 
   /// Repeats a request on whichever node leads, and returns the one that carried it out.
-  Node request(Function<Replica, CompletableFuture<Reply>> request) {
+  Node request(Function<Replica, CompletableFuture<RaftReply>> request) {
     var done = new AtomicReference<Node>();
     Callable<Boolean> attempt =
         () -> {
           for (Node node : nodes()) {
             Replica replica = node.replica;
-            if (replica != null && request.apply(replica).join() instanceof Reply.Done) {
+            if (replica != null && request.apply(replica).join() instanceof RaftReply.Done) {
               done.set(node);
               return true;
             }
@@ -247,7 +247,7 @@ final class Trial implements AutoCloseable {
         .pollInSameThread()
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(20))
-        .atMost(PATIENCE)
+        .atMost(TIMEOUT)
         .until(attempt);
     return requireNonNull(done.get());
   }

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.Run;
 import depot.cli.Shell;
-import depot.client.tls.TlsTrouble;
+import depot.client.tls.TlsErrorMessages;
 import depot.cluster.AbandonedCall;
 import depot.cluster.TestCluster;
 import depot.cluster.replication.Knock;
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.Replication;
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.HttpWire;
-import depot.server.api.WireRoute;
+import depot.cluster.rpc.HttpRpcTransport;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.server.api.RpcRoute;
 import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
 import depot.server.http.Router;
@@ -55,10 +55,11 @@ class NodeTlsTest {
 
   @BeforeAll
   static void issue() throws IOException {
-    Authority authority = Authority.in(shared.resolve("ours"), NOW);
+    CertificateAuthority authority = CertificateAuthority.in(shared.resolve("ours"), NOW);
     ours = authority.issue(HostNames.parse(HOST), 30);
     elsewhere = authority.issue(HostNames.parse("elsewhere.example"), 30);
-    theirs = Authority.in(shared.resolve("theirs"), NOW).issue(HostNames.parse(HOST), 60);
+    theirs =
+        CertificateAuthority.in(shared.resolve("theirs"), NOW).issue(HostNames.parse(HOST), 60);
   }
 
   @Test
@@ -108,7 +109,7 @@ class NodeTlsTest {
   @Test
   void aPeerMustHaveTheNameThatWasDialled() throws IOException {
     try (var ports =
-        new Ports(Identity.read(elsewhere).contextFor("elsewhere.example"), directory)) {
+        new Ports(TlsIdentity.read(elsewhere).contextFor("elsewhere.example"), directory)) {
       ports.areRefusedBy(context(ours), "for another host");
     }
   }
@@ -163,7 +164,7 @@ class NodeTlsTest {
       socket.getOutputStream().write(new byte[] {0x16, 3, 1, 0x40, 0});
       assertThatThrownBy(
               () -> {
-                for (long second = 0; second < TestCluster.PATIENCE.toSeconds(); second++) {
+                for (long second = 0; second < TestCluster.TIMEOUT.toSeconds(); second++) {
                   socket.getOutputStream().write(0);
                   Thread.sleep(1000);
                 }
@@ -173,7 +174,7 @@ class NodeTlsTest {
   }
 
   private TlsFiles issuedAfter(Duration shift) throws IOException {
-    return Authority.in(directory, InstantSource.offset(NOW, shift))
+    return CertificateAuthority.in(directory, InstantSource.offset(NOW, shift))
         .issue(HostNames.parse(HOST), 1);
   }
 
@@ -192,7 +193,7 @@ class NodeTlsTest {
   }
 
   private static SSLContext context(TlsFiles files) throws IOException {
-    return Identity.read(files).contextFor(HOST);
+    return TlsIdentity.read(files).contextFor(HOST);
   }
 
   @Test
@@ -200,8 +201,9 @@ class NodeTlsTest {
     try (var tls = new NodeTls(ours, HOST, NOW);
         var ports = new Ports(tls.context(), directory);
         var caller =
-            new HttpWire("cluster", "caller", Optional.empty(), Optional.of(tls.context()))) {
-      AbandonedCall.check(ports.wire, caller, new Endpoint("node", HOST, ports.api.port()));
+            new HttpRpcTransport(
+                "cluster", "caller", Optional.empty(), Optional.of(tls.context()))) {
+      AbandonedCall.check(ports.wire, caller, new RpcEndpoint("node", HOST, ports.api.port()));
     }
   }
 
@@ -211,15 +213,15 @@ class NodeTlsTest {
 
   /// A node's two ports, with no secret, so that TLS alone decides.
   private static final class Ports implements AutoCloseable {
-    private final HttpWire wire =
-        new HttpWire("cluster", "node", Optional.empty(), Optional.empty());
+    private final HttpRpcTransport wire =
+        new HttpRpcTransport("cluster", "node", Optional.empty(), Optional.empty());
     private final HttpServer api;
-    private final Peer peer;
+    private final RaftMember peer;
     private final Replication replication;
 
     Ports(SSLContext context, Path directory) throws IOException {
       var router = new Router();
-      WireRoute.addTo(router, wire);
+      RpcRoute.addTo(router, wire);
       wire.handle("echo", request -> request);
       var open = new Credentials(Optional.empty(), Map.of());
       Optional<SSLContext> tls = Optional.of(context);
@@ -230,7 +232,7 @@ class NodeTlsTest {
       try (var probe = new ServerSocket(0)) {
         bind = new InetSocketAddress(LOOPBACK, probe.getLocalPort());
       }
-      peer = new Peer("node", HOST + ":" + bind.getPort());
+      peer = new RaftMember("node", HOST + ":" + bind.getPort());
       replication =
           Replication.start(
               new Replication.Settings(
@@ -250,14 +252,15 @@ class NodeTlsTest {
     void areRefusedBy(SSLContext caller, String trouble) {
       assertThatThrownBy(() -> callWire(caller)).hasMessageContaining("SSLHandshakeException");
       assertThatThrownBy(() -> callReplication(caller))
-          .satisfies(
-              failure -> assertThat(TlsTrouble.explain(failure).orElseThrow()).contains(trouble));
+          .satisfies(failure ->
+              assertThat(TlsErrorMessages.explain(failure).orElseThrow()).contains(trouble));
     }
 
     private void callWire(SSLContext tls) throws IOException {
-      try (var caller = new HttpWire("cluster", "caller", Optional.empty(), Optional.of(tls))) {
+      try (var caller =
+          new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.of(tls))) {
         caller.call(
-            new Endpoint("node", HOST, api.port()), "echo", new byte[0], TestCluster.PATIENCE);
+            new RpcEndpoint("node", HOST, api.port()), "echo", new byte[0], TestCluster.TIMEOUT);
       }
     }
 

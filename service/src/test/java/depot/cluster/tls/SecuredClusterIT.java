@@ -6,12 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cli.Run;
 import depot.cli.Shell;
-import depot.cli.local.Roster;
+import depot.cli.local.ClusterFile;
 import depot.client.tls.Pem;
-import depot.client.tls.Trust;
+import depot.client.tls.TlsContexts;
 import depot.cluster.TestCluster;
 import depot.cluster.replication.Knock;
-import depot.cluster.replication.Peer;
+import depot.cluster.replication.RaftMember;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -53,7 +53,7 @@ class SecuredClusterIT {
     secrets = home.resolve("secrets");
     ours = TlsFiles.in(secrets.resolve(HOST));
     theirs =
-        Authority.in(home.resolve("theirs"), InstantSource.system())
+        CertificateAuthority.in(home.resolve("theirs"), InstantSource.system())
             .issue(HostNames.parse(HOST), 1);
   }
 
@@ -110,17 +110,17 @@ class SecuredClusterIT {
 
   @Test
   void theReplicationPortRefusesStrangers() throws IOException, InterruptedException {
-    var node = new Peer(NODE, HOST + ":" + cluster.node(NODE).raftPort());
+    var node = new RaftMember(NODE, HOST + ":" + cluster.node(NODE).raftPort());
     var secret = Optional.of(Files.readString(secrets.resolve("secret")).strip());
     var identity = UUID.fromString(cluster.status().identity());
-    Optional<SSLContext> member = Optional.of(Identity.read(ours).contextFor(HOST));
+    Optional<SSLContext> member = Optional.of(TlsIdentity.read(ours).contextFor(HOST));
     Knock.at(node, identity, secret, member);
     assertThatThrownBy(() -> Knock.at(node, UUID.randomUUID(), secret, member))
         .hasMessageContaining("this node belongs to cluster " + identity);
     assertThatThrownBy(() -> Knock.at(node, identity, secret, Optional.empty()))
         .hasMessageContaining("UNAVAILABLE");
     assertThatThrownBy(
-            () -> Knock.at(node, identity, secret, Optional.of(Trust.in(ours.authorities()))))
+            () -> Knock.at(node, identity, secret, Optional.of(TlsContexts.in(ours.authorities()))))
         .hasMessageContaining("UNAVAILABLE");
     assertThatThrownBy(() -> Knock.at(node, identity, Optional.empty(), member))
         .hasMessageContaining("UNAUTHENTICATED");
@@ -236,7 +236,7 @@ class SecuredClusterIT {
 
   private void awaitLog(String id, String words) {
     await()
-        .atMost(TestCluster.PATIENCE)
+        .atMost(TestCluster.TIMEOUT)
         .untilAsserted(() -> assertThat(directory.resolve(id + ".log")).content().contains(words));
   }
 
@@ -265,7 +265,7 @@ class SecuredClusterIT {
   }
 
   private static String name() throws IOException {
-    List<String> shared = Roster.read(home).shared();
+    List<String> shared = ClusterFile.read(home).shared();
     return shared.get(shared.indexOf("--cluster") + 1);
   }
 }

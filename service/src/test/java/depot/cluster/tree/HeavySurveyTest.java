@@ -5,16 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
-import depot.cluster.partition.Partitions;
+import depot.cluster.partition.PartitionAccess;
 import depot.geometry.Area;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.plan.survey.AreaSurvey;
-import depot.plan.survey.CensusSurvey;
-import depot.plan.survey.Holding;
+import depot.query.AreaQuery;
+import depot.query.CountQuery;
+import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Timeout;
 class HeavySurveyTest {
   private static final int NODES = 6;
   private static final int VERTICES = 100_000;
-  private static final CensusSurvey CENSUS = new CensusSurvey(Space.EUCLIDEAN_2);
+  private static final CountQuery CENSUS = new CountQuery(Space.EUCLIDEAN_2);
   private static final Segment DROPS =
       Segment.of(Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(1_000_000).toArray()));
   private static final Coverage CUT =
@@ -45,11 +45,12 @@ class HeavySurveyTest {
   private final FakeNetwork network = new FakeNetwork(NODES, NODES);
   private final AtomicInteger reading = new AtomicInteger();
   private final AtomicBoolean withdrawn = new AtomicBoolean();
-  private final Tree root = network.members().stream().map(this::treeOn).toList().getFirst();
+  private final AggregationTree root =
+      network.members().stream().map(this::treeOn).toList().getFirst();
 
   @BeforeEach
   void occupyEveryNode() {
-    var heavy = new AreaSurvey<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), CENSUS);
+    var heavy = new AreaQuery<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), CENSUS);
     Deadline deadline = Deadline.after(600, System::nanoTime).orWhen(withdrawn::get);
     Thread.startVirtualThread(() -> root.drops().ask(CUT, heavy, deadline));
     await().atMost(Duration.ofSeconds(30)).until(() -> reading.get() >= NODES);
@@ -82,17 +83,17 @@ class HeavySurveyTest {
     return new Polygon(List.of(ring.build()));
   }
 
-  private static Holding holding(int partition) {
-    return Holding.of(partition, 1, List.of(DROPS));
+  private static PartitionSnapshot holding(int partition) {
+    return PartitionSnapshot.of(partition, 1, List.of(DROPS));
   }
 
-  private Tree treeOn(Member member) {
+  private AggregationTree treeOn(Member member) {
     var topology = network.topologyOf(member.id());
     var wire = network.wireOf(member.id());
-    return new Tree(
+    return new AggregationTree(
         topology,
         wire,
-        new Suspects(topology, wire, System::nanoTime),
+        new FailureDetector(topology, wire, System::nanoTime),
         new CountedReads(),
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()),
         1,
@@ -100,14 +101,15 @@ class HeavySurveyTest {
         System::nanoTime);
   }
 
-  private final class CountedReads implements Partitions {
+  private final class CountedReads implements PartitionAccess {
     @Override
     public Optional<Coverage> pin(int partition, Duration timeout) {
       return Optional.empty();
     }
 
     @Override
-    public <R> Optional<R> read(int partition, long version, Function<Holding, R> reader) {
+    public <R> Optional<R> read(
+        int partition, long version, Function<PartitionSnapshot, R> reader) {
       reading.incrementAndGet();
       try {
         return Optional.of(reader.apply(holding(partition)));

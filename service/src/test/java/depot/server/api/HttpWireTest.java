@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import depot.cluster.AbandonedCall;
-import depot.cluster.wire.Endpoint;
-import depot.cluster.wire.HttpWire;
-import depot.cluster.wire.Wire;
-import depot.cluster.wire.WireException;
-import depot.cluster.wire.WireException.Kind;
+import depot.cluster.rpc.HttpRpcTransport;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcException.Kind;
+import depot.cluster.rpc.RpcTransport;
 import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
 import depot.server.http.Router;
@@ -30,17 +30,19 @@ import org.junit.jupiter.api.Test;
 
 class HttpWireTest {
   private static final Optional<String> SECRET = Optional.of("the-secret-of-the-cluster");
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  private final HttpWire callee = new HttpWire("cluster", "callee", SECRET, Optional.empty());
-  private final HttpWire caller = new HttpWire("cluster", "caller", SECRET, Optional.empty());
+  private final HttpRpcTransport callee =
+      new HttpRpcTransport("cluster", "callee", SECRET, Optional.empty());
+  private final HttpRpcTransport caller =
+      new HttpRpcTransport("cluster", "caller", SECRET, Optional.empty());
   private final CountDownLatch finished = new CountDownLatch(1);
   private final HttpServer server;
-  private final Endpoint endpoint;
+  private final RpcEndpoint endpoint;
 
   HttpWireTest() throws IOException {
     var router = new Router();
-    WireRoute.addTo(router, callee);
+    RpcRoute.addTo(router, callee);
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new HttpServer(
@@ -49,7 +51,7 @@ class HttpWireTest {
             Optional.empty(),
             router,
             new PrometheusRegistry());
-    endpoint = new Endpoint("callee", loopback.getAddress().getHostAddress(), server.port());
+    endpoint = new RpcEndpoint("callee", loopback.getAddress().getHostAddress(), server.port());
     callee.handle("echo", request -> request);
     callee.handle(
         "fail",
@@ -73,24 +75,24 @@ class HttpWireTest {
   }
 
   @Test
-  void messagesFromEmptyToTheLargestComeBackWhole() throws WireException {
-    for (int length : List.of(0, 1, 20_000, Wire.LARGEST_MESSAGE_BYTES)) {
+  void messagesFromEmptyToTheLargestComeBackWhole() throws RpcException {
+    for (int length : List.of(0, 1, 20_000, RpcTransport.LARGEST_MESSAGE_BYTES)) {
       byte[] message = new byte[length];
       new Random(length).nextBytes(message);
-      assertThat(Arrays.mismatch(caller.call(endpoint, "echo", message, PATIENCE), message))
+      assertThat(Arrays.mismatch(caller.call(endpoint, "echo", message, TIMEOUT), message))
           .isEqualTo(-1);
     }
   }
 
   @Test
   void aFailureAndATimeoutLookTheSameNearAndFar() {
-    for (Wire wire : List.of(caller, callee)) {
-      WireException failure = failure(wire, endpoint, "fail", PATIENCE);
+    for (RpcTransport wire : List.of(caller, callee)) {
+      RpcException failure = failure(wire, endpoint, "fail", TIMEOUT);
       assertThat(failure.kind()).isEqualTo(Kind.FAILED);
       assertThat(failure).hasMessageContaining("out of luck");
       assertThat(failure(wire, endpoint, "hang", Duration.ofMillis(50)).kind())
           .isEqualTo(Kind.NO_REPLY);
-      assertThat(failure(wire, endpoint, "unknown", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+      assertThat(failure(wire, endpoint, "unknown", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
     }
   }
 
@@ -101,27 +103,28 @@ class HttpWireTest {
 
   @Test
   void aCallMeantForAnotherNodeOrClusterIsNotAnswered() {
-    var formerOwner = new Endpoint("other", endpoint.host(), endpoint.port());
-    assertThat(failure(caller, formerOwner, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
-    try (var foreign = new HttpWire("another", "caller", SECRET, Optional.empty());
-        var stranger = new HttpWire("cluster", "caller", Optional.empty(), Optional.empty())) {
-      assertThat(failure(foreign, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
-      assertThat(failure(stranger, endpoint, "echo", PATIENCE)).hasMessageContaining("401");
+    var formerOwner = new RpcEndpoint("other", endpoint.host(), endpoint.port());
+    assertThat(failure(caller, formerOwner, "echo", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
+    try (var foreign = new HttpRpcTransport("another", "caller", SECRET, Optional.empty());
+        var stranger =
+            new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.empty())) {
+      assertThat(failure(foreign, endpoint, "echo", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
+      assertThat(failure(stranger, endpoint, "echo", TIMEOUT)).hasMessageContaining("401");
     }
   }
 
   @Test
-  void aCallerOfAnotherIdentityOrOfNoneMayOnlySayHello() throws WireException {
-    callee.handle(Wire.HELLO, request -> request);
+  void aCallerOfAnotherIdentityOrOfNoneMayOnlySayHello() throws RpcException {
+    callee.handle(RpcTransport.HELLO, request -> request);
     callee.setIdentity(new UUID(1, 1));
-    assertThat(failure(caller, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+    assertThat(failure(caller, endpoint, "echo", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
 
     caller.setIdentity(new UUID(2, 2));
-    assertThat(failure(caller, endpoint, "echo", PATIENCE)).hasMessageContaining("same name");
-    assertThat(caller.call(endpoint, Wire.HELLO, new byte[1], PATIENCE)).hasSize(1);
+    assertThat(failure(caller, endpoint, "echo", TIMEOUT)).hasMessageContaining("same name");
+    assertThat(caller.call(endpoint, RpcTransport.HELLO, new byte[1], TIMEOUT)).hasSize(1);
 
     caller.setIdentity(new UUID(1, 1));
-    assertThat(caller.call(endpoint, "echo", new byte[1], PATIENCE)).hasSize(1);
+    assertThat(caller.call(endpoint, "echo", new byte[1], TIMEOUT)).hasSize(1);
   }
 
   @Test
@@ -133,11 +136,12 @@ class HttpWireTest {
   @Test
   void aClosedPortIsUnreachable() throws IOException {
     server.close();
-    assertThat(failure(caller, endpoint, "echo", PATIENCE).kind()).isEqualTo(Kind.UNREACHABLE);
+    assertThat(failure(caller, endpoint, "echo", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
   }
 
-  private static WireException failure(Wire wire, Endpoint node, String method, Duration timeout) {
+  private static RpcException failure(
+      RpcTransport wire, RpcEndpoint node, String method, Duration timeout) {
     return catchThrowableOfType(
-        WireException.class, () -> wire.call(node, method, new byte[0], timeout));
+        RpcException.class, () -> wire.call(node, method, new byte[0], timeout));
   }
 }

@@ -44,18 +44,19 @@ class HttpServerTest {
   private final CountDownLatch released = new CountDownLatch(1);
   private final Router router =
       new Router()
-          .get("/healthz", _ -> Reply.json(200, "alive"))
+          .get("/healthz", _ -> HttpReply.json(200, "alive"))
           .get(
               "/echo/{word}",
-              call -> Reply.json(200, List.of(call.path("word"), call.query("q").orElse(""))))
-          .get("/v1/admin/thing", _ -> Reply.json(200, "done"))
-          .get("/v1/partitions/{p}/drops", call -> Reply.json(200, call.isAdministrator()))
-          .get("/broken", _ -> Reply.json(200, List.of().getFirst()))
-          .put(SMALL, call -> Reply.json(200, call.body(10).length))
-          .put(LARGE, call -> Reply.json(200, call.body(LIMIT).length))
+              call -> HttpReply.json(200, List.of(call.path("word"), call.query("q").orElse(""))))
+          .get("/v1/admin/thing", _ -> HttpReply.json(200, "done"))
+          .get("/v1/partitions/{p}/drops", call -> HttpReply.json(200, call.isAdministrator()))
+          .get("/broken", _ -> HttpReply.json(200, List.of().getFirst()))
+          .put(SMALL, call -> HttpReply.json(200, call.body(10).length))
+          .put(LARGE, call -> HttpReply.json(200, call.body(LIMIT).length))
           .put(
-              "/v1/partitions/{p}/hash", call -> Reply.json(200, Arrays.hashCode(call.body(LIMIT))))
-          .post("/wire/{node}/{method}", _ -> Reply.json(200, "peer"))
+              "/v1/partitions/{p}/hash",
+              call -> HttpReply.json(200, Arrays.hashCode(call.body(LIMIT))))
+          .post("/wire/{node}/{method}", _ -> HttpReply.json(200, "peer"))
           .put(
               "/v1/plans",
               call -> {
@@ -69,7 +70,7 @@ class HttpServerTest {
     var credentials =
         new Credentials(
             Optional.of(SECRET),
-            Map.of(Duty.PLAN, TOKEN, Duty.INGEST, TOKEN, Duty.READ, READ_TOKEN));
+            Map.of(Permission.PLAN, TOKEN, Permission.INGEST, TOKEN, Permission.READ, READ_TOKEN));
     server =
         new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -81,11 +82,11 @@ class HttpServerTest {
             new PrometheusRegistry());
   }
 
-  private Reply hold(Call call) throws InterruptedException {
+  private HttpReply hold(HttpCall call) throws InterruptedException {
     int length = call.body(LIMIT).length;
     holding.countDown();
     released.await();
-    return Reply.json(200, length);
+    return HttpReply.json(200, length);
   }
 
   @AfterEach
@@ -276,12 +277,12 @@ class HttpServerTest {
     assertThat(released.await(60, TimeUnit.SECONDS)).isTrue();
   }
 
-  private Reply awaitDeparture(Call call) {
+  private HttpReply awaitDeparture(HttpCall call) {
     call.body(0);
     holding.countDown();
     await().atMost(Duration.ofMinutes(1)).until(call::clientHasLeft);
     released.countDown();
-    return Reply.json(200, "gone");
+    return HttpReply.json(200, "gone");
   }
 
   private static String keptAlive(String request, String token) {

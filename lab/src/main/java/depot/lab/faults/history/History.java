@@ -11,13 +11,20 @@ import java.util.List;
 /// @param began the time of day at microsecond 0
 /// @param wrongClocks when some node's time of day could not be trusted
 public record History(
-    Space space, int partitions, Instant began, List<Span> wrongClocks, List<Exchange> exchanges) {
+    Space space,
+    int partitions,
+    Instant began,
+    List<Span> wrongClocks,
+    List<HttpExchangeRecord> exchanges) {
 
   public record Span(long fromMicros, long toMicros) {}
 
   public History {
     wrongClocks = List.copyOf(wrongClocks);
-    exchanges = exchanges.stream().sorted(Comparator.comparingLong(Exchange::sentMicros)).toList();
+    exchanges =
+        exchanges.stream()
+            .sorted(Comparator.comparingLong(HttpExchangeRecord::sentMicros))
+            .toList();
   }
 
   boolean clocksWereRight(long fromMicros, long toMicros) {
@@ -29,7 +36,7 @@ public record History(
     return Duration.between(began, time).toNanos() / 1_000;
   }
 
-  History withExchanges(List<Exchange> others) {
+  History withExchanges(List<HttpExchangeRecord> others) {
     return new History(space, partitions, began, wrongClocks, others);
   }
 }

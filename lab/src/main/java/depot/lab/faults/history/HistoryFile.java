@@ -20,8 +20,8 @@ public final class HistoryFile {
 
   public static void write(History history, Path file) throws IOException {
     Map<String, String> places = new LinkedHashMap<>();
-    var exchanges = new ArrayList<Exchange>();
-    for (Exchange exchange : history.exchanges()) {
+    var exchanges = new ArrayList<HttpExchangeRecord>();
+    for (HttpExchangeRecord exchange : history.exchanges()) {
       exchanges.add(
           exchange.withBodies(
               places.computeIfAbsent(exchange.request(), _ -> Integer.toString(places.size())),

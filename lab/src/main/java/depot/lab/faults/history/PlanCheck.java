@@ -5,10 +5,10 @@ import static depot.lab.faults.history.Promise.INCLUDED;
 import static depot.lab.faults.history.Promise.NOTHING_OMITTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.client.format.BadInputException;
-import depot.client.format.PlanJson;
+import depot.formats.BadInputException;
+import depot.formats.PlanJson;
+import depot.lab.faults.history.PlanOrderCheck.Sighting;
 import depot.lab.faults.history.SavedBatches.Batch;
-import depot.lab.faults.history.Sightings.Sighting;
 import depot.plan.Plan;
 import depot.verify.Verifier;
 import java.time.Duration;
@@ -33,8 +33,8 @@ final class PlanCheck {
 
   private final History history;
   private final SavedBatches saved;
-  private final SeenPlan plan;
-  private final Exchange firstSeen;
+  private final ObservedPlan plan;
+  private final HttpExchangeRecord firstSeen;
   private final long askedMicros;
   private final long lastAbsentMicros;
   private final List<Violation> violations = new ArrayList<>();
@@ -50,7 +50,7 @@ final class PlanCheck {
         sightings.stream()
             .map(Sighting::exchange)
             .filter(exchange -> exchange.method().equals("POST"))
-            .mapToLong(Exchange::sentMicros)
+            .mapToLong(HttpExchangeRecord::sentMicros)
             .max()
             .orElse(0);
   }
@@ -75,7 +75,7 @@ final class PlanCheck {
       var verifier = new Verifier(read);
       List<String> ofSuspects =
           Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
-      for (SeenPlan.Entry entry : plan.entries()) {
+      for (ObservedPlan.Entry entry : plan.entries()) {
         for (Batch batch : saved.upTo(entry.partition(), entry.version())) {
           verifier.accept(entry.partition(), batch.drops());
         }
@@ -105,7 +105,7 @@ final class PlanCheck {
   }
 
   private void checkEveryPartitionOnce() {
-    List<Integer> covered = plan.entries().stream().map(SeenPlan.Entry::partition).toList();
+    List<Integer> covered = plan.entries().stream().map(ObservedPlan.Entry::partition).toList();
     List<Integer> named =
         Stream.concat(covered.stream(), plan.missing().stream()).sorted().toList();
     if (!named.equals(plan.only().orElse(IntStream.range(0, history.partitions()).boxed().toList()))
@@ -117,7 +117,7 @@ final class PlanCheck {
     }
   }
 
-  private void checkVersion(SeenPlan.Entry entry) {
+  private void checkVersion(ObservedPlan.Entry entry) {
     Collection<Batch> covered = saved.upTo(entry.partition(), entry.version());
     long drops = covered.stream().mapToLong(batch -> batch.drops().size()).sum();
     if (covered.size() != entry.version() || drops != entry.drops() + entry.leftOut()) {

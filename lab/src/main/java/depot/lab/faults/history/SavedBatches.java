@@ -26,7 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class SavedBatches {
   /// @param first the first attempt to send it
   /// @param acknowledgment the earliest to arrive
-  record Batch(long version, Points drops, Exchange first, Exchange acknowledgment) {}
+  record Batch(
+      long version, Points drops, HttpExchangeRecord first, HttpExchangeRecord acknowledgment) {}
 
   private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
   private final Space space;
@@ -42,7 +43,7 @@ final class SavedBatches {
         .filter(exchange -> exchange.method().equals("PUT"))
         // A 429 says that its request saved nothing, so it must explain no version.
         .filter(exchange -> exchange.status() != 429)
-        .collect(groupingBy(Exchange::target, LinkedHashMap::new, toList()))
+        .collect(groupingBy(HttpExchangeRecord::target, LinkedHashMap::new, toList()))
         .values()
         .forEach(this::add);
     byPartition.forEach(this::checkOrder);
@@ -61,11 +62,11 @@ final class SavedBatches {
   }
 
   /// @param attempts all under one id, in the order sent. Other content follows an acknowledgment.
-  private void add(List<Exchange> attempts) {
-    Exchange first = attempts.getFirst();
+  private void add(List<HttpExchangeRecord> attempts) {
+    HttpExchangeRecord first = attempts.getFirst();
     Optional<Points> drops = parse(first.request());
-    Exchange earliest = null;
-    for (Exchange attempt : attempts) {
+    HttpExchangeRecord earliest = null;
+    for (HttpExchangeRecord attempt : attempts) {
       int due = drops.isEmpty() ? 400 : attempt.request().equals(first.request()) ? 200 : 409;
       if (attempt.status() != due && !attempt.inconclusive()) {
         Promise promise = due == 409 ? SAVED_ONCE : NEVER_WRONG;
@@ -82,7 +83,7 @@ final class SavedBatches {
     }
   }
 
-  private void checkSameAnswer(Exchange one, Exchange other) {
+  private void checkSameAnswer(HttpExchangeRecord one, HttpExchangeRecord other) {
     if (!answer(one).equals(answer(other))) {
       report.accept(
           SAVED_ONCE.broken("%s said %s, but %s said %s", one, answer(one), other, answer(other)));
@@ -124,7 +125,7 @@ final class SavedBatches {
     }
   }
 
-  private static JsonNode answer(Exchange exchange) {
+  private static JsonNode answer(HttpExchangeRecord exchange) {
     return JsonMapper.shared().readTree(exchange.response());
   }
 

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 /// How one cell ended.
 ///
 /// @param detail what went wrong, or what the status says the group is waiting for
-record CellResult(Cell cell, Verdict verdict, String detail) {
+record CellResult(MatrixCell cell, Verdict verdict, String detail) {
   enum Verdict {
     /// All three disks hold a good copy of everything acknowledged.
     RECOVERED,

@@ -4,10 +4,10 @@ import static depot.lab.faults.matrix.MatrixCluster.await;
 import static depot.lab.faults.matrix.MatrixCluster.holds;
 import static depot.lab.faults.matrix.MatrixCluster.require;
 
-import depot.lab.faults.matrix.Cell.Owner;
 import depot.lab.faults.matrix.CellResult.Verdict;
+import depot.lab.faults.matrix.MatrixCell.Owner;
 import depot.lab.faults.matrix.MatrixCluster.Condition;
-import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.ReplicaFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,15 +32,15 @@ final class CellRun {
   /// Longer than a replica takes to notice that a checkpoint is due.
   private static final Duration CHECKPOINT_DELAY = Duration.ofMillis(700);
 
-  final Cell cell;
+  final MatrixCell cell;
   final TrackedGroup group;
   private final MatrixCluster cluster;
-  private final List<Machine> victims;
+  private final List<FaultyMachine> victims;
   private final List<BooleanSupplier> failedSyncs = new ArrayList<>();
   private final List<Path> damagedWorkingRuns = new ArrayList<>();
   private CellResult result;
 
-  CellRun(Cell cell, TrackedGroup group, MatrixCluster cluster, List<Machine> victims) {
+  CellRun(MatrixCell cell, TrackedGroup group, MatrixCluster cluster, List<FaultyMachine> victims) {
     this.cell = cell;
     this.group = group;
     this.cluster = cluster;
@@ -55,7 +55,7 @@ final class CellRun {
   /// Writes until the victims have a checkpoint and have trimmed their logs past all that an absent
   /// peer holds, so that it will need both their checkpoint and their log.
   void advancePastAbsentPeer() throws IOException, InterruptedException {
-    for (Machine victim : victims) {
+    for (FaultyMachine victim : victims) {
       ReplicaFiles replica = group.on(victim);
       require("an entry in " + group.name(), () -> group.append(victim));
       long openFileStart =
@@ -85,7 +85,7 @@ final class CellRun {
   }
 
   private boolean fileExists() throws IOException {
-    for (Machine victim : victims) {
+    for (FaultyMachine victim : victims) {
       if (cell.kind().locate(group.on(victim)).isEmpty()) {
         return false;
       }
@@ -96,7 +96,7 @@ final class CellRun {
   /// @return false if a merge or a checkpoint has just removed the file, and nothing was done
   boolean inject() throws IOException {
     var files = new ArrayList<Path>();
-    for (Machine victim : victims) {
+    for (FaultyMachine victim : victims) {
       cell.kind().locate(group.on(victim)).ifPresent(files::add);
     }
     if (files.size() < victims.size()) {
@@ -108,7 +108,7 @@ final class CellRun {
     return true;
   }
 
-  private void inject(Machine victim, Path file) throws IOException {
+  private void inject(FaultyMachine victim, Path file) throws IOException {
     cluster.note(cell + ": " + file);
     if (cell.fault() != DiskFault.FAILED_SYNC) {
       cell.fault().damage(victim.disk(), file);

@@ -1,7 +1,7 @@
 package depot.lab.faults.matrix;
 
 import depot.lab.faults.rig.FileTrace.Operation;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -174,14 +174,15 @@ final class CrashStates {
   }
 
   private Binding binding(Path path, @Nullable Inode target) {
-    return new Binding(find(path.resolveSibling("")), Disk.name(path), target);
+    return new Binding(find(path.resolveSibling("")), DurableFiles.name(path), target);
   }
 
   private Inode find(Path path) {
     return path.equals(diskRoot)
         ? root
         : Objects.requireNonNull(
-            find(path.resolveSibling("")).currentNames.get(Disk.name(path)), path::toString);
+            find(path.resolveSibling("")).currentNames.get(DurableFiles.name(path)),
+            path::toString);
   }
 
   private void bind(Operation operation, Binding... bindings) {

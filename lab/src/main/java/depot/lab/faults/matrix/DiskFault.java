@@ -1,7 +1,7 @@
 package depot.lab.faults.matrix;
 
 import depot.lab.faults.rig.NodeDisk;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ enum DiskFault {
           channel.truncate(NodeDisk.usedBytes(file) / 2);
         }
       }
-      case DELETION -> Disk.deleteTree(file);
+      case DELETION -> DurableFiles.deleteTree(file);
       case FAILED_READ -> disk.addBadSector(file, NodeDisk.usedBytes(file) / 2);
       case FAILED_SYNC -> throw new IllegalStateException("a failed sync is armed, not applied");
     }

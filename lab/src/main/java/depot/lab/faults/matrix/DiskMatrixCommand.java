@@ -53,8 +53,8 @@ public final class DiskMatrixCommand implements Callable<Integer> {
         earlierOutput == null
             ? Set.of()
             : CellResult.passedCells(Files.readAllLines(earlierOutput));
-    List<Cell> cells =
-        Cell.all().stream()
+    List<MatrixCell> cells =
+        MatrixCell.all().stream()
             .filter(
                 cell -> only.matcher(cell.toString()).find() && !passed.contains(cell.toString()))
             .toList();

@@ -1,15 +1,15 @@
 package depot.lab.faults.matrix;
 
-import static depot.lab.faults.matrix.Cell.Owner.ARCHIVE;
-import static depot.lab.faults.matrix.Cell.Owner.CATALOG;
-import static depot.lab.faults.matrix.Cell.Owner.NODE;
-import static depot.lab.faults.matrix.Cell.Owner.PARTITION;
+import static depot.lab.faults.matrix.MatrixCell.Owner.ARCHIVE;
+import static depot.lab.faults.matrix.MatrixCell.Owner.CATALOG;
+import static depot.lab.faults.matrix.MatrixCell.Owner.NODE;
+import static depot.lab.faults.matrix.MatrixCell.Owner.PARTITION;
 
-import depot.lab.faults.matrix.Cell.Owner;
+import depot.lab.faults.matrix.MatrixCell.Owner;
 import depot.lab.faults.rig.NodeDisk;
 import depot.lab.faults.rig.ReplicaFiles;
 import depot.lab.faults.rig.ReplicaFiles.LogSegmentFile;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,7 +137,7 @@ enum FileKind {
       case TERM_AND_VOTE, RAFT_MEMBERS -> newest(disk, replica.logDirectory());
       case RAFT_LOCK -> newest(disk, replica.logDirectory().resolveSibling(""));
       case CHECKPOINT_MANIFEST -> newest(disk, replica.checkpoint().path());
-      case DOWNLOAD -> Disk.list(replica.checkpoint().files()).stream().findFirst();
+      case DOWNLOAD -> DurableFiles.list(replica.checkpoint().files()).stream().findFirst();
       case STORE_MANIFEST, FLUSHED_RUN, MERGED_RUN, CATALOG_MAP, CATALOG_PLANS ->
           newest(disk, replica.checkpoint().files());
       case WORKING_RUN -> workingRun(replica);
@@ -149,11 +149,11 @@ enum FileKind {
 
   private Optional<Path> workingRun(ReplicaFiles replica) throws IOException {
     String prefix = replica.group().replace("partition-", "") + "-";
-    for (Path directory : Disk.list(replica.disk().root().resolve("partitions"))) {
-      if (Disk.name(directory).startsWith(prefix)) {
+    for (Path directory : DurableFiles.list(replica.disk().root().resolve("partitions"))) {
+      if (DurableFiles.name(directory).startsWith(prefix)) {
         Optional<Path> run = newest(replica.disk(), directory);
         if (run.isPresent()
-            && !Files.exists(replica.checkpoint().files().resolve(Disk.name(run.get())))) {
+            && !Files.exists(replica.checkpoint().files().resolve(DurableFiles.name(run.get())))) {
           return run;
         }
       }
@@ -162,7 +162,7 @@ enum FileKind {
   }
 
   private Optional<Path> newest(NodeDisk disk, Path directory) throws IOException {
-    return Disk.list(directory).stream()
+    return DurableFiles.list(directory).stream()
         .filter(file -> matches(disk, file))
         .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
   }

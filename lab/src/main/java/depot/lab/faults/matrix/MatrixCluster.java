@@ -1,13 +1,13 @@
 package depot.lab.faults.matrix;
 
-import depot.lab.faults.history.Exchange;
-import depot.lab.faults.load.Clients;
-import depot.lab.faults.load.Clients.Request;
-import depot.lab.faults.rig.Link;
-import depot.lab.faults.rig.Machine;
-import depot.lab.faults.rig.Network.Ports;
-import depot.lab.faults.rig.Rig;
+import depot.lab.faults.history.HttpExchangeRecord;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.rig.FaultyLink;
+import depot.lab.faults.rig.FaultyMachine;
+import depot.lab.faults.rig.FaultyNetwork.Ports;
 import depot.lab.faults.sabotage.SmallFileBuild;
+import depot.lab.faults.traffic.RecordingClient;
+import depot.lab.faults.traffic.RecordingClient.Request;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -42,10 +42,10 @@ final class MatrixCluster implements AutoCloseable {
     void run(T item) throws IOException, InterruptedException;
   }
 
-  final Rig rig;
+  final FaultyCluster rig;
   final TrackedCatalog catalog;
   final List<TrackedPartition> partitions;
-  private final Clients clients;
+  private final RecordingClient clients;
   private final PrintWriter log;
 
   /// Starts a new cluster, and does not wait for it.
@@ -53,7 +53,7 @@ final class MatrixCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     rig = build.startCluster(directory, partitionCount, traced);
     log = new PrintWriter(Files.newBufferedWriter(directory.resolve("faults.log")), true);
-    clients = new Clients(rig::urls, Optional.empty());
+    clients = new RecordingClient(rig::urls, Optional.empty());
     catalog = new TrackedCatalog(clients, rig.machines());
     partitions =
         IntStream.range(0, partitionCount).mapToObj(p -> new TrackedPartition(clients, p)).toList();
@@ -61,18 +61,18 @@ final class MatrixCluster implements AutoCloseable {
 
   /// Also gives partition 0 the drops that plans need.
   void awaitHealthy() throws IOException, InterruptedException {
-    Machine via = rig.machines().getFirst();
+    FaultyMachine via = rig.machines().getFirst();
     require("a healthy cluster", () -> isHealthy(via));
     require("a batch in partition 0", () -> partitions.getFirst().save(via));
   }
 
-  boolean isHealthy(Machine via) {
+  boolean isHealthy(FaultyMachine via) {
     return status(via).path("state").asString("").equals("healthy");
   }
 
   /// A missing node if the machine gives no status.
-  JsonNode status(Machine via) {
-    Exchange reply =
+  JsonNode status(FaultyMachine via) {
+    HttpExchangeRecord reply =
         clients.send(via.url(), new Request("GET", "/v1/status", "", Duration.ofSeconds(10)));
     return reply.succeeded()
         ? JsonMapper.shared().readTree(reply.response())
@@ -80,10 +80,10 @@ final class MatrixCluster implements AutoCloseable {
   }
 
   /// Refuses connections both ways, until the network is mended.
-  void disconnect(Machine one, Machine... others) {
-    rig.network().impair(List.of(one), List.of(others), Ports.ALL, Link.FIREWALLED);
+  void disconnect(FaultyMachine one, FaultyMachine... others) {
+    rig.network().impair(List.of(one), List.of(others), Ports.ALL, FaultyLink.FIREWALLED);
     rig.network()
-        .impair(List.of(others), List.of(one), Ports.ALL, Link.FIREWALLED)
+        .impair(List.of(others), List.of(one), Ports.ALL, FaultyLink.FIREWALLED)
         .breakConnections();
   }
 

@@ -4,13 +4,13 @@ import static depot.lab.faults.matrix.MatrixCluster.await;
 import static depot.lab.faults.matrix.MatrixCluster.inParallel;
 import static depot.lab.faults.matrix.MatrixCluster.require;
 
-import depot.lab.faults.matrix.Cell.FollowUp;
-import depot.lab.faults.matrix.Cell.Owner;
-import depot.lab.faults.matrix.Cell.Scenario;
-import depot.lab.faults.matrix.Cell.Victim;
 import depot.lab.faults.matrix.CellResult.Verdict;
+import depot.lab.faults.matrix.MatrixCell.FollowUp;
+import depot.lab.faults.matrix.MatrixCell.Owner;
+import depot.lab.faults.matrix.MatrixCell.Scenario;
+import depot.lab.faults.matrix.MatrixCell.Victim;
 import depot.lab.faults.matrix.MatrixCluster.Condition;
-import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.FaultyMachine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,15 +36,16 @@ final class MatrixRound {
 
   private final MatrixCluster cluster;
   private final PendingCells pending;
-  private final Cell first;
+  private final MatrixCell first;
   private final Scenario scenario;
-  private final List<Machine> nodes;
+  private final List<FaultyMachine> nodes;
   private final List<CellRun> runs = new ArrayList<>();
   private JsonNode lastStatus = MissingNode.getInstance();
   private long lastStatusNanos;
 
   /// @param first sets the scenario; the other cells are taken from `pending`
-  MatrixRound(MatrixCluster cluster, PendingCells pending, Cell first, RandomGenerator random) {
+  MatrixRound(
+      MatrixCluster cluster, PendingCells pending, MatrixCell first, RandomGenerator random) {
     this.cluster = cluster;
     this.pending = pending;
     this.first = first;
@@ -53,19 +54,19 @@ final class MatrixRound {
     Collections.shuffle(nodes, random);
   }
 
-  private Machine victim() {
+  private FaultyMachine victim() {
     return nodes.get(0);
   }
 
-  private Machine partner() {
+  private FaultyMachine partner() {
     return nodes.get(1);
   }
 
-  private Machine absent() {
+  private FaultyMachine absent() {
     return nodes.get(2);
   }
 
-  private List<Machine> victims() {
+  private List<FaultyMachine> victims() {
     return List.copyOf(nodes.subList(0, scenario.victim() == Victim.TWO_DISKS ? 2 : 1));
   }
 
@@ -98,7 +99,7 @@ final class MatrixRound {
     TrackedGroup deciding =
         first.owner() == Owner.PARTITION ? cluster.partitions.getLast() : cluster.catalog;
     require("a leader", () -> leader(deciding, status()).isPresent());
-    Machine leader = leader(deciding, lastStatus).orElseThrow();
+    FaultyMachine leader = leader(deciding, lastStatus).orElseThrow();
     Collections.swap(nodes, nodes.indexOf(leader), scenario.victim() == Victim.FOLLOWER ? 1 : 0);
     cluster.note("victim %s, partner %s, absent %s".formatted(victim(), partner(), absent()));
     switch (scenario.followUp()) {
@@ -128,7 +129,7 @@ final class MatrixRound {
     if (take(cluster.catalog, cell -> cell.owner() == Owner.CATALOG)
         && runs.getLast().cell.kind().readOnlyAtStart()) {
       for (FileKind kind : FileKind.values()) {
-        Predicate<Cell> ofKind = cell -> cell.owner() == Owner.CATALOG && cell.kind() == kind;
+        Predicate<MatrixCell> ofKind = cell -> cell.owner() == Owner.CATALOG && cell.kind() == kind;
         if (kind.readOnlyAtStart() && runsOf(ofKind).isEmpty()) {
           take(cluster.catalog, ofKind);
         }
@@ -144,11 +145,11 @@ final class MatrixRound {
     }
   }
 
-  private boolean take(TrackedGroup group, Predicate<Cell> wanted) {
+  private boolean take(TrackedGroup group, Predicate<MatrixCell> wanted) {
     if (!victimHasRole(group)) {
       return false;
     }
-    Optional<Cell> taken =
+    Optional<MatrixCell> taken =
         Optional.of(first)
             .filter(cell -> wanted.test(cell) && runsOf(cell::equals).isEmpty())
             .or(() -> pending.take(cell -> wanted.test(cell) && cell.scenario().equals(scenario)));
@@ -157,7 +158,7 @@ final class MatrixRound {
   }
 
   private boolean victimHasRole(TrackedGroup group) {
-    Optional<Machine> leader = leader(group, lastStatus);
+    Optional<FaultyMachine> leader = leader(group, lastStatus);
     return switch (scenario.victim()) {
       case LEADER -> leader.equals(Optional.of(victim()));
       case FOLLOWER -> leader.equals(Optional.of(partner()));
@@ -188,7 +189,7 @@ final class MatrixRound {
   /// replace a damaged file.
   private void inject() throws IOException, InterruptedException {
     if (!scenario.running()) {
-      victims().forEach(Machine::kill);
+      victims().forEach(FaultyMachine::kill);
     }
     inject(runsOf(cell -> cell.fault() == DiskFault.FAILED_SYNC));
     if (scenario.running()) {
@@ -201,7 +202,7 @@ final class MatrixRound {
   private void inject(List<CellRun> some) throws IOException, InterruptedException {
     boolean pause = scenario.running() && !some.isEmpty();
     if (pause) {
-      Machine.pauseTogether(victims());
+      FaultyMachine.pauseTogether(victims());
     }
     // The replica's directories come last: other files are located through them.
     for (CellRun run : some.reversed()) {
@@ -209,7 +210,7 @@ final class MatrixRound {
         putBack(run::equals);
       }
     }
-    for (Machine machine : pause ? victims() : List.<Machine>of()) {
+    for (FaultyMachine machine : pause ? victims() : List.<FaultyMachine>of()) {
       machine.resume();
     }
   }
@@ -217,7 +218,7 @@ final class MatrixRound {
   private void followUp() throws IOException, InterruptedException {
     cluster.note(scenario.followUp());
     failIfAnyNodeEnded();
-    for (Machine machine : victims()) {
+    for (FaultyMachine machine : victims()) {
       machine.start();
     }
     switch (scenario.followUp()) {
@@ -266,7 +267,7 @@ final class MatrixRound {
     cluster.note("all nodes are back");
     cluster.rig.network().mend();
     failIfAnyNodeEnded();
-    for (Machine machine : nodes) {
+    for (FaultyMachine machine : nodes) {
       machine.start();
     }
     inParallel(runs, CellRun::provokeSync);
@@ -281,7 +282,7 @@ final class MatrixRound {
     if (!unproved.isEmpty()) {
       cluster.note("power loss");
       failIfAnyNodeEnded();
-      for (Machine machine : victims()) {
+      for (FaultyMachine machine : victims()) {
         machine.kill();
         machine.disk().loseAllUnsynced();
         machine.start();
@@ -321,7 +322,7 @@ final class MatrixRound {
   }
 
   private void failIfAnyNodeEnded() throws IOException {
-    for (Machine machine : nodes) {
+    for (FaultyMachine machine : nodes) {
       if (machine.endedByItself().isPresent()) {
         throw new IOException(
             "%s ended with code %d".formatted(machine, machine.endedByItself().getAsInt()));
@@ -330,7 +331,7 @@ final class MatrixRound {
   }
 
   private void failOnUnknownFiles() throws IOException {
-    for (Machine machine : nodes) {
+    for (FaultyMachine machine : nodes) {
       var unknown = FileKind.unknownFiles(machine.disk());
       if (!unknown.isEmpty()) {
         throw new IOException("add a FileKind for " + unknown);
@@ -338,11 +339,11 @@ final class MatrixRound {
     }
   }
 
-  private List<CellRun> runsOf(Predicate<Cell> which) {
+  private List<CellRun> runsOf(Predicate<MatrixCell> which) {
     return runs.stream().filter(run -> which.test(run.cell)).toList();
   }
 
-  private Optional<Machine> leader(TrackedGroup group, JsonNode status) {
+  private Optional<FaultyMachine> leader(TrackedGroup group, JsonNode status) {
     return group.statusIn(status).path("leader").stringValueOpt().map(cluster.rig::machine);
   }
 

@@ -1,9 +1,9 @@
 package depot.lab.faults.matrix;
 
-import depot.lab.faults.matrix.Cell.Owner;
 import depot.lab.faults.matrix.CellResult.Verdict;
+import depot.lab.faults.matrix.MatrixCell.Owner;
 import depot.lab.faults.sabotage.SmallFileBuild;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +32,8 @@ final class MatrixWalk {
 
   /// @param directory keeps the disks and logs of each cluster in which a cell failed
   /// @param progress gets a line for each cell
-  MatrixWalk(List<Cell> cells, SmallFileBuild build, Path directory, Consumer<String> progress) {
+  MatrixWalk(
+      List<MatrixCell> cells, SmallFileBuild build, Path directory, Consumer<String> progress) {
     this.pending = new PendingCells(cells);
     this.directory = directory;
     this.build = build;
@@ -50,16 +51,16 @@ final class MatrixWalk {
     return List.copyOf(results);
   }
 
-  private void playOnNewCluster(Cell first) throws IOException, InterruptedException {
+  private void playOnNewCluster(MatrixCell first) throws IOException, InterruptedException {
     int number = clustersStarted.incrementAndGet();
     Path home = directory.resolve("cluster-" + number);
-    Disk.deleteTree(home);
+    DurableFiles.deleteTree(home);
     int partitions =
         first.owner() == Owner.PARTITION || pending.count(Owner.PARTITION) > 0 ? PARTITIONS : 1;
     var random = new SplittableRandom(number);
     boolean passed = true;
     try (var cluster = new MatrixCluster(home, partitions, build, false)) {
-      Optional<Cell> next = Optional.of(first);
+      Optional<MatrixCell> next = Optional.of(first);
       for (int round = 1; next.isPresent(); round++) {
         List<CellResult> found = new MatrixRound(cluster, pending, next.get(), random).play();
         results.addAll(found);
@@ -77,7 +78,7 @@ final class MatrixWalk {
       }
     }
     if (passed) {
-      Disk.deleteTree(home);
+      DurableFiles.deleteTree(home);
     }
   }
 }

@@ -1,6 +1,6 @@
 package depot.lab.faults.matrix;
 
-import depot.lab.faults.matrix.Cell.Owner;
+import depot.lab.faults.matrix.MatrixCell.Owner;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,29 +11,29 @@ import java.util.function.Predicate;
 
 /// The cells that no round has taken yet. Safe for threads.
 final class PendingCells {
-  private final List<Cell> cells;
+  private final List<MatrixCell> cells;
 
   /// The order is shuffled, so that the first minutes of a walk touch every part of the matrix. The
   /// catalog's come first: they need the most rounds, which carry the others' cells too.
-  PendingCells(List<Cell> cells) {
+  PendingCells(List<MatrixCell> cells) {
     this.cells = new ArrayList<>(cells);
     Collections.shuffle(this.cells, new SplittableRandom(0));
-    this.cells.sort(Comparator.comparing(Cell::owner));
+    this.cells.sort(Comparator.comparing(MatrixCell::owner));
   }
 
   /// The cell that sets the next round's scenario.
-  synchronized Optional<Cell> takeFirst() {
+  synchronized Optional<MatrixCell> takeFirst() {
     return cells.isEmpty() ? Optional.empty() : Optional.of(cells.removeFirst());
   }
 
-  synchronized Optional<Cell> take(Predicate<Cell> wanted) {
-    Optional<Cell> found = cells.stream().filter(wanted).findFirst();
+  synchronized Optional<MatrixCell> take(Predicate<MatrixCell> wanted) {
+    Optional<MatrixCell> found = cells.stream().filter(wanted).findFirst();
     found.ifPresent(cells::remove);
     return found;
   }
 
   /// For a cell whose fault has not been injected, because the victim did not have the cell's role.
-  synchronized void putBack(Cell cell) {
+  synchronized void putBack(MatrixCell cell) {
     cells.addFirst(cell);
   }
 

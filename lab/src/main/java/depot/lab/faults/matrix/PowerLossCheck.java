@@ -10,7 +10,7 @@ import depot.lab.faults.rig.NodeDisk;
 import depot.lab.faults.rig.ReplicaFiles;
 import depot.lab.faults.sabotage.SmallFileBuild;
 import depot.store.Digest;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -84,7 +84,7 @@ final class PowerLossCheck<T> {
   static List<Report> run(SmallFileBuild build, Path directory, boolean full)
       throws IOException, InterruptedException {
     Path home = directory.resolve("traced");
-    Disk.deleteTree(home);
+    DurableFiles.deleteTree(home);
     var groups = new ArrayList<TrackedGroup>();
     PowerLossRecording recording;
     try (var cluster = new MatrixCluster(home, full ? 3 : 1, build, true)) {
@@ -194,7 +194,7 @@ final class PowerLossCheck<T> {
   }
 
   private static void write(State state, Path root) throws IOException {
-    Disk.deleteTree(root);
+    DurableFiles.deleteTree(root);
     for (var entry : state.entries().entrySet()) {
       Path path = root.resolve(entry.getKey());
       if (entry.getValue().isEmpty()) {

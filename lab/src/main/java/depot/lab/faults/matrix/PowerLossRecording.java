@@ -3,8 +3,8 @@ package depot.lab.faults.matrix;
 import static depot.lab.faults.matrix.MatrixCluster.inParallel;
 import static depot.lab.faults.matrix.MatrixCluster.require;
 
+import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.FileTrace;
-import depot.lab.faults.rig.Machine;
 import depot.lab.faults.rig.ReplicaFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,9 +28,9 @@ final class PowerLossRecording {
 
   private final MatrixCluster cluster;
   private final List<TrackedGroup> groups;
-  private final Machine traced;
-  private final Machine partner;
-  private final Machine third;
+  private final FaultyMachine traced;
+  private final FaultyMachine partner;
+  private final FaultyMachine third;
   private final FileTrace trace;
   private final Map<TrackedGroup, NavigableMap<Long, Obligation>> obligations =
       new ConcurrentHashMap<>();
@@ -53,7 +53,7 @@ final class PowerLossRecording {
     publishedBodies.put(0L, Map.of());
   }
 
-  Machine traced() {
+  FaultyMachine traced() {
     return traced;
   }
 
@@ -120,7 +120,7 @@ final class PowerLossRecording {
   }
 
   private void writeThrough(
-      int checkpoints, TrackedGroup group, Machine holder, MatrixCluster.Condition append)
+      int checkpoints, TrackedGroup group, FaultyMachine holder, MatrixCluster.Condition append)
       throws IOException, InterruptedException {
     ReplicaFiles replica = group.on(holder);
     long goal = replica.checkpoint().serial() + checkpoints;

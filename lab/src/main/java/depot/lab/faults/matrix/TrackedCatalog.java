@@ -2,12 +2,12 @@ package depot.lab.faults.matrix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import depot.lab.faults.history.Exchange;
-import depot.lab.faults.load.Clients;
-import depot.lab.faults.load.Clients.Request;
-import depot.lab.faults.rig.Machine;
+import depot.lab.faults.history.HttpExchangeRecord;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.ReplicaFiles;
-import depot.store.Disk;
+import depot.lab.faults.traffic.RecordingClient;
+import depot.lab.faults.traffic.RecordingClient.Request;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,13 +28,13 @@ final class TrackedCatalog extends TrackedGroup {
   private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
 
-  private final Clients clients;
-  private final List<Machine> machines;
+  private final RecordingClient clients;
+  private final List<FaultyMachine> machines;
   private final AtomicInteger attempts = new AtomicInteger();
   private final Map<Long, JsonNode> plansById = new ConcurrentSkipListMap<>();
   private final Map<String, byte[]> bodiesByFileName = new ConcurrentSkipListMap<>();
 
-  TrackedCatalog(Clients clients, List<Machine> machines) {
+  TrackedCatalog(RecordingClient clients, List<FaultyMachine> machines) {
     super("catalog");
     this.clients = clients;
     this.machines = machines;
@@ -42,15 +42,15 @@ final class TrackedCatalog extends TrackedGroup {
 
   /// A read of the archive goes through the catalog's log.
   @Override
-  boolean append(Machine via) {
+  boolean append(FaultyMachine via) {
     return get(via, "/v1/plans?limit=1").succeeded();
   }
 
   @Override
-  boolean save(Machine via) {
+  boolean save(FaultyMachine via) {
     String name = "\"plan-" + attempts.incrementAndGet() + "\"";
     String question = "{\"k\": 2, \"seconds\": 0, \"only\": [0], \"name\": " + name + "}";
-    Exchange reply =
+    HttpExchangeRecord reply =
         clients.send(via.url(), new Request("POST", "/v1/plans", question, PLAN_TIMEOUT));
     if (reply.succeeded()) {
       JsonNode plan = parse(reply);
@@ -65,9 +65,9 @@ final class TrackedCatalog extends TrackedGroup {
   }
 
   @Override
-  boolean read(Machine via) {
+  boolean read(FaultyMachine via) {
     for (var published : plansById.entrySet()) {
-      Exchange reply = get(via, "/v1/plans/" + published.getKey());
+      HttpExchangeRecord reply = get(via, "/v1/plans/" + published.getKey());
       if (reply.inconclusive()) {
         return false;
       }
@@ -89,7 +89,7 @@ final class TrackedCatalog extends TrackedGroup {
 
   /// @throws IOException unless every disk holds every published plan, byte for byte
   void verifyBodies() throws IOException {
-    for (Machine machine : machines) {
+    for (FaultyMachine machine : machines) {
       for (var body : bodiesByFileName.entrySet()) {
         Path file = archive(machine).resolve(body.getKey());
         if (!Arrays.equals(machine.disk().read(file), body.getValue())) {
@@ -107,9 +107,9 @@ final class TrackedCatalog extends TrackedGroup {
   /// The name would not do: an attempt to publish that failed can leave a body with the same one.
   private void rememberBody(String issuedAt) {
     try {
-      for (Machine machine : machines) {
-        for (Path file : Disk.list(archive(machine))) {
-          String key = Disk.name(file);
+      for (FaultyMachine machine : machines) {
+        for (Path file : DurableFiles.list(archive(machine))) {
+          String key = DurableFiles.name(file);
           if (key.matches("[0-9a-f]{64}") && !bodiesByFileName.containsKey(key)) {
             byte[] body = Files.readAllBytes(file);
             if (new String(body, ISO_8859_1).contains(issuedAt)) {
@@ -125,15 +125,15 @@ final class TrackedCatalog extends TrackedGroup {
     noteWrongAnswer("the plan issued at " + issuedAt + " was published, but is on no disk");
   }
 
-  private static Path archive(Machine machine) {
+  private static Path archive(FaultyMachine machine) {
     return machine.disk().root().resolve("plans");
   }
 
-  private Exchange get(Machine via, String target) {
+  private HttpExchangeRecord get(FaultyMachine via, String target) {
     return clients.send(via.url(), new Request("GET", target, "", READ_TIMEOUT));
   }
 
-  private static JsonNode parse(Exchange reply) {
+  private static JsonNode parse(HttpExchangeRecord reply) {
     return ((ObjectNode) JsonMapper.shared().readTree(reply.response())).without("superseded");
   }
 }

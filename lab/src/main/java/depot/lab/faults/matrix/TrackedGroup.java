@@ -1,6 +1,6 @@
 package depot.lab.faults.matrix;
 
-import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.ReplicaFiles;
 import java.io.IOException;
 import java.util.List;
@@ -20,13 +20,13 @@ abstract sealed class TrackedGroup permits TrackedPartition, TrackedCatalog {
   }
 
   /// Adds an entry to the log.
-  abstract boolean append(Machine via);
+  abstract boolean append(FaultyMachine via);
 
   /// Adds something that must never be lost.
-  abstract boolean save(Machine via);
+  abstract boolean save(FaultyMachine via);
 
   /// Reads back what was acknowledged, and notes any difference.
-  abstract boolean read(Machine via);
+  abstract boolean read(FaultyMachine via);
 
   /// Its part of `GET /v1/status`.
   abstract JsonNode statusIn(JsonNode clusterStatus);
@@ -39,7 +39,7 @@ abstract sealed class TrackedGroup permits TrackedPartition, TrackedCatalog {
   }
 
   /// Whether the status shows the machine's replica as caught up since its start.
-  final boolean takesPart(Machine machine, JsonNode clusterStatus) {
+  final boolean takesPart(FaultyMachine machine, JsonNode clusterStatus) {
     return statusIn(clusterStatus)
         .path("replicas")
         .valueStream()
@@ -47,14 +47,14 @@ abstract sealed class TrackedGroup permits TrackedPartition, TrackedCatalog {
             copy.path("node").asString().equals(machine.id()) && copy.path("caughtUp").asBoolean());
   }
 
-  final ReplicaFiles on(Machine machine) {
+  final ReplicaFiles on(FaultyMachine machine) {
     return new ReplicaFiles(machine.disk(), name);
   }
 
   /// @throws IOException unless every disk holds a good copy, and all end at the same entry
-  final void verifyCopies(List<Machine> machines) throws IOException {
+  final void verifyCopies(List<FaultyMachine> machines) throws IOException {
     TermIndex expected = null;
-    for (Machine machine : machines) {
+    for (FaultyMachine machine : machines) {
       try {
         TermIndex last = on(machine).verify();
         verifyContent(on(machine));

@@ -1,14 +1,14 @@
 package depot.lab.faults.matrix;
 
 import depot.index.DamagedSegmentException;
-import depot.lab.faults.history.Exchange;
-import depot.lab.faults.load.Clients;
-import depot.lab.faults.load.Clients.Request;
-import depot.lab.faults.rig.Machine;
+import depot.lab.faults.history.HttpExchangeRecord;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.ReplicaFiles;
 import depot.lab.faults.sabotage.SmallFileBuild;
+import depot.lab.faults.traffic.RecordingClient;
+import depot.lab.faults.traffic.RecordingClient.Request;
 import depot.store.PartitionStore;
-import depot.store.Tuning;
+import depot.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,12 +31,12 @@ final class TrackedPartition extends TrackedGroup {
   static final int BATCH_DROPS = 64;
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
-  private final Clients clients;
+  private final RecordingClient clients;
   private final int partition;
   private final Set<String> soundManifests = ConcurrentHashMap.newKeySet();
   private volatile int acknowledged;
 
-  TrackedPartition(Clients clients, int partition) {
+  TrackedPartition(RecordingClient clients, int partition) {
     super("partition-" + partition);
     this.clients = clients;
     this.partition = partition;
@@ -47,18 +47,18 @@ final class TrackedPartition extends TrackedGroup {
   }
 
   @Override
-  boolean append(Machine via) {
+  boolean append(FaultyMachine via) {
     return save(via);
   }
 
   @Override
-  boolean save(Machine via) {
+  boolean save(FaultyMachine via) {
     int version = acknowledged + 1;
     String rows =
         drops(version)
             .map(drop -> drop.get(0) + "," + drop.get(1) + "\n")
             .collect(Collectors.joining());
-    Exchange reply =
+    HttpExchangeRecord reply =
         clients.send(
             via.url(), new Request("PUT", path("batches/" + version), "x,y\n" + rows, TIMEOUT));
     if (reply.inconclusive()) {
@@ -73,8 +73,9 @@ final class TrackedPartition extends TrackedGroup {
   }
 
   @Override
-  boolean read(Machine via) {
-    Exchange reply = clients.send(via.url(), new Request("GET", path("drops"), "", TIMEOUT));
+  boolean read(FaultyMachine via) {
+    HttpExchangeRecord reply =
+        clients.send(via.url(), new Request("GET", path("drops"), "", TIMEOUT));
     // A version may be let go between its pin and its export.
     if (reply.inconclusive() || reply.status() == 410) {
       return false;
@@ -117,7 +118,7 @@ final class TrackedPartition extends TrackedGroup {
             SmallFileBuild.SPACE,
             replica.checkpoint().files(),
             scratch,
-            Tuning.USUAL,
+            StoreSettings.USUAL,
             InstantSource.system())) {
       store.scrub(_ -> {});
       if (store.statistics().drops() != store.statistics().version() * BATCH_DROPS) {

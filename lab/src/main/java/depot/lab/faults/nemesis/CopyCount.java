@@ -2,14 +2,14 @@ package depot.lab.faults.nemesis;
 
 import static depot.lab.faults.history.Promise.REAL_COPIES;
 
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.replication.LogEnd;
 import depot.lab.faults.history.Violation;
-import depot.lab.faults.rig.Machine;
-import depot.lab.faults.rig.Rig;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.store.Digest;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -39,21 +39,22 @@ final class CopyCount {
   private static final int MAX_READ_ATTEMPTS = 5;
   private static final int KEY_HALF_BYTES = 16;
 
-  private final Rig rig;
+  private final FaultyCluster rig;
   private final Map<String, Long> dueIndexes = new TreeMap<>();
   private final Map<Long, String> duePlans = new TreeMap<>();
 
   /// Notes the logs. Then write to every partition and [#notePlans], so that they are committed.
-  CopyCount(Rig rig) throws IOException {
+  CopyCount(FaultyCluster rig) throws IOException {
     this.rig = rig;
     var groups = new HashSet<String>();
-    for (Machine machine : rig.machines()) {
-      Disk.list(machine.directory().resolve("groups")).forEach(it -> groups.add(Disk.name(it)));
+    for (FaultyMachine machine : rig.machines()) {
+      DurableFiles.list(machine.directory().resolve("groups"))
+          .forEach(it -> groups.add(DurableFiles.name(it)));
     }
     groups.removeIf(name -> !name.matches("catalog|partition-\\d+"));
     for (String group : groups) {
       var ends = new ArrayList<Long>();
-      for (Machine machine : rig.machines()) {
+      for (FaultyMachine machine : rig.machines()) {
         ends.add(logEnd(machine, group));
       }
       ends.sort(Comparator.reverseOrder());
@@ -63,9 +64,9 @@ final class CopyCount {
   }
 
   /// All three steps, on a cluster that serves.
-  static CopyCount take(Scene scene) throws IOException, InterruptedException {
+  static CopyCount take(FaultContext scene) throws IOException, InterruptedException {
     var copies = new CopyCount(scene.rig());
-    Optional<Violation> noWrite = scene.load().probe(Recovery.LIMIT);
+    Optional<Violation> noWrite = scene.load().probe(RecoveryCheck.LIMIT);
     if (noWrite.isPresent()) {
       throw new BrokenPromiseException(noWrite.get());
     }
@@ -74,7 +75,7 @@ final class CopyCount {
   }
 
   void notePlans() throws IOException {
-    Connection operator = rig.operator();
+    ClusterConnection operator = rig.operator();
     for (String page = "/v1/plans?limit=100"; !page.isEmpty(); ) {
       JsonNode listed = operator.getJson(page);
       listed.path("plans").forEach(plan -> duePlans.put(plan.path("id").asLong(), identity(plan)));
@@ -84,7 +85,7 @@ final class CopyCount {
 
   /// The first thing that is on too few disks, if the status says that nothing is.
   Optional<Violation> check(ClusterStatus status) throws IOException {
-    List<Machine> members =
+    List<FaultyMachine> members =
         rig.machines().stream()
             .filter(machine -> status.nodes().stream().anyMatch(it -> it.id().equals(machine.id())))
             .toList();
@@ -92,9 +93,9 @@ final class CopyCount {
   }
 
   /// The first thing that is on too few of these machines' disks.
-  Optional<Violation> check(List<Machine> members) throws IOException {
+  Optional<Violation> check(List<FaultyMachine> members) throws IOException {
     var copies = new HashMap<String, Integer>();
-    for (Machine machine : members) {
+    for (FaultyMachine machine : members) {
       soundPlans(machine).forEach(plan -> copies.merge(plan, 1, Integer::sum));
     }
     for (var plan : duePlans.entrySet()) {
@@ -109,7 +110,7 @@ final class CopyCount {
       String name = group.getKey();
       long due = group.getValue();
       int count = 0;
-      for (Machine machine : members) {
+      for (FaultyMachine machine : members) {
         count += logEnd(machine, name) >= due ? 1 : 0;
       }
       if (count < COPIES) {
@@ -122,7 +123,7 @@ final class CopyCount {
     return Optional.empty();
   }
 
-  private static long logEnd(Machine machine, String group) throws IOException {
+  private static long logEnd(FaultyMachine machine, String group) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return LogEnd.index(machine.directory().resolve("groups").resolve(group));
@@ -135,16 +136,17 @@ final class CopyCount {
   }
 
   /// The plans whose file matches the checksums in its name. It shares no code with the archive.
-  private static Set<String> soundPlans(Machine machine) throws IOException {
+  private static Set<String> soundPlans(FaultyMachine machine) throws IOException {
     var plans = new HashSet<String>();
-    for (Path file : Disk.list(machine.directory().resolve("plans"))) {
+    for (Path file : DurableFiles.list(machine.directory().resolve("plans"))) {
       try {
         byte[] bytes = Files.readAllBytes(file);
         int start = 1 + Integer.BYTES;
         int end = bytes.length < start ? -1 : start + ByteBuffer.wrap(bytes).getInt(1);
         if (start <= end
             && end <= bytes.length
-            && Disk.name(file).equals(digest(bytes, 0, end) + digest(bytes, end, bytes.length))) {
+            && DurableFiles.name(file)
+                .equals(digest(bytes, 0, end) + digest(bytes, end, bytes.length))) {
           plans.add(identity(JsonMapper.shared().readTree(Arrays.copyOfRange(bytes, start, end))));
         }
       } catch (NoSuchFileException renamedMeanwhile) {

@@ -1,8 +1,8 @@
 package depot.lab.faults.nemesis;
 
-import depot.lab.faults.rig.Link;
-import depot.lab.faults.rig.Machine;
-import depot.lab.faults.rig.Network.Ports;
+import depot.lab.faults.rig.FaultyLink;
+import depot.lab.faults.rig.FaultyMachine;
+import depot.lab.faults.rig.FaultyNetwork.Ports;
 import depot.lab.faults.rig.NodeDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ enum Fault {
   FAILED_SYNCS(Fault::failedSyncs);
 
   private interface Action {
-    void strike(Scene scene, Machine victim) throws IOException, InterruptedException;
+    void strike(FaultContext scene, FaultyMachine victim) throws IOException, InterruptedException;
   }
 
   private interface FileDamage {
@@ -57,7 +57,7 @@ enum Fault {
         || this == FAILED_SYNCS;
   }
 
-  void strike(Scene scene, Machine victim) throws IOException, InterruptedException {
+  void strike(FaultContext scene, FaultyMachine victim) throws IOException, InterruptedException {
     scene.tally().inject(toString(), victim);
     action.strike(scene, victim);
     scene.tally().note("  end of %s %s".formatted(this, victim));
@@ -68,25 +68,28 @@ enum Fault {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private static void kill(Scene scene, Machine victim) throws IOException, InterruptedException {
+  private static void kill(FaultContext scene, FaultyMachine victim)
+      throws IOException, InterruptedException {
     victim.kill();
     scene.waitSeconds(0, 3);
     victim.start();
   }
 
-  private static void stop(Scene scene, Machine victim) throws IOException, InterruptedException {
+  private static void stop(FaultContext scene, FaultyMachine victim)
+      throws IOException, InterruptedException {
     victim.stop();
     victim.start();
   }
 
-  private static void pause(Scene scene, Machine victim) throws IOException, InterruptedException {
+  private static void pause(FaultContext scene, FaultyMachine victim)
+      throws IOException, InterruptedException {
     victim.pause();
     scene.waitSeconds(0.5, 6);
     victim.resume();
   }
 
   /// A slow disk first, so that there is something to lose.
-  private static void powerLoss(Scene scene, Machine victim)
+  private static void powerLoss(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.dials().delaySyncs(Duration.ofMillis(scene.random().nextInt(400)));
     scene.waitSeconds(0.3, 0.8);
@@ -98,17 +101,19 @@ enum Fault {
     victim.start();
   }
 
-  private static void partition(Scene scene, Machine victim) throws InterruptedException {
-    List<Machine> side = sideOf(scene, victim);
-    try (var _ = scene.cut(side, scene.allBut(side), anyPorts(scene), Link.CUT)) {
+  private static void partition(FaultContext scene, FaultyMachine victim)
+      throws InterruptedException {
+    List<FaultyMachine> side = sideOf(scene, victim);
+    try (var _ = scene.cut(side, scene.allBut(side), anyPorts(scene), FaultyLink.CUT)) {
       scene.waitSeconds(1, 6);
     }
   }
 
-  private static void oneWayPartition(Scene scene, Machine victim) throws InterruptedException {
-    List<Machine> side = sideOf(scene, victim);
-    List<List<Machine>> ends = scene.shuffled(List.of(side, scene.allBut(side)));
-    Link link = scene.any(List.of(Link.CUT, Link.FIREWALLED));
+  private static void oneWayPartition(FaultContext scene, FaultyMachine victim)
+      throws InterruptedException {
+    List<FaultyMachine> side = sideOf(scene, victim);
+    List<List<FaultyMachine>> ends = scene.shuffled(List.of(side, scene.allBut(side)));
+    FaultyLink link = scene.any(List.of(FaultyLink.CUT, FaultyLink.FIREWALLED));
     try (var cut = scene.rig().network().impair(ends.get(0), ends.get(1), Ports.ALL, link)) {
       if (link.refusing()) {
         cut.breakConnections();
@@ -118,23 +123,24 @@ enum Fault {
   }
 
   /// The victim loses some machines, and the rest still reach both.
-  private static void bridge(Scene scene, Machine victim) throws InterruptedException {
-    List<Machine> others = scene.shuffled(scene.allBut(List.of(victim)));
-    List<Machine> lost = others.subList(0, 1 + scene.random().nextInt(others.size() - 1));
-    try (var _ = scene.cut(List.of(victim), lost, Ports.ALL, Link.CUT)) {
+  private static void bridge(FaultContext scene, FaultyMachine victim) throws InterruptedException {
+    List<FaultyMachine> others = scene.shuffled(scene.allBut(List.of(victim)));
+    List<FaultyMachine> lost = others.subList(0, 1 + scene.random().nextInt(others.size() - 1));
+    try (var _ = scene.cut(List.of(victim), lost, Ports.ALL, FaultyLink.CUT)) {
       scene.waitSeconds(2, 6);
     }
   }
 
-  private static void delay(Scene scene, Machine victim) throws InterruptedException {
-    degrade(scene, victim, Link.slow(Duration.ofMillis(scene.any(List.of(20, 150, 600, 1_800)))));
+  private static void delay(FaultContext scene, FaultyMachine victim) throws InterruptedException {
+    degrade(
+        scene, victim, FaultyLink.slow(Duration.ofMillis(scene.any(List.of(20, 150, 600, 1_800)))));
   }
 
-  private static void loss(Scene scene, Machine victim) throws InterruptedException {
-    degrade(scene, victim, Link.lossy(scene.any(List.of(0.05, 0.2, 0.5))));
+  private static void loss(FaultContext scene, FaultyMachine victim) throws InterruptedException {
+    degrade(scene, victim, FaultyLink.lossy(scene.any(List.of(0.05, 0.2, 0.5))));
   }
 
-  private static void clockJump(Scene scene, Machine victim)
+  private static void clockJump(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     long seconds = scene.any(List.of(5L, 90L, 7_200L, 400 * 86_400L)) * scene.any(List.of(-1, 1));
     try (var _ = scene.load().clients().distrustClocks()) {
@@ -144,14 +150,15 @@ enum Fault {
     }
   }
 
-  private static void slowDisk(Scene scene, Machine victim) throws InterruptedException {
+  private static void slowDisk(FaultContext scene, FaultyMachine victim)
+      throws InterruptedException {
     victim.dials().delaySyncs(Duration.ofMillis(scene.any(List.of(50, 400, 2_500))));
     scene.waitSeconds(1, 5);
     victim.dials().syncAsUsual();
   }
 
   /// Sometimes the node must also start on the full disk.
-  private static void fullDisk(Scene scene, Machine victim)
+  private static void fullDisk(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.dials().fillDisk(scene.any(List.of(0, 0, 20_000, 3_000_000)));
     if (scene.random().nextInt(3) == 0) {
@@ -162,7 +169,7 @@ enum Fault {
     victim.start();
   }
 
-  private static void wipedDisk(Scene scene, Machine victim)
+  private static void wipedDisk(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.kill();
     victim.disk().wipe();
@@ -171,7 +178,7 @@ enum Fault {
   }
 
   /// The disk is from an earlier cluster with the same names and addresses.
-  private static void foreignDisk(Scene scene, Machine victim)
+  private static void foreignDisk(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.kill();
     if (!victim.disk().replaceWithForeign()) {
@@ -182,7 +189,7 @@ enum Fault {
   }
 
   /// The copy is seconds old, or from some earlier round.
-  private static void rolledBackDisk(Scene scene, Machine victim)
+  private static void rolledBackDisk(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     if (scene.random().nextBoolean() || !victim.disk().hasCopy()) {
       victim.disk().copy();
@@ -193,7 +200,7 @@ enum Fault {
     victim.start();
   }
 
-  private static void flippedBits(Scene scene, Machine victim)
+  private static void flippedBits(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     damageFiles(
         scene,
@@ -202,13 +209,14 @@ enum Fault {
         (file, offset) -> victim.disk().flipBit(file, offset, scene.random().nextInt(Byte.SIZE)));
   }
 
-  private static void failedReads(Scene scene, Machine victim)
+  private static void failedReads(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     damageFiles(scene, victim, "bad sector in", victim.disk()::addBadSector);
   }
 
   /// Damages one to four files, under a running node or a stopped one.
-  private static void damageFiles(Scene scene, Machine victim, String what, FileDamage damage)
+  private static void damageFiles(
+      FaultContext scene, FaultyMachine victim, String what, FileDamage damage)
       throws IOException, InterruptedException {
     scene.await(10, victim.disk()::holdsReplicas);
     boolean running = scene.random().nextBoolean();
@@ -235,7 +243,7 @@ enum Fault {
 
   /// One to four syncs fail. The bytes that they dropped are lost at the next power loss, which
   /// follows soon half of the time.
-  private static void failedSyncs(Scene scene, Machine victim)
+  private static void failedSyncs(FaultContext scene, FaultyMachine victim)
       throws IOException, InterruptedException {
     for (int syncs = 1 + scene.random().nextInt(4); syncs > 0; syncs--) {
       String glob = scene.any(List.of("*", "*/log_*", "!(*/log_*)"));
@@ -249,21 +257,22 @@ enum Fault {
     }
   }
 
-  private static void degrade(Scene scene, Machine victim, Link link) throws InterruptedException {
-    List<Machine> side = sideOf(scene, victim);
+  private static void degrade(FaultContext scene, FaultyMachine victim, FaultyLink link)
+      throws InterruptedException {
+    List<FaultyMachine> side = sideOf(scene, victim);
     try (var _ = scene.cut(side, scene.allBut(side), Ports.ALL, link)) {
       scene.waitSeconds(2, 5);
     }
   }
 
   /// The victim alone, or with one other.
-  private static List<Machine> sideOf(Scene scene, Machine victim) {
+  private static List<FaultyMachine> sideOf(FaultContext scene, FaultyMachine victim) {
     return scene.random().nextBoolean()
         ? List.of(victim)
         : List.of(victim, scene.any(scene.allBut(List.of(victim))));
   }
 
-  private static Ports anyPorts(Scene scene) {
+  private static Ports anyPorts(FaultContext scene) {
     return scene.any(List.of(Ports.ALL, Ports.ALL, Ports.REPLICATION, Ports.CALLS));
   }
 }

@@ -5,9 +5,9 @@ import static depot.lab.faults.history.Promise.RECOVERS;
 import depot.client.ClusterException;
 import depot.cluster.membership.ClusterStatus;
 import depot.lab.faults.history.Violation;
-import depot.lab.faults.load.Load;
-import depot.lab.faults.rig.Machine;
-import depot.lab.faults.rig.Rig;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.rig.FaultyMachine;
+import depot.lab.faults.traffic.ClientTraffic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,15 +24,15 @@ public final class Nemesis {
   /// Shorter than usual, so that repairs begin within a round.
   public static final int REPAIR_AFTER_SECONDS = 15;
 
-  private final Rig rig;
-  private final Load load;
-  private final Tally tally;
+  private final FaultyCluster rig;
+  private final ClientTraffic load;
+  private final FaultLog tally;
   private final SplittableRandom random;
   private final List<Duration> recoveries = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
   private Optional<ClusterStatus> healthy = Optional.empty();
 
-  public Nemesis(Rig rig, Load load, Tally tally, long seed) {
+  public Nemesis(FaultyCluster rig, ClientTraffic load, FaultLog tally, long seed) {
     this.rig = rig;
     this.load = load;
     this.tally = tally;
@@ -40,7 +40,7 @@ public final class Nemesis {
   }
 
   /// Stops at the first round from which the cluster doesn't recover.
-  public List<Violation> play(List<Schedule> rounds) throws IOException, InterruptedException {
+  public List<Violation> play(List<FaultSchedule> rounds) throws IOException, InterruptedException {
     recover();
     for (int round = 0; round < rounds.size() && healthy.isPresent(); round++) {
       tally.note("round %d: %s".formatted(round + 1, rounds.get(round)));
@@ -67,25 +67,25 @@ public final class Nemesis {
     return List.copyOf(recoveries);
   }
 
-  private Scene scene(ClusterStatus status, SplittableRandom own) {
-    List<Machine> holders =
+  private FaultContext scene(ClusterStatus status, SplittableRandom own) {
+    List<FaultyMachine> holders =
         status.nodes().stream()
             .filter(node -> node.replicas() > 0)
             .map(node -> rig.machine(node.id()))
             .toList();
-    Machine drawn = holders.get(own.nextInt(holders.size()));
-    Machine fragile =
+    FaultyMachine drawn = holders.get(own.nextInt(holders.size()));
+    FaultyMachine fragile =
         rig.machines().stream().filter(it -> it.disk().holdsDamage()).findFirst().orElse(drawn);
-    return new Scene(rig, load, tally, status, fragile, own);
+    return new FaultContext(rig, load, tally, status, fragile, own);
   }
 
   private void recover() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     rig.restore();
-    var recovery = new Recovery(rig, load);
+    var recovery = new RecoveryCheck(rig, load);
     recovery.await().ifPresent(violations::add);
     healthy = recovery.healthy();
-    for (Machine machine : rig.machines()) {
+    for (FaultyMachine machine : rig.machines()) {
       machine
           .endedByItself()
           .ifPresent(

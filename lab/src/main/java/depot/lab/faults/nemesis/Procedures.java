@@ -3,14 +3,14 @@ package depot.lab.faults.nemesis;
 import static depot.lab.faults.history.Promise.RECOVERS;
 import static depot.lab.faults.history.Promise.SAVED_ONCE;
 
+import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
-import depot.cli.local.Roster;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
-import depot.lab.Depot;
+import depot.lab.DepotProcess;
 import depot.lab.faults.history.Violation;
-import depot.lab.faults.rig.Machine;
-import depot.store.Disk;
+import depot.lab.faults.rig.FaultyMachine;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -30,8 +30,8 @@ final class Procedures {
   private Procedures() {}
 
   /// "Upgrade or reboot".
-  static void rollingRestart(Scene scene) throws IOException, InterruptedException {
-    for (Machine machine : scene.rig().machines()) {
+  static void rollingRestart(FaultContext scene) throws IOException, InterruptedException {
+    for (FaultyMachine machine : scene.rig().machines()) {
       scene.tally().inject("rolling-restart", machine);
       machine.stop();
       var copies = CopyCount.take(scene);
@@ -41,8 +41,8 @@ final class Procedures {
   }
 
   /// "Its disk is empty, old or corrupt", for every disk in turn.
-  static void diskReplacement(Scene scene) throws IOException, InterruptedException {
-    for (Machine machine : scene.rig().machines()) {
+  static void diskReplacement(FaultContext scene) throws IOException, InterruptedException {
+    for (FaultyMachine machine : scene.rig().machines()) {
       scene.tally().inject("disk-replacement", machine);
       var copies = CopyCount.take(scene);
       machine.kill();
@@ -53,10 +53,10 @@ final class Procedures {
   }
 
   /// "Add a node", "Remove" and "Replace a catalog member". The last seed stays.
-  static void machineReplacement(Scene scene) throws IOException, InterruptedException {
-    Machine old = dispensable(scene);
+  static void machineReplacement(FaultContext scene) throws IOException, InterruptedException {
+    FaultyMachine old = dispensable(scene);
     scene.tally().inject("machine-replacement", old);
-    Machine added = scene.rig().addLike(old);
+    FaultyMachine added = scene.rig().addLike(old);
     added.start();
     await(
         scene,
@@ -70,10 +70,10 @@ final class Procedures {
   }
 
   /// "Add a node", "Drain" and "Undo any of these". A drained node's disk may go at once.
-  static void drainAndActivate(Scene scene) throws IOException, InterruptedException {
-    Machine drained = scene.rig().machines().getLast();
+  static void drainAndActivate(FaultContext scene) throws IOException, InterruptedException {
+    FaultyMachine drained = scene.rig().machines().getLast();
     scene.tally().inject("drain-and-activate", drained);
-    Machine added = scene.rig().addLike(drained);
+    FaultyMachine added = scene.rig().addLike(drained);
     added.start();
     await(
         scene,
@@ -90,12 +90,12 @@ final class Procedures {
   }
 
   /// "A replica stays `waiting`" and "Lost for good".
-  static void lostForGood(Scene scene) throws IOException, InterruptedException {
-    Machine gone = dispensable(scene);
+  static void lostForGood(FaultContext scene) throws IOException, InterruptedException {
+    FaultyMachine gone = dispensable(scene);
     scene.tally().inject("lost-for-good", gone);
     var copies = CopyCount.take(scene);
     scene.rig().destroy(gone);
-    Machine restarted = peerOf(scene, gone);
+    FaultyMachine restarted = peerOf(scene, gone);
     restarted.kill();
     restarted.start();
     awaitWaitingFor(scene, restarted, gone);
@@ -106,9 +106,9 @@ final class Procedures {
 
   /// "Two disks of a group are gone". A batch that only those two held would be lost, as
   /// documented, so the second disk goes once the groups have committed without the first.
-  static void twoDisksGone(Scene scene) throws IOException, InterruptedException {
-    Machine first = scene.any(holders(scene));
-    Machine second = peerOf(scene, first);
+  static void twoDisksGone(FaultContext scene) throws IOException, InterruptedException {
+    FaultyMachine first = scene.any(holders(scene));
+    FaultyMachine second = peerOf(scene, first);
     scene.tally().inject("two-disks-gone", List.of(first, second));
     second.kill();
     var copies = CopyCount.take(scene);
@@ -130,31 +130,32 @@ final class Procedures {
   }
 
   /// "Two replicas of a partition are down" and "A majority of the catalog is down".
-  static void majorityDown(Scene scene) throws IOException, InterruptedException {
-    List<Machine> down = scene.allBut(List.of(scene.any(scene.rig().machines())));
+  static void majorityDown(FaultContext scene) throws IOException, InterruptedException {
+    List<FaultyMachine> down = scene.allBut(List.of(scene.any(scene.rig().machines())));
     scene.tally().inject("majority-down", down);
     var copies = CopyCount.take(scene);
-    down.forEach(Machine::kill);
+    down.forEach(FaultyMachine::kill);
     scene.waitSeconds(2, 4);
     scene.rig().restore();
     awaitHealthy(scene, copies);
   }
 
   /// "A disk fills".
-  static void diskFills(Scene scene) throws IOException, InterruptedException {
+  static void diskFills(FaultContext scene) throws IOException, InterruptedException {
     Fault.FULL_DISK.strike(scene, scene.any(holders(scene)));
   }
 
   /// "Backup and restore". The restored cluster, backed up in turn, must give the same drops.
-  static void backupAndRestore(Scene scene) throws IOException, InterruptedException {
+  static void backupAndRestore(FaultContext scene) throws IOException, InterruptedException {
     Path home =
         Files.createTempDirectory(scene.fragile().directory().resolveSibling(""), "restore");
     scene.tally().inject("backup-and-restore", home);
     ClusterStatus before = ClusterStatus.fetch(scene.rig().operator());
-    Depot.run("backup", "--url", scene.any(scene.rig().urls()), "--out", home.resolve("first"));
+    DepotProcess.run(
+        "backup", "--url", scene.any(scene.rig().urls()), "--out", home.resolve("first"));
     Path cluster = home.resolve("cluster");
     try {
-      Depot.run(
+      DepotProcess.run(
           "up",
           "--port",
           0,
@@ -167,9 +168,9 @@ final class Procedures {
           before.partitionCount(),
           "--space",
           before.space());
-      String url = Roster.read(cluster).nodes().getFirst().url();
-      Depot.run("restore", home.resolve("first"), "--url", url);
-      Depot.run("backup", "--url", url, "--out", home.resolve("second"));
+      String url = ClusterFile.read(cluster).nodes().getFirst().url();
+      DepotProcess.run("restore", home.resolve("first"), "--url", url);
+      DepotProcess.run("backup", "--url", url, "--out", home.resolve("second"));
     } finally {
       LocalCluster.down(cluster);
     }
@@ -181,7 +182,7 @@ final class Procedures {
             SAVED_ONCE.broken("partition %d lacks drops in %s", partition, home));
       }
     }
-    Disk.deleteTree(home);
+    DurableFiles.deleteTree(home);
   }
 
   private static List<String> sortedRows(Path backup, int partition) throws IOException {
@@ -191,14 +192,14 @@ final class Procedures {
   }
 
   /// Returns the first status that says `healthy`, after counting the copies on the disks.
-  static ClusterStatus awaitHealthy(Scene scene, CopyCount copies)
+  static ClusterStatus awaitHealthy(FaultContext scene, CopyCount copies)
       throws IOException, InterruptedException {
     ClusterStatus status = await(scene, "a healthy cluster", it -> it.state().equals("healthy"));
     fail(copies.check(status));
     return status;
   }
 
-  static void awaitWaitingFor(Scene scene, Machine restarted, Machine gone)
+  static void awaitWaitingFor(FaultContext scene, FaultyMachine restarted, FaultyMachine gone)
       throws IOException, InterruptedException {
     await(
         scene,
@@ -212,10 +213,11 @@ final class Procedures {
                             && it.detail().orElse("").contains(gone.id())));
   }
 
-  private static ClusterStatus await(Scene scene, String what, Predicate<ClusterStatus> condition)
+  private static ClusterStatus await(
+      FaultContext scene, String what, Predicate<ClusterStatus> condition)
       throws IOException, InterruptedException {
     String last = "no status";
-    for (long end = System.nanoTime() + Recovery.LIMIT.toNanos(); System.nanoTime() < end; ) {
+    for (long end = System.nanoTime() + RecoveryCheck.LIMIT.toNanos(); System.nanoTime() < end; ) {
       try {
         ClusterStatus status = ClusterStatus.fetch(scene.rig().operator());
         if (condition.test(status)) {
@@ -231,8 +233,9 @@ final class Procedures {
     throw new BrokenPromiseException(RECOVERS.broken("waited in vain for %s: %s", what, last));
   }
 
-  private static boolean answers(Machine machine, String path) {
-    try (var connection = new Connection(List.of(machine.url()), Optional.empty(), Duration.ZERO)) {
+  private static boolean answers(FaultyMachine machine, String path) {
+    try (var connection =
+        new ClusterConnection(List.of(machine.url()), Optional.empty(), Duration.ZERO)) {
       connection.getJson(path);
       return true;
     } catch (IOException refused) {
@@ -241,7 +244,8 @@ final class Procedures {
   }
 
   /// Runs `depot admin` against a node that serves.
-  private static void admin(Scene scene, String action, Machine machine, String... options)
+  private static void admin(
+      FaultContext scene, String action, FaultyMachine machine, String... options)
       throws IOException, InterruptedException {
     URI url =
         scene.allBut(List.of(machine)).stream()
@@ -252,19 +256,19 @@ final class Procedures {
     var arguments = new ArrayList<Object>(List.of("admin", action, machine.id(), "--url", url));
     arguments.addAll(List.of(options));
     try {
-      Depot.run(arguments.toArray());
+      DepotProcess.run(arguments.toArray());
     } catch (IOException failed) {
       throw new BrokenPromiseException(RECOVERS.broken("%s", failed));
     }
     scene.tally().note("  depot " + arguments);
   }
 
-  private static List<Machine> holders(Scene scene) {
+  private static List<FaultyMachine> holders(FaultContext scene) {
     return scene.rig().machines().stream().filter(it -> !scene.groupsOf(it).isEmpty()).toList();
   }
 
   /// Another member of one of its groups.
-  static Machine peerOf(Scene scene, Machine machine) {
+  static FaultyMachine peerOf(FaultContext scene, FaultyMachine machine) {
     return scene.any(
         scene.groupsOf(machine).stream()
             .flatMap(group -> group.replicas().stream())
@@ -274,7 +278,7 @@ final class Procedures {
   }
 
   /// A machine that may go for good: never the first, since new nodes need one seed.
-  private static Machine dispensable(Scene scene) {
+  private static FaultyMachine dispensable(FaultContext scene) {
     return holders(scene).get(1);
   }
 

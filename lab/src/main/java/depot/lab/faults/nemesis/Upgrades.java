@@ -3,7 +3,7 @@ package depot.lab.faults.nemesis;
 import static depot.lab.faults.history.Promise.RECOVERS;
 
 import depot.cluster.membership.ClusterStatus;
-import depot.lab.faults.rig.Machine;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.sabotage.LaterVersion;
 import java.io.IOException;
 import java.util.List;
@@ -12,21 +12,21 @@ import java.util.function.Predicate;
 
 /// Schedules in which the nodes run different [versions][LaterVersion] of the program.
 final class Upgrades {
-  private static final int LIMIT_SECONDS = (int) Recovery.LIMIT.toSeconds();
+  private static final int LIMIT_SECONDS = (int) RecoveryCheck.LIMIT.toSeconds();
   private static final int EXIT_BAD_USAGE = 2;
 
   private Upgrades() {}
 
   /// The procedure of docs/upgrades.md, each step taken as soon as the status allows. Then one node
   /// is started with the version before, which must refuse.
-  static void rollingUpgrade(Scene scene) throws IOException, InterruptedException {
+  static void rollingUpgrade(FaultContext scene) throws IOException, InterruptedException {
     int old = scene.fragile().version();
     if (old == LaterVersion.MAX_VERSION) {
       return;
     }
     int level = scene.status().formatLevel();
     scene.tally().inject("rolling-upgrade", "from format level " + level);
-    for (Machine machine : scene.shuffled(scene.rig().machines())) {
+    for (FaultyMachine machine : scene.shuffled(scene.rig().machines())) {
       if (!awaitStatus(
           scene,
           "healthy at the old level",
@@ -43,7 +43,7 @@ final class Upgrades {
     }
   }
 
-  private static void startTooOld(Scene scene, Machine machine, int old)
+  private static void startTooOld(FaultContext scene, FaultyMachine machine, int old)
       throws IOException, InterruptedException {
     scene.tally().inject("too-old-node", machine);
     int logged = machine.log().length();
@@ -57,30 +57,31 @@ final class Upgrades {
   }
 
   /// An upgrade stops half way, meets a storm, and is rolled back. The level must not have risen.
-  static void mixedVersions(Scene scene) throws IOException, InterruptedException {
+  static void mixedVersions(FaultContext scene) throws IOException, InterruptedException {
     int old = scene.fragile().version();
-    List<Machine> all = scene.shuffled(scene.rig().machines());
-    List<Machine> upgraded = all.subList(0, 1 + scene.random().nextInt(all.size() - 1));
+    List<FaultyMachine> all = scene.shuffled(scene.rig().machines());
+    List<FaultyMachine> upgraded = all.subList(0, 1 + scene.random().nextInt(all.size() - 1));
     scene.tally().inject("mixed-versions", upgraded);
-    for (Machine machine : upgraded) {
+    for (FaultyMachine machine : upgraded) {
       restart(machine, old + 1);
     }
-    Storm.rage(scene);
-    for (Machine machine : upgraded) {
+    RandomFaults.rage(scene);
+    for (FaultyMachine machine : upgraded) {
       restart(machine, old);
     }
   }
 
-  private static void restart(Machine machine, int version)
+  private static void restart(FaultyMachine machine, int version)
       throws IOException, InterruptedException {
     machine.stop();
     machine.install(version);
     machine.start();
   }
 
-  private static boolean awaitStatus(Scene scene, String what, Predicate<ClusterStatus> wanted)
+  private static boolean awaitStatus(
+      FaultContext scene, String what, Predicate<ClusterStatus> wanted)
       throws InterruptedException {
-    long endNanos = System.nanoTime() + Recovery.LIMIT.toNanos();
+    long endNanos = System.nanoTime() + RecoveryCheck.LIMIT.toNanos();
     while (System.nanoTime() < endNanos) {
       try {
         if (wanted.test(ClusterStatus.fetch(scene.rig().operator()))) {

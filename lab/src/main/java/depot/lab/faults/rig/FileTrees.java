@@ -1,6 +1,6 @@
 package depot.lab.faults.rig;
 
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +15,7 @@ final class FileTrees {
   private FileTrees() {}
 
   static void empty(Path directory) throws IOException {
-    Disk.deleteTree(directory);
+    DurableFiles.deleteTree(directory);
     Files.createDirectories(directory);
   }
 

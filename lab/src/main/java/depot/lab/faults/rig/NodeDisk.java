@@ -29,23 +29,23 @@ public final class NodeDisk {
   private final Path root;
   private final Path backup;
   private final Path badSectorLinks;
-  private final Dials dials;
-  private final Unsynced unsynced;
+  private final HardwareControls dials;
+  private final UnsyncedWrites unsynced;
   private final List<Flip> flips = new ArrayList<>();
   private List<Flip> flipsInBackup = List.of();
 
-  NodeDisk(Path root, Path hardware, Dials dials) throws IOException {
+  NodeDisk(Path root, Path hardware, HardwareControls dials) throws IOException {
     this.dials = dials;
     this.badSectorLinks = Files.createDirectories(hardware.resolve("bad-sectors"));
     this.root = root;
     this.backup = hardware.resolve("backup");
-    this.unsynced = new Unsynced(hardware.resolve("unsynced"), root);
+    this.unsynced = new UnsyncedWrites(hardware.resolve("unsynced"), root);
   }
 
   /// A disk on which no node runs.
   public static NodeDisk detached(Path root) throws IOException {
     Path hardware = Files.createDirectories(Path.of(root + ".hardware"));
-    return new NodeDisk(root, hardware, new Dials(hardware.resolve("dials")));
+    return new NodeDisk(root, hardware, new HardwareControls(hardware.resolve("dials")));
   }
 
   public void wipe() throws IOException {

@@ -3,7 +3,7 @@ package depot.lab.faults.rig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.store.Digest;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -51,8 +51,8 @@ public record ReplicaFiles(NodeDisk disk, String group) {
   /// The latest.
   public CheckpointDirectory checkpoint() throws IOException {
     var found = new ArrayList<CheckpointDirectory>();
-    for (Path path : Disk.list(directory())) {
-      Matcher name = CHECKPOINT.matcher(Disk.name(path));
+    for (Path path : DurableFiles.list(directory())) {
+      Matcher name = CHECKPOINT.matcher(DurableFiles.name(path));
       if (name.matches()) {
         var position = TermIndex.valueOf(number(name, 2), number(name, 3));
         found.add(new CheckpointDirectory(path, number(name, 1), position));
@@ -64,8 +64,8 @@ public record ReplicaFiles(NodeDisk disk, String group) {
   }
 
   public Path logDirectory() throws IOException {
-    return Disk.list(directory()).stream()
-        .filter(path -> Disk.name(path).matches("[0-9a-f-]{36}"))
+    return DurableFiles.list(directory()).stream()
+        .filter(path -> DurableFiles.name(path).matches("[0-9a-f-]{36}"))
         .findFirst()
         .orElseThrow(() -> new IOException("there is no log"))
         .resolve("current");
@@ -74,8 +74,8 @@ public record ReplicaFiles(NodeDisk disk, String group) {
   /// In order of first index.
   public List<LogSegmentFile> logFiles() throws IOException {
     var found = new ArrayList<LogSegmentFile>();
-    for (Path path : Disk.list(logDirectory())) {
-      Matcher name = LOG.matcher(Disk.name(path));
+    for (Path path : DurableFiles.list(logDirectory())) {
+      Matcher name = LOG.matcher(DurableFiles.name(path));
       if (name.matches()) {
         long last = name.group(2) == null ? Long.MAX_VALUE : number(name, 2);
         found.add(new LogSegmentFile(path, number(name, 1), last));
@@ -137,12 +137,14 @@ public record ReplicaFiles(NodeDisk disk, String group) {
       at += in.getTotalBytesRead() + Integer.BYTES;
       if (at > bytes.length
           || ByteBuffer.wrap(bytes).getInt(at - Integer.BYTES) != (int) checksum.getValue()) {
-        throw new IOException(Disk.name(file.path()) + " has an entry that fails its checksum");
+        throw new IOException(
+            DurableFiles.name(file.path()) + " has an entry that fails its checksum");
       }
       entries.add(LogEntryProto.parseFrom(body));
     }
     if (!file.open() && file.first() + entries.size() <= file.last()) {
-      throw new IOException("%s has %d entries".formatted(Disk.name(file.path()), entries.size()));
+      throw new IOException(
+          "%s has %d entries".formatted(DurableFiles.name(file.path()), entries.size()));
     }
     return entries;
   }

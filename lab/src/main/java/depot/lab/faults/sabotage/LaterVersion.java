@@ -12,14 +12,16 @@ public final class LaterVersion {
   /// The level is kept in three bits of an entry.
   public static final int MAX_VERSION = 7;
 
-  private static final String LEADERS = "depot.cluster.partition.Leaders";
+  private static final String LEADERS = "depot.cluster.partition.LeaderForwarder";
 
-  static final List<Edit> EDITS =
+  static final List<BytecodeEdit> EDITS =
       List.of(
-          new Edit.Result("depot.cluster.catalog.Member", "<init>", "supported", "laterLevels"),
-          new Edit.Result(LEADERS, "aboveFormatLevel", "formatLevel", "noteLevel"),
-          new Edit.Result(LEADERS, "submit", "encode", "writeAtClusterLevel"),
-          new Edit.Result("depot.cluster.partition.Command", "decode", "wrap", "readLaterLevels"));
+          new BytecodeEdit.Result(
+              "depot.cluster.catalog.Member", "<init>", "supported", "laterLevels"),
+          new BytecodeEdit.Result(LEADERS, "aboveFormatLevel", "formatLevel", "noteLevel"),
+          new BytecodeEdit.Result(LEADERS, "submit", "encode", "writeAtClusterLevel"),
+          new BytecodeEdit.Result(
+              "depot.cluster.partition.PartitionCommand", "decode", "wrap", "readLaterLevels"));
 
   private LaterVersion() {}
 
@@ -32,11 +34,11 @@ public final class LaterVersion {
       return original;
     }
     if (!Files.exists(classes)) {
-      Variant.copy(Impostors.class.getName(), classes);
-      Variant.writeClasses(EDITS, classes);
+      ProgramVariant.copy(PlantedMethods.class.getName(), classes);
+      ProgramVariant.writeClasses(EDITS, classes);
     }
-    List<String> command = Variant.preferring(classes, original);
-    command.add(1, "-D%s=%s".formatted(Impostors.VERSION_PROPERTY, version));
+    List<String> command = ProgramVariant.preferring(classes, original);
+    command.add(1, "-D%s=%s".formatted(PlantedMethods.VERSION_PROPERTY, version));
     return command;
   }
 }

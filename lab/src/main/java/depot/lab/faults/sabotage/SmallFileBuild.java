@@ -1,20 +1,20 @@
 package depot.lab.faults.sabotage;
 
-import static depot.lab.faults.sabotage.Variant.REPLICATION;
+import static depot.lab.faults.sabotage.ProgramVariant.REPLICATION;
 
+import depot.cli.local.ClusterFile;
+import depot.cli.local.FreePorts;
 import depot.cli.local.LocalCluster;
-import depot.cli.local.Ports;
-import depot.cli.local.Roster;
-import depot.client.Connection;
+import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.client.Plans;
+import depot.client.PlanClient;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.lab.Depot;
-import depot.lab.faults.rig.Machine;
-import depot.lab.faults.rig.Rig;
+import depot.lab.DepotProcess;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.rig.FaultyMachine;
 import depot.plan.Question;
-import depot.store.Disk;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,40 +37,40 @@ import tools.jackson.databind.json.JsonMapper;
 public final class SmallFileBuild {
   public static final Space SPACE = Space.EUCLIDEAN_2;
 
-  private static final List<Edit> EDITS =
+  private static final List<BytecodeEdit> EDITS =
       List.of(
-          new Edit.Constant(REPLICATION + "Trimmer", "tend", 16L << 20, 64L << 10),
-          new Edit.Constant(REPLICATION + "Trimmer", "tend", 1L << 20, 64L << 10),
-          new Edit.Constant(REPLICATION + "Trimmer", "<clinit>", 10L, 1L),
-          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 4L << 10),
-          new Edit.Constant(REPLICATION + "RatisSettings", "aimAt", 128L << 10, 4L << 10),
+          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "tend", 16L << 20, 64L << 10),
+          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "tend", 1L << 20, 64L << 10),
+          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "<clinit>", 10L, 1L),
+          new BytecodeEdit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 4L << 10),
+          new BytecodeEdit.Constant(REPLICATION + "RatisSettings", "aimAt", 128L << 10, 4L << 10),
           // Merged runs then count as large, and are not hashed at a start.
-          new Edit.Constant(REPLICATION + "Checkpoint", "verify", 4L << 20, 12L << 10),
-          new Edit.Constant("depot.store.Tuning", "<clinit>", 16_384, 128),
+          new BytecodeEdit.Constant(REPLICATION + "Checkpoint", "verify", 4L << 20, 12L << 10),
+          new BytecodeEdit.Constant("depot.store.StoreSettings", "<clinit>", 16_384, 128),
           // The warm-up takes seconds at every start, and its reads could reveal damage early.
-          new Edit.Call("depot.server.WarmUp", "<init>", "start", "startIdle"));
+          new BytecodeEdit.Call("depot.server.JitWarmUp", "<init>", "start", "startIdle"));
 
   private static final int PORTS_PER_CLUSTER = 6;
   private static final int MAX_RESERVED_PORTS = 3_000;
 
   private final SequencedSet<Integer> reservedPorts = new LinkedHashSet<>();
-  private final Roster template;
+  private final ClusterFile template;
   private final Path jar;
   private final Path classArchive;
 
   /// Builds it in a directory.
   public SmallFileBuild(Path directory) throws IOException, InterruptedException {
-    Disk.deleteTree(directory);
+    DurableFiles.deleteTree(directory);
     Path home = Files.createDirectories(directory).toRealPath();
     jar = home.resolve("edits.jar");
     classArchive = home.resolve("classes.jsa");
     Path classes = home.resolve("classes");
-    Variant.writeClasses(EDITS, classes);
+    ProgramVariant.writeClasses(EDITS, classes);
     ToolProvider.findFirst("jar")
         .orElseThrow()
         .run(System.err, System.err, "-cf", jar.toString(), "-C", classes.toString(), ".");
     Path training = home.resolve("training");
-    template = Depot.up(training, 3, 1, SPACE);
+    template = DepotProcess.up(training, 3, 1, SPACE);
     LocalCluster.down(training);
     archiveClasses(training);
   }
@@ -78,14 +78,14 @@ public final class SmallFileBuild {
   /// Starts three nodes on empty disks, and does not wait for them.
   ///
   /// @param traced whether the first records its file operations
-  public Rig startCluster(Path directory, int partitions, boolean traced)
+  public FaultyCluster startCluster(Path directory, int partitions, boolean traced)
       throws IOException, InterruptedException {
     Path home = Files.createDirectories(directory).toRealPath();
     int firstPort = reservePorts();
     String seeds =
         "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(firstPort, firstPort + 2, firstPort + 4);
-    var nodes = new ArrayList<Roster.Entry>();
-    for (Roster.Entry model : template.nodes()) {
+    var nodes = new ArrayList<ClusterFile.Entry>();
+    for (ClusterFile.Entry model : template.nodes()) {
       int port = firstPort + 2 * nodes.size();
       String dir = Files.createDirectories(home.resolve(model.id())).toString();
       var command = new ArrayList<>(model.command());
@@ -104,22 +104,25 @@ public final class SmallFileBuild {
               "ports-" + firstPort)
           .forEach((option, value) -> command.set(command.indexOf(option) + 1, value.toString()));
       nodes.add(
-          new Roster.Entry(
+          new ClusterFile.Entry(
               model.id(), "http://127.0.0.1:" + port, port + 1, 0, dir, dir + ".log", command));
     }
     if (traced) {
-      Path trace = Machine.traceFile(nodes.getFirst());
+      Path trace = FaultyMachine.traceFile(nodes.getFirst());
       Files.createDirectories(trace.resolveSibling(""));
       Files.createFile(trace);
     }
     JsonMapper.shared()
-        .writeValue(Roster.file(home), new Roster(template.space(), partitions, List.of(), nodes));
-    return new Rig(home, shipped -> command(shipped, "-XX:SharedArchiveFile=" + classArchive), 0);
+        .writeValue(
+            ClusterFile.file(home),
+            new ClusterFile(template.space(), partitions, List.of(), nodes));
+    return new FaultyCluster(
+        home, shipped -> command(shipped, "-XX:SharedArchiveFile=" + classArchive), 0);
   }
 
   /// A stopped node's ports look free, so those of recent clusters are remembered.
   private synchronized int reservePorts() throws IOException {
-    int first = Ports.freeRun(0, PORTS_PER_CLUSTER, reservedPorts, ThreadLocalRandom.current());
+    int first = FreePorts.freeRun(0, PORTS_PER_CLUSTER, reservedPorts, ThreadLocalRandom.current());
     IntStream.range(first, first + PORTS_PER_CLUSTER).forEach(reservedPorts::add);
     while (reservedPorts.size() > MAX_RESERVED_PORTS) {
       reservedPorts.removeFirst();
@@ -128,7 +131,7 @@ public final class SmallFileBuild {
   }
 
   private List<String> command(List<String> shipped, String archiveOption) {
-    var command = new ArrayList<>(new Variant(true, Optional.empty()).command(shipped, jar));
+    var command = new ArrayList<>(new ProgramVariant(true, Optional.empty()).command(shipped, jar));
     command.removeIf(option -> option.matches("-XX:(\\+UseG1GC|ActiveProcessorCount=.*)"));
     command.addAll(
         1,
@@ -147,12 +150,12 @@ public final class SmallFileBuild {
                 shipped.contains(recorder)
                     ? "-XX:ArchiveClassesAtExit=" + classArchive
                     : "-Xshare:auto");
-    try (var rig = new Rig(training, commands, 0);
-        var cluster = Connection.to(rig.machine(recorder).url())) {
+    try (var rig = new FaultyCluster(training, commands, 0);
+        var cluster = ClusterConnection.to(rig.machine(recorder).url())) {
       new PartitionClient(cluster).save(0, "training", Points.of(SPACE, 0, 0, 1, 1));
-      new Plans(cluster).plan(Question.of(1, 0));
+      new PlanClient(cluster).plan(Question.of(1, 0));
       rig.machine(recorder).stop(Duration.ofMinutes(1));
     }
-    Disk.deleteTree(training);
+    DurableFiles.deleteTree(training);
   }
 }

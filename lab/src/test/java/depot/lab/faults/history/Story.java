@@ -3,8 +3,8 @@ package depot.lab.faults.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.bound.Certificate;
-import depot.client.format.CertificateCsv;
-import depot.client.format.PlanJson;
+import depot.formats.CertificateCsv;
+import depot.formats.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
@@ -23,7 +23,7 @@ final class Story {
   private static final long SECOND = 1_000_000;
 
   final List<History.Span> wrongClocks = new ArrayList<>();
-  private final List<Exchange> exchanges = new ArrayList<>();
+  private final List<HttpExchangeRecord> exchanges = new ArrayList<>();
 
   /// Partition 0 has a drop at -1, and partition 1 drops at 2 and 10.
   Story() {
@@ -51,7 +51,7 @@ final class Story {
         Points.of(PLANE, 0, 0),
         x * (1 + 1e-9),
         new Certificate(Points.of(PLANE, -1, 0, x, 0), new long[] {1, 1}, (x + 1) / 2 - 1e-6),
-        new Plan.Service(
+        new Plan.SiteStatistics(
             new double[] {x, 0}, 1, new long[] {1 + version}, new double[] {x * (1 + 1e-9)}),
         null,
         List.of(),
@@ -86,9 +86,9 @@ final class Story {
 
   /// Makes the last exchange begin before all others.
   Story askedLongAgo() {
-    Exchange last = exchanges.removeLast();
+    HttpExchangeRecord last = exchanges.removeLast();
     exchanges.add(
-        new Exchange(
+        new HttpExchangeRecord(
             "node",
             last.method(),
             last.target(),
@@ -105,7 +105,7 @@ final class Story {
   }
 
   List<Promise> broken() {
-    return Checker.check(history()).violations().stream()
+    return HistoryChecker.check(history()).violations().stream()
         .map(Violation::promise)
         .distinct()
         .toList();
@@ -114,7 +114,8 @@ final class Story {
   private Story add(String method, String target, String request, int status, String response) {
     long sent = exchanges.size() * SECOND;
     exchanges.add(
-        new Exchange("node", method, target, request, sent, sent + SECOND / 2, status, response));
+        new HttpExchangeRecord(
+            "node", method, target, request, sent, sent + SECOND / 2, status, response));
     return this;
   }
 }

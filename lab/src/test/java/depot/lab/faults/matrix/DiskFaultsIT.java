@@ -38,7 +38,8 @@ class DiskFaultsIT {
   void noDiskFaultAndNoPowerLossCostsACopy()
       throws IOException, InterruptedException, ExecutionException {
     var build = new SmallFileBuild(directory.resolve("build"));
-    List<Cell> cells = Cell.all().stream().filter(cell -> CELLS.contains(cell.toString())).toList();
+    List<MatrixCell> cells =
+        MatrixCell.all().stream().filter(cell -> CELLS.contains(cell.toString())).toList();
     try (var threads = Executors.newCachedThreadPool()) {
       var powerLoss = threads.submit(() -> PowerLossCheck.run(build, directory, false));
       assertThat(new MatrixWalk(cells, build, directory, System.out::println).run(1))

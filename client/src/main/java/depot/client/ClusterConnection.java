@@ -1,0 +1,197 @@
+package depot.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import depot.client.tls.TlsErrorMessages;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// HTTP to a cluster: chooses a node, turns to another when one fails, and backs off when told to.
+/// Safe for any number of threads.
+public final class ClusterConnection implements AutoCloseable {
+  /// Outlasts an election, a restart and most repairs.
+  public static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final long FIRST_PAUSE_MILLIS = 25;
+  private static final long MAX_PAUSE_MILLIS = 2_000;
+
+  /// A cluster that has never answered is more likely a mistyped address than an outage.
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final HttpClient http;
+  private final NodeRotation nodes;
+  private final Optional<String> token;
+  private final Duration patience;
+  private volatile boolean everAnswered;
+
+  /// For `http`, or for `https` with a certificate that the JDK trusts.
+  public ClusterConnection(List<URI> urls, Optional<String> token, Duration patience) {
+    this(urls, token, Optional.empty(), patience);
+  }
+
+  /// Connects lazily.
+  ///
+  /// @param urls any nodes of the cluster, such as `http://127.0.0.1:7400`
+  /// @param tls whom to believe over `https`, as from [TlsContexts#in]
+  /// @param patience how long to keep retrying one request
+  public ClusterConnection(
+      List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration patience) {
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("the URL of at least one node is needed");
+    }
+    for (URI url : urls) {
+      if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+        throw new IllegalArgumentException(
+            "'%s' is not a URL like http://127.0.0.1:7400".formatted(url));
+      }
+    }
+    // The JDK's own complaint about such a header would quote it.
+    if (!token.stream().allMatch(text -> text.matches("[!-~]+"))) {
+      throw new IllegalArgumentException("a token is one word of printable ASCII characters");
+    }
+    this.nodes = new NodeRotation(urls, System::nanoTime, new SplittableRandom());
+    this.token = token;
+    this.patience = patience;
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            // Nothing that it runs blocks, and handing each step to a pool costs more than the
+            // step.
+            .executor(Runnable::run)
+            .connectTimeout(Duration.ofSeconds(3));
+    tls.ifPresent(builder::sslContext);
+    this.http = builder.build();
+  }
+
+  public static ClusterConnection to(URI... urls) {
+    return new ClusterConnection(List.of(urls), Optional.empty(), USUAL_TIMEOUT);
+  }
+
+  /// Sends a request until it succeeds.
+  ///
+  /// @throws ClusterException for a problem that is not worth retrying, or that outlasted patience
+  /// @throws IOException if no node answered; the request may or may not have taken effect
+  public HttpResponse<byte[]> send(ApiRequest request) throws IOException {
+    long startNanos = System.nanoTime();
+    Duration timeout = request.timeout();
+    for (long pauseMillis = FIRST_PAUSE_MILLIS;
+        ;
+        pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS)) {
+      URI node = nodes.choose(request.preferredNode());
+      long askedMillis = 0;
+      IOException failure;
+      try {
+        HttpResponse<byte[]> response = attempt(node, request, timeout);
+        everAnswered = true;
+        if (response.statusCode() < 400) {
+          return response;
+        }
+        askedMillis = retryAfterMillis(response);
+        failure = ClusterException.of(response);
+      } catch (InterruptedIOException interrupted) {
+        throw interrupted;
+      } catch (IOException noReply) {
+        failure = new IOException(describe(node, noReply), noReply);
+        // If the whole cluster is slow, giving up as soon again would only add to its load.
+        timeout = noReply instanceof HttpTimeoutException ? timeout.multipliedBy(2) : timeout;
+      }
+      if (!mayRetry(request, failure, Duration.ofNanos(System.nanoTime() - startNanos))) {
+        throw failure;
+      }
+      // A busy node is still the right one; any other trouble may be this node's alone.
+      if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
+        nodes.shun(node, failure.getCause() instanceof HttpTimeoutException);
+      }
+      pause(Math.max(askedMillis, pauseMillis));
+    }
+  }
+
+  public JsonNode getJson(String path) throws IOException {
+    return JsonMapper.shared().readTree(send(ApiRequest.get(path)).body());
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private static String describe(URI node, IOException noReply) {
+    return TlsErrorMessages.explain(noReply)
+        .map(trouble -> "cannot use %s: %s".formatted(node, trouble))
+        .orElseGet(() -> "no reply from %s: %s".formatted(node, noReply));
+  }
+
+  private boolean mayRetry(ApiRequest request, IOException failure, Duration spent) {
+    return spent.compareTo(patience) < 0
+        && (everAnswered || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0)
+        && !(failure instanceof ClusterException problem && !request.worthRetrying().test(problem));
+  }
+
+  private HttpResponse<byte[]> attempt(URI node, ApiRequest request, Duration timeout)
+      throws IOException {
+    var builder =
+        HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + request.path()))
+            .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
+    request.headers().forEach(builder::header);
+    token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
+    // The request's own timeout would end with the headers, and a node may pause after them.
+    var reply = http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
+    try {
+      return reply.get(timeout.toNanos(), NANOSECONDS);
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    } catch (TimeoutException late) {
+      throw new HttpTimeoutException("waited " + timeout.toSeconds() + " s");
+    } catch (InterruptedException interruption) {
+      throw interrupted();
+    } finally {
+      if (!reply.isDone()) {
+        reply.cancel(true);
+      }
+    }
+  }
+
+  private static String withoutFinalSlash(URI node) {
+    String url = node.toString();
+    return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
+  }
+
+  private static long retryAfterMillis(HttpResponse<?> response) {
+    return response
+        .headers()
+        .firstValue("Retry-After")
+        .filter(seconds -> seconds.matches("\\d{1,3}"))
+        .map(seconds -> 1000 * Long.parseLong(seconds))
+        .orElse(0L);
+  }
+
+  /// Waits up to half as long again, so that clients refused together do not return together.
+  private static void pause(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis + ThreadLocalRandom.current().nextLong(millis / 2));
+    } catch (InterruptedException interruption) {
+      throw interrupted();
+    }
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for the cluster");
+  }
+}

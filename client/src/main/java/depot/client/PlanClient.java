@@ -1,0 +1,152 @@
+package depot.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.formats.PlanFiles;
+import depot.formats.PlanJson;
+import depot.formats.QuestionJson;
+import depot.plan.Plan;
+import depot.plan.PlanProgress;
+import depot.plan.Question;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Asks a cluster for plans, and reads them with their certificates. Safe for any number of
+/// threads.
+///
+/// It remembers the newest plan that it has returned, and [#latest] refuses to return an older one.
+public final class PlanClient {
+  private static final Duration FILE_TIMEOUT = Duration.ofMinutes(1);
+
+  /// A node holds a question about a request for a quarter of a second, unless it is paused.
+  private static final Duration FOLLOW_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ClusterConnection connection;
+  private final AtomicLong newestSeen = new AtomicLong();
+
+  public PlanClient(ClusterConnection connection) {
+    this.connection = connection;
+  }
+
+  /// A request that the cluster is working on. It goes on whatever happens to this client, to the
+  /// node that took it, or to its planner.
+  public final class Pending {
+    private final String path;
+
+    private Pending(String path) {
+      this.path = path;
+    }
+
+    /// Waits for the plan, and tells of progress a few times a second.
+    ///
+    /// @throws ClusterException if the request was refused; a 503 lists the `missing` partitions
+    public Plan await(Consumer<PlanProgress> progress) throws IOException {
+      ApiRequest follow =
+          ApiRequest.get(path).withTimeout(FOLLOW_TIMEOUT).retryingOnly(PlanClient::isPassing);
+      while (true) {
+        JsonNode standing = json(connection.send(follow));
+        if (standing.has("plan")) {
+          return get(standing.get("plan").asLong());
+        }
+        if (standing.has("radius")) {
+          progress.accept(
+              new PlanProgress(
+                  standing.get("seconds").asDouble(),
+                  standing.get("radius").asDouble(),
+                  standing.path("lowerBound").asDouble(0),
+                  standing.path("k").asInt(0),
+                  standing.path("leastSites").asInt(0)));
+        }
+      }
+    }
+
+    /// Frees the planner. Unless the request has a plan already, it gets none.
+    public void withdraw() throws IOException {
+      connection.send(ApiRequest.of("DELETE", path, "text/plain", new byte[0]));
+    }
+  }
+
+  /// Asks a question and waits for its plan.
+  public Plan plan(Question question) throws IOException {
+    return ask(question).await(_ -> {});
+  }
+
+  /// Returns once a planner has taken the question. Retries make no second plan.
+  public Pending ask(Question question) throws IOException {
+    ApiRequest request =
+        ApiRequest.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
+            .withHeader("Prefer", "respond-async")
+            .withHeader("Idempotency-Key", UUID.randomUUID().toString())
+            .retryingOnly(problem -> isPassing(problem) || problem.status() == 429);
+    return new Pending("/v1/requests/" + json(connection.send(request)).get("request").asString());
+  }
+
+  /// The newest complete plan that leaves no drop out, or that the schedule made; empty if there is
+  /// none. Any what-if may be that: [#latest(String)] finds the nightly plan.
+  ///
+  /// @throws ClusterException 409 if it is older than a plan that this object has returned and that
+  ///   cannot be the latest: a partial one, a score, or one of some of the drops. 410 if it was
+  ///   deleted
+  public Optional<Plan> latest() throws IOException {
+    return latestWhere("");
+  }
+
+  /// The newest complete plan with a name; empty if there is none.
+  ///
+  /// @throws ClusterException 409 if it is older than any plan that this object has returned;
+  ///   [#get] or a new object reads an older plan on purpose
+  public Optional<Plan> latest(String name) throws IOException {
+    return latestWhere("&name=" + URLEncoder.encode(name, UTF_8));
+  }
+
+  /// Any plan of the archive.
+  ///
+  /// @throws ClusterException 404 if there is none, and 410 if it has expired or was deleted
+  public Plan get(long id) throws IOException {
+    return withCertificate(connection.send(ApiRequest.get("/v1/plans/" + id)));
+  }
+
+  private Optional<Plan> latestWhere(String condition) throws IOException {
+    String path = "/v1/plans/latest?atLeast=" + newestSeen.get() + condition;
+    try {
+      return Optional.of(withCertificate(connection.send(ApiRequest.get(path))));
+    } catch (ClusterException problem) {
+      if (problem.status() == 404) {
+        return Optional.empty();
+      }
+      throw problem;
+    }
+  }
+
+  private Plan withCertificate(HttpResponse<byte[]> plan) throws IOException {
+    JsonNode tree = json(plan);
+    long id = tree.get("id").asLong();
+    newestSeen.accumulateAndGet(id, Math::max);
+    boolean among = tree.at("/question/sites").asString("").equals("candidates");
+    byte[] candidates = among ? file(id, PlanFiles.CANDIDATES) : new byte[0];
+    return PlanJson.read(plan.body(), file(id, PlanFiles.CERTIFICATE), () -> candidates);
+  }
+
+  private byte[] file(long id, String name) throws IOException {
+    ApiRequest file =
+        ApiRequest.get("/v1/plans/%s/%s".formatted(id, name)).withTimeout(FILE_TIMEOUT);
+    return connection.send(file).body();
+  }
+
+  /// A refusal is the request's end, and asking about it again would only repeat it.
+  private static boolean isPassing(ClusterException problem) {
+    return problem.isTransient() && !problem.problem().has("state");
+  }
+
+  private static JsonNode json(HttpResponse<byte[]> response) {
+    return JsonMapper.shared().readTree(response.body());
+  }
+}

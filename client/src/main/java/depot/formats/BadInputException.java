@@ -1,0 +1,52 @@
+package depot.formats;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.zip.ZipException;
+
+/// Input that its author must correct. The message is one line that says where, and what is there.
+public final class BadInputException extends IllegalArgumentException {
+  private static final int MAX_QUOTATION = 80;
+
+  private final long line;
+  private final String reason;
+
+  public BadInputException(String source, String reason) {
+    this(source, 0, reason);
+  }
+
+  BadInputException(String source, long line, String reason) {
+    super(source + (line > 0 ? ":" + line : "") + ": " + reason);
+    this.line = line;
+    this.reason = reason;
+  }
+
+  /// From 1, or 0 if no one line is at fault.
+  public long line() {
+    return line;
+  }
+
+  public String reason() {
+    return reason;
+  }
+
+  public static BadInputException unreadable(String source, IOException cause) {
+    return new BadInputException(
+        source,
+        switch (cause) {
+          case NoSuchFileException _ -> "there is no such file";
+          case AccessDeniedException _ -> "permission to read it is denied";
+          case EOFException _ -> "it is cut off in the middle of its gzip";
+          case ZipException _ -> "its gzip is damaged: " + cause.getMessage();
+          default -> "cannot be read: " + cause.getMessage();
+        });
+  }
+
+  /// Text from the input, made short and safe enough for one line of a terminal.
+  static String quote(String text) {
+    String start = text.length() <= MAX_QUOTATION ? text : text.substring(0, MAX_QUOTATION) + "...";
+    return "'" + start.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", "?") + "'";
+  }
+}

@@ -1,0 +1,52 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+
+import depot.geometry.Space;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// Which columns of a file matter, where their usual names don't tell.
+///
+/// @param byAxis the column of each of a space's axes; empty to go by the usual names
+/// @param partition the column that gives each row's partition, if a file is not one partition
+public record ColumnMapping(SortedMap<String, String> byAxis, Optional<String> partition) {
+  public static final ColumnMapping USUAL = new ColumnMapping(new TreeMap<>(), Optional.empty());
+
+  public ColumnMapping {
+    byAxis = Collections.unmodifiableSortedMap(new TreeMap<>(byAxis));
+    if (!byAxis.isEmpty() && spaceOf(byAxis.keySet()).isEmpty()) {
+      throw new IllegalArgumentException(
+          "name a column each for lat,lon or for x,y[,z[,w]], not for "
+              + quote(String.join(",", byAxis.keySet())));
+    }
+  }
+
+  /// @param coordinates such as `lat=pickup_lat,lon=pickup_lng`, or empty
+  public static ColumnMapping parse(String coordinates, Optional<String> partition) {
+    var byAxis = new TreeMap<String, String>();
+    for (String pair : coordinates.isEmpty() ? new String[0] : coordinates.split(",", -1)) {
+      String[] sides = pair.split("=", 2);
+      if (sides.length < 2 || byAxis.put(ColumnHeader.usualSpelling(sides[0]), sides[1]) != null) {
+        throw new IllegalArgumentException(
+            "name each axis's column once, as in lat=north,lon=east, not " + quote(coordinates));
+      }
+    }
+    return new ColumnMapping(byAxis, partition);
+  }
+
+  /// Empty if no coordinates are named.
+  Optional<Space> space() {
+    return spaceOf(byAxis.keySet());
+  }
+
+  private static Optional<Space> spaceOf(Set<String> axes) {
+    return Arrays.stream(Space.values())
+        .filter(space -> axes.equals(Set.copyOf(space.axisNames())))
+        .findAny();
+  }
+}

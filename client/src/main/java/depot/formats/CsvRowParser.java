@@ -1,0 +1,214 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.RecordType;
+import depot.geometry.Points;
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
+
+/// Turns the rows of a block into points. It reads each field where it lies in the CSV parser's
+/// buffer, so a row makes no garbage.
+final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
+  /// More line breaks than an address or a note is likely to have.
+  private static final int MANY_LINES = 10;
+
+  private final ColumnHeader header;
+  private final CsvBlock block;
+  private final int extraColumn;
+  private final Consumer<String> extras;
+  private final ParsedRows table;
+  private final double[] slots;
+  private boolean inHeader;
+  private long line;
+  private int fields;
+  private @Nullable String fault;
+
+  /// Split once a row is bad.
+  private @Nullable List<String> lines;
+
+  /// Those inside the fields of this row, which only quoted ones can have.
+  private int lineBreaks;
+
+  private CsvRowParser(
+      ColumnHeader header,
+      CsvBlock block,
+      boolean setsAside,
+      int extraColumn,
+      Consumer<String> extras) {
+    this.header = header;
+    this.block = block;
+    this.extraColumn = extraColumn;
+    this.extras = extras;
+    table = new ParsedRows(header, block.length() / (10 * header.names().size()), setsAside);
+    slots = new double[header.slots()];
+    inHeader = block.firstLine() == 1;
+  }
+
+  /// @throws BadInputException at the first row that is not a point of the header's space, unless
+  ///   such rows are set aside; and always at broken quotes, which hide where rows end
+  static ParsedRows parse(ColumnHeader header, CsvBlock block, boolean setsAside) {
+    return parse(new CsvRowParser(header, block, setsAside, -1, _ -> {}), block);
+  }
+
+  /// @param extras gets the text of `extraColumn` in each row, and may throw
+  ///   [NumberFormatException] to say what is wrong with it
+  static Points parse(
+      ColumnHeader header, CsvBlock block, int extraColumn, Consumer<String> extras) {
+    return parse(new CsvRowParser(header, block, false, extraColumn, extras), block).drops();
+  }
+
+  private static ParsedRows parse(CsvRowParser rows, CsvBlock block) {
+    try {
+      CsvReader.builder()
+          .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+          .allowUnclosedQuote(false)
+          .build(rows, new ByteArrayInputStream(block.bytes(), 0, block.length()), UTF_8)
+          .forEach(_ -> {});
+    } catch (CsvParseException e) {
+      throw switch (e.getCause()) {
+        case BadInputException bad -> bad;
+        case NumberFormatException bad -> rows.bad(String.valueOf(bad.getMessage()));
+        case Error error -> throw error;
+        case null, default -> rows.bad("the quotes are broken in " + quote(block.line(rows.line)));
+      };
+    }
+    return rows.table;
+  }
+
+  @Override
+  protected void beginRecord(long lineInBlock) {
+    line = block.firstLine() + lineInBlock - 1;
+    fields = 0;
+    lineBreaks = 0;
+    fault = null;
+  }
+
+  @Override
+  protected void addField(char[] text, int offset, int length, boolean quoted) {
+    int column = fields++;
+    if (quoted) {
+      lineBreaks += lineBreaks(text, offset, length);
+    }
+    if (inHeader || column >= header.slotByColumn().length) {
+      return;
+    }
+    int slot = header.slotByColumn()[column];
+    if (slot >= 0) {
+      slots[slot] = decimal(text, offset, length);
+      if (!header.allows(slot, slots[slot]) && fault == null) {
+        fault = header.objection(slot, slots[slot], new String(text, offset, length));
+      }
+    } else if (column == extraColumn) {
+      extras.accept(new String(text, offset, length));
+    }
+  }
+
+  @Override
+  protected CsvRowParser buildRecord() {
+    if (fields == 0) {
+      return this;
+    }
+    if (fault != null) {
+      table.reject(line, fault, text());
+    } else if (fields != header.slotByColumn().length) {
+      String reason =
+          "expected %s columns, as in the header, but found %s in %s"
+              .formatted(header.names().size(), fields, quote(text()));
+      if (inHeader) {
+        throw bad(reason);
+      }
+      table.reject(line, reason, text());
+    } else if (!inHeader) {
+      table.add(slots);
+      warnOfSwallowedRows();
+    }
+    inHeader = false;
+    return this;
+  }
+
+  @Override
+  protected RecordType getRecordType() {
+    return fields == 0 ? RecordType.EMPTY : RecordType.DATA;
+  }
+
+  @Override
+  protected int getFieldCount() {
+    return fields;
+  }
+
+  @Override
+  protected void setEmpty() {}
+
+  @Override
+  protected void setComment(char[] text, int offset, int length) {
+    throw new IllegalStateException("comments are not enabled");
+  }
+
+  /// A stray quote, closed by an inch mark further down, makes one legal field of all the rows
+  /// between.
+  private void warnOfSwallowedRows() {
+    if (lineBreaks >= MANY_LINES
+        || (lineBreaks > 0 && text().lines().filter(this::looksLikeRow).count() > 1)) {
+      table.warn(
+          "%s:%s: a quoted field runs on to line %s, so these %s lines count as one row; if they are rows, remove the stray quote"
+              .formatted(header.source(), line, line + lineBreaks, lineBreaks + 1));
+    }
+  }
+
+  private boolean looksLikeRow(String text) {
+    String[] values = text.split(",", -1);
+    int[] slotByColumn = header.slotByColumn();
+    return values.length == slotByColumn.length
+        && IntStream.range(0, values.length)
+            .filter(column -> slotByColumn[column] >= 0)
+            .allMatch(column ->
+                !Double.isNaN(decimal(values[column].toCharArray(), 0, values[column].length())));
+  }
+
+  private String text() {
+    if (lines == null) {
+      lines = block.lines();
+    }
+    int first = (int) Math.min(line - block.firstLine(), lines.size());
+    return String.join("\n", lines.subList(first, Math.min(first + lineBreaks + 1, lines.size())));
+  }
+
+  private static int lineBreaks(char[] text, int offset, int length) {
+    int breaks = 0;
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] == '\r' || (text[i] == '\n' && (i == offset || text[i - 1] != '\r'))) {
+        breaks++;
+      }
+    }
+    return breaks;
+  }
+
+  /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3".
+  static double decimal(char[] text, int offset, int length) {
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] > '9' && text[i] != 'e' && text[i] != 'E') {
+        return Double.NaN;
+      }
+    }
+    try {
+      return NumberInput.parseDouble(text, offset, length, true);
+    } catch (NumberFormatException e) {
+      return Double.NaN;
+    }
+  }
+
+  private BadInputException bad(String reason) {
+    return new BadInputException(header.source(), line, reason);
+  }
+}

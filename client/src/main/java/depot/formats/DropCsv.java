@@ -1,0 +1,80 @@
+package depot.formats;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+
+/// Drops as CSV, for text that fits in memory; [DropFiles] reads any amount.
+///
+/// The header names `lat,lon` or `x,y[,z[,w]]`, in any order and in their common spellings; other
+/// columns are ignored. A byte order mark, any line ending, quotes and blank lines are understood.
+/// What is written is read back bit for bit.
+public final class DropCsv {
+  private DropCsv() {}
+
+  /// The drops of a whole document, in the space that its header names.
+  ///
+  /// @param source what to call the document in an error
+  /// @throws BadInputException naming the line and the value of the first bad row
+  public static Points read(String source, byte[] csv) {
+    CsvBlock block = CsvBlock.whole(csv);
+    return CsvRowParser.parse(
+            ColumnHeader.parse(source, block.bytes(), ColumnMapping.USUAL), block, false)
+        .drops();
+  }
+
+  /// Hands over the drops in order, a few megabytes at a time, however short the rows are.
+  ///
+  /// @throws BadInputException also if the header is not of the cluster's space
+  public static void read(String source, byte[] csv, Space space, Consumer<Points> sink) {
+    try (var blocks =
+        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.USUAL)) {
+      ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
+      var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
+      for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
+        sink.accept(CsvRowParser.parse(header, block.get(), false).drops());
+      }
+    } catch (IOException e) {
+      throw BadInputException.unreadable(source, e);
+    }
+  }
+
+  public static byte[] write(Points drops) {
+    return write(drops, "", (_, _) -> {});
+  }
+
+  public static byte[] header(Space space) {
+    return write(Points.of(space));
+  }
+
+  /// Rows to follow a [#header].
+  public static byte[] rows(Points drops) {
+    return table("", drops, (_, _) -> {});
+  }
+
+  /// @param moreNames the names of further columns, each after a comma
+  /// @param moreFields appends a row's further fields, each after a comma
+  static byte[] write(Points points, String moreNames, ObjIntConsumer<StringBuilder> moreFields) {
+    return table(
+        String.join(",", points.space().axisNames()) + moreNames + "\n", points, moreFields);
+  }
+
+  private static byte[] table(
+      String head, Points points, ObjIntConsumer<StringBuilder> moreFields) {
+    var text = new StringBuilder(head.length() + 12 * points.coordinates().length).append(head);
+    for (int point = 0; point < points.size(); point++) {
+      text.append(points.coordinate(point, 0));
+      for (int axis = 1; axis < points.space().axes(); axis++) {
+        text.append(',').append(points.coordinate(point, axis));
+      }
+      moreFields.accept(text, point);
+      text.append('\n');
+    }
+    return text.toString().getBytes(US_ASCII);
+  }
+}

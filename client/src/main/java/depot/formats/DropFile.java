@@ -1,0 +1,66 @@
+package depot.formats;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// One file of drops, in any format.
+///
+/// @param path as the user gave it; `-` is the standard input
+/// @param content where its bytes are: the same, unless it is a pipe that was copied
+public record DropFile(Path path, Path content) {
+  private static final Path STANDARD_INPUT = Path.of("-");
+  private static final String EXTENSION = "\\.(?i:csv|csv\\.gz|parquet|geoparquet)";
+  private static final Pattern KNOWN = Pattern.compile("(.*)" + EXTENSION);
+  private static final Pattern NUMBERED = Pattern.compile("(\\d{1,9})" + EXTENSION);
+
+  public static DropFile of(Path path) {
+    return new DropFile(path, path);
+  }
+
+  /// 17 for `17.csv`, `17.csv.gz` and `17.parquet`.
+  public OptionalInt partitionNamed() {
+    Matcher name = NUMBERED.matcher(String.valueOf(path.getFileName()));
+    return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
+  }
+
+  /// Whether it can be read only once.
+  public boolean isPipe() {
+    return content.equals(STANDARD_INPUT)
+        || (Files.exists(content) && !Files.isRegularFile(content));
+  }
+
+  /// The same file, with its bytes kept in a new one.
+  public DropFile copiedTo(Path copy) throws IOException {
+    try (InputStream in = open()) {
+      Files.copy(in, copy);
+    }
+    return new DropFile(path, copy);
+  }
+
+  /// The name less its extension, if that is of a format that we read.
+  Optional<String> stem() {
+    return Optional.of(KNOWN.matcher(String.valueOf(path.getFileName())))
+        .filter(Matcher::matches)
+        .map(name -> name.group(1));
+  }
+
+  InputStream open() throws IOException {
+    return content.equals(STANDARD_INPUT) ? System.in : Files.newInputStream(content);
+  }
+
+  /// 0 for a pipe.
+  long bytes() {
+    return isPipe() ? 0 : content.toFile().length();
+  }
+
+  @Override
+  public String toString() {
+    return path.equals(STANDARD_INPUT) ? "stdin" : path.toString();
+  }
+}

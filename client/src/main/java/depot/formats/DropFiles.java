@@ -1,0 +1,133 @@
+package depot.formats;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/// Files of drops: CSV as in [DropCsv], gzipped or not, Parquet or GeoParquet. Each is a partition,
+/// unless a column says otherwise.
+///
+/// @param inOrder whether a reader gets each file's chunks one at a time, in the file's order
+public record DropFiles(
+    SortedMap<Integer, DropFile> byPartition, ColumnMapping columns, boolean inOrder) {
+  /// Consecutive rows of one file, with at least one drop. The same file always gives the same
+  /// chunks.
+  ///
+  /// @param number rises along the file
+  /// @param byPartition the same drops, dealt out in their order
+  /// @param bytes how much of the file they took
+  public record Chunk(
+      DropFile file,
+      long number,
+      Points drops,
+      SortedMap<Integer, Points> byPartition,
+      long bytes) {}
+
+  public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
+    this(byPartition, columns, false);
+  }
+
+  public DropFiles {
+    if (byPartition.isEmpty()) {
+      throw new IllegalArgumentException("there are no files to read");
+    }
+    byPartition = Collections.unmodifiableSortedMap(new TreeMap<>(byPartition));
+  }
+
+  public static DropFiles of(List<Path> paths) {
+    return of(paths, ColumnMapping.USUAL);
+  }
+
+  /// `17.csv` is partition 17, and any other file takes its position in the list, from 0. If that
+  /// gives two files one number, all go by position. A directory stands for its files of drops, and
+  /// `-` for the standard input.
+  ///
+  /// @throws BadInputException if a file is absent, or is given twice and so would count twice
+  public static DropFiles of(List<Path> paths, ColumnMapping columns) {
+    List<DropFile> files = expand(paths);
+    var byName = new TreeMap<Integer, DropFile>();
+    var byPosition = new TreeMap<Integer, DropFile>();
+    for (DropFile file : files) {
+      byName.put(file.partitionNamed().orElse(byPosition.size()), file);
+      byPosition.put(byPosition.size(), file);
+    }
+    return new DropFiles(byName.size() == files.size() ? byName : byPosition, columns);
+  }
+
+  /// The size of all the files; a pipe counts as nothing.
+  public long bytes() {
+    return byPartition.values().stream().mapToLong(DropFile::bytes).sum();
+  }
+
+  /// Reads every file once, and returns the space that they share.
+  ///
+  /// @param sink is called from many threads; if it throws, so does this method
+  /// @param warnings hears of what is suspect but allowed
+  /// @throws BadInputException naming the file, the line and the value of a bad row
+  public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
+    return new ParallelFileReader(
+            byPartition, new ChunkReader.Options(columns, false, warnings), inOrder, sink, _ -> {})
+        .run(threads);
+  }
+
+  /// Reads as the other method does, but hands bad rows to `rejects`, from many threads. A bad
+  /// file, such as one that is cut off or whose quotes are broken, is still an error.
+  public Space read(
+      int threads,
+      Consumer<Chunk> sink,
+      Consumer<String> warnings,
+      Consumer<List<RejectedRow>> rejects) {
+    return new ParallelFileReader(
+            byPartition, new ChunkReader.Options(columns, true, warnings), inOrder, sink, rejects)
+        .run(threads);
+  }
+
+  private static List<DropFile> expand(List<Path> paths) {
+    var files = new ArrayList<DropFile>();
+    var seen = new HashSet<Path>();
+    for (Path path : paths) {
+      try {
+        for (DropFile file : Files.isDirectory(path) ? filesIn(path) : List.of(DropFile.of(path))) {
+          // A pipe has no real path.
+          if (!seen.add(file.isPipe() ? file.path() : file.path().toRealPath())) {
+            throw new BadInputException(file.toString(), "it is given twice");
+          }
+          files.add(file);
+        }
+      } catch (IOException e) {
+        throw BadInputException.unreadable(path.toString(), e);
+      }
+    }
+    return files;
+  }
+
+  private static Collection<DropFile> filesIn(Path directory) throws IOException {
+    var byStem = new LinkedHashMap<String, DropFile>();
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (DropFile file : entries.sorted().map(DropFile::of).toList()) {
+        DropFile twin = file.stem().map(stem -> byStem.put(stem, file)).orElse(null);
+        if (twin != null) {
+          throw new BadInputException(
+              file.toString(),
+              "it may hold the same drops as %s; name the files that you mean".formatted(twin));
+        }
+      }
+    }
+    if (byStem.isEmpty()) {
+      throw new BadInputException(directory.toString(), "there is no CSV or Parquet file in it");
+    }
+    return byStem.values();
+  }
+}

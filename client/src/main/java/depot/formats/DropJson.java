@@ -1,0 +1,129 @@
+package depot.formats;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/// A batch as JSON: `{"drops": [...]}`, or the bare array. Each drop is an array of coordinates,
+/// latitude first, or an object such as `{"lat": 40.7, "lon": -74.0}`, whose other members are
+/// ignored.
+public final class DropJson {
+  private static final int CHUNK_DROPS = 4096;
+
+  private final Space space;
+  private final JsonParser json;
+  private final double[] drop;
+  private long row;
+  private boolean inRows;
+
+  private DropJson(Space space, JsonParser json) {
+    this.space = space;
+    this.json = json;
+    this.drop = new double[space.axes()];
+  }
+
+  /// Hands over the drops in order, some thousands at a time.
+  ///
+  /// @throws BadRowException at the first bad drop
+  /// @throws IllegalArgumentException if the document around the drops is bad
+  public static void read(Space space, byte[] document, Consumer<Points> sink) {
+    try (JsonParser json = JsonMapper.shared().createParser(document)) {
+      new DropJson(space, json).readOrExplain(sink);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  private void readOrExplain(Consumer<Points> sink) {
+    try {
+      readDocument(sink);
+    } catch (JacksonException e) {
+      throw inRows ? new BadRowException(row, "it is not JSON: " + e.getOriginalMessage()) : e;
+    }
+  }
+
+  private void readDocument(Consumer<Points> sink) {
+    int lists = 0;
+    if (json.nextToken() == JsonToken.START_ARRAY) {
+      readRows(sink);
+      lists++;
+    } else if (json.isExpectedStartObjectToken()) {
+      for (String name; (name = json.nextName()) != null; json.skipChildren()) {
+        if (json.nextToken() == JsonToken.START_ARRAY && name.equals("drops")) {
+          readRows(sink);
+          lists++;
+        }
+      }
+    }
+    if (lists != 1 || json.nextToken() != null) {
+      throw new IllegalArgumentException(
+          "expected one list of drops, as in {\"drops\": [[%s], ...]}"
+              .formatted(String.join(", ", space.axisNames())));
+    }
+  }
+
+  private void readRows(Consumer<Points> sink) {
+    var chunk = new Points.Builder(space);
+    inRows = true;
+    for (row = 1; json.nextToken() != JsonToken.END_ARRAY; row++) {
+      Arrays.fill(drop, Double.NaN);
+      if (json.isExpectedStartArrayToken()) {
+        readArray();
+      } else if (json.isExpectedStartObjectToken()) {
+        readObject();
+      }
+      for (double coordinate : drop) {
+        if (Double.isNaN(coordinate)) {
+          throw wrongShape();
+        }
+      }
+      if (chunk.add(drop, 0).size() == CHUNK_DROPS) {
+        sink.accept(chunk.build());
+        chunk.clear();
+      }
+    }
+    inRows = false;
+    sink.accept(chunk.build());
+  }
+
+  private void readArray() {
+    for (int axis = 0; json.nextToken() != JsonToken.END_ARRAY; axis++) {
+      readCoordinate(axis);
+    }
+  }
+
+  private void readObject() {
+    // An axis of a larger space is no mere label: ignoring it would move the drop.
+    var axisNames = (space == Space.GEO ? space : Space.EUCLIDEAN_4).axisNames();
+    for (String name; (name = json.nextName()) != null; json.skipChildren()) {
+      json.nextToken();
+      int axis =
+          axisNames.indexOf(axisNames.contains(name) ? name : ColumnHeader.usualSpelling(name));
+      if (axis >= 0) {
+        readCoordinate(axis);
+      }
+    }
+  }
+
+  private void readCoordinate(int axis) {
+    if (axis >= drop.length || !Double.isNaN(drop[axis]) || !json.currentToken().isNumeric()) {
+      throw wrongShape();
+    }
+    drop[axis] = json.getDoubleValue();
+    if (!space.allows(axis, drop[axis])) {
+      throw new BadRowException(row, space.objection(axis, drop[axis]).orElseThrow());
+    }
+  }
+
+  private BadRowException wrongShape() {
+    return new BadRowException(
+        row,
+        "expected one number each for %s, but came to %s"
+            .formatted(space.axisNames(), BadInputException.quote(json.getString())));
+  }
+}

@@ -1,0 +1,48 @@
+package depot.formats;
+
+import depot.load.Load;
+import depot.load.LoadManifest;
+import java.util.LinkedHashMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// A load as the API and a backup give it.
+public final class LoadJson {
+  private LoadJson() {}
+
+  public static ObjectNode write(Load load) {
+    LoadManifest manifest = load.manifest();
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    json.put("partition", load.partition())
+        .put("id", load.id())
+        .put("state", load.state().toString());
+    json.put("rows", manifest.rows()).put("savedRows", load.savedRows());
+    json.put("batchRows", manifest.batchRows()).put("sha256", manifest.sha256());
+    json.put("restore", manifest.restore());
+    load.rowsBySender().forEach(json.putObject("rowsBySender")::put);
+    return json;
+  }
+
+  /// @throws IllegalArgumentException if it is not what [#write] writes
+  public static Load read(JsonNode json) {
+    var senders = new LinkedHashMap<String, Long>();
+    json.path("rowsBySender").forEachEntry((sender, rows) -> senders.put(sender, rows.asLong(0)));
+    return new Load(
+        json.path("partition").asInt(0),
+        readManifest(json.path("id").asString(""), json),
+        Load.State.named(json.path("state").asString("")),
+        json.path("savedRows").asLong(0),
+        senders);
+  }
+
+  /// @throws IllegalArgumentException if a field is absent or out of range
+  public static LoadManifest readManifest(String id, JsonNode json) {
+    return new LoadManifest(
+        id,
+        json.path("rows").asLong(0),
+        json.has("batchRows") ? json.path("batchRows").asInt(0) : LoadManifest.MAX_BATCH_ROWS,
+        json.path("sha256").asString(""),
+        json.path("restore").asBoolean(false));
+  }
+}

@@ -1,0 +1,85 @@
+package depot.formats;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.row.StructAccessor;
+import dev.hardwood.schema.ColumnSchema;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Where a number stands in a row of Parquet: in a column, or inside a column's geometry.
+///
+/// @param ordinate 0, 1 or 2 for the x, y or z of a geometry in WKB; otherwise [#WHOLE]
+record ParquetField(String name, ColumnSchema column, int ordinate) {
+  static final int WHOLE = -1;
+
+  /// A binary column has the cells `NAME.x`, `NAME.y` and `NAME.z`, as a native geometry has. One
+  /// of lists has none.
+  static Stream<ParquetField> of(ColumnSchema column) {
+    String path = pathOf(column);
+    if (column.maxRepetitionLevel() > 0) {
+      return Stream.empty();
+    }
+    boolean binary =
+        column.type() == PhysicalType.BYTE_ARRAY
+            && (column.logicalType() == null || GeoParquet.isGeometry(column));
+    return binary
+        ? IntStream.range(0, 3)
+            .mapToObj(axis -> new ParquetField(path + "." + "xyz".charAt(axis), column, axis))
+        : Stream.of(new ParquetField(path, column, WHOLE));
+  }
+
+  static String pathOf(ColumnSchema column) {
+    return String.join(".", column.fieldPath().elements());
+  }
+
+  /// NaN unless the value is a number, or the text of one.
+  static double number(@Nullable Object value) {
+    return switch (value) {
+      case Number number -> number.doubleValue();
+      case String text -> CsvRowParser.decimal(text.toCharArray(), 0, text.length());
+      case null, default -> Double.NaN;
+    };
+  }
+
+  /// Whether its type can hold numbers at all, as that of flags or of times cannot.
+  boolean isNumeric() {
+    return switch (column.logicalType()) {
+      case LogicalType.IntType _, LogicalType.DecimalType _, LogicalType.StringType _ -> true;
+      case null ->
+          ordinate != WHOLE
+              || Set.of(
+                      PhysicalType.INT32,
+                      PhysicalType.INT64,
+                      PhysicalType.FLOAT,
+                      PhysicalType.DOUBLE)
+                  .contains(column.type());
+      default -> ordinate != WHOLE;
+    };
+  }
+
+  @Nullable Object in(StructAccessor row) {
+    List<String> path = column.fieldPath().elements();
+    StructAccessor holder = row;
+    for (int depth = 0; holder != null && depth < path.size() - 1; depth++) {
+      holder = holder.getStruct(path.get(depth));
+    }
+    if (holder == null) {
+      return null;
+    }
+    if (ordinate != WHOLE) {
+      byte[] geometry = holder.getBinary(path.getLast());
+      return geometry == null ? null : Wkb.ordinate(geometry, ordinate);
+    }
+    Object value = holder.getValue(path.getLast());
+    return column.logicalType() instanceof LogicalType.IntType type
+            && !type.isSigned()
+            && value instanceof Number bits
+        ? new BigInteger(Long.toUnsignedString(bits.longValue() & -1L >>> -type.bitWidth()))
+        : value;
+  }
+}

@@ -1,0 +1,111 @@
+package depot.formats;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import depot.geometry.Space;
+import depot.plan.Plan;
+import depot.search.Siting;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/// A plan as a directory of files.
+public final class PlanFiles {
+  public static final String PLAN = "plan.json";
+  public static final String CERTIFICATE = "certificate.csv";
+  public static final String CANDIDATES = "candidate-sites.csv";
+  public static final String SITES = "sites.csv";
+  public static final String GEOJSON = "sites.geojson";
+
+  /// Every file that writing a plan may replace or delete.
+  public static final List<String> NAMES = List.of(PLAN, CERTIFICATE, CANDIDATES, SITES, GEOJSON);
+
+  private PlanFiles() {}
+
+  /// Replaces any plan in the directory. `plan.json` goes away before the other files change and
+  /// comes back last, so wherever it is found, the files beside it are whole and are its own.
+  public static void write(Plan plan, Path directory) throws IOException {
+    write(plan, Map.of(), directory);
+  }
+
+  /// @param companions more files, by name, that come and go with the plan
+  public static void write(Plan plan, Map<String, byte[]> companions, Path directory)
+      throws IOException {
+    SequencedMap<String, byte[]> files = siteFiles(plan);
+    files.putAll(companions);
+    files.put(CERTIFICATE, CertificateCsv.write(plan.certificate()));
+    if (plan.question().siting() instanceof Siting.Among among) {
+      files.put(CANDIDATES, DropCsv.write(among.candidates()));
+    }
+    files.put(PLAN, PlanJson.write(plan));
+    Files.createDirectories(directory);
+    try {
+      for (Map.Entry<String, byte[]> file : files.entrySet()) {
+        Path draft = Files.write(draft(directory, file.getKey()), file.getValue());
+        try (FileChannel channel = FileChannel.open(draft, WRITE)) {
+          channel.force(false);
+        }
+      }
+      Files.deleteIfExists(directory.resolve(PLAN));
+      Files.deleteIfExists(directory.resolve(GEOJSON));
+      Files.deleteIfExists(directory.resolve(CANDIDATES));
+      for (String name : files.keySet()) {
+        Files.move(draft(directory, name), directory.resolve(name), ATOMIC_MOVE);
+      }
+    } finally {
+      for (String name : files.keySet()) {
+        Files.deleteIfExists(draft(directory, name));
+      }
+    }
+  }
+
+  /// @throws IOException if `plan.json` or `certificate.csv` cannot be read
+  /// @throws BadInputException if either is malformed, or contradicts itself
+  public static Plan read(Path directory) throws IOException {
+    return PlanJson.read(
+        Files.readAllBytes(directory.resolve(PLAN)),
+        Files.readAllBytes(directory.resolve(CERTIFICATE)),
+        () -> candidatesIn(directory));
+  }
+
+  private static byte[] candidatesIn(Path directory) {
+    try {
+      return Files.readAllBytes(directory.resolve(CANDIDATES));
+    } catch (IOException e) {
+      throw BadInputException.unreadable(CANDIDATES, e);
+    }
+  }
+
+  /// The names of the files of sites that are in the directory but are not this plan's.
+  public static List<String> foreignSiteFiles(Plan plan, Path directory) throws IOException {
+    var foreign = new ArrayList<String>();
+    for (Map.Entry<String, byte[]> file : siteFiles(plan).entrySet()) {
+      Path path = directory.resolve(file.getKey());
+      if (Files.exists(path) && !Arrays.equals(Files.readAllBytes(path), file.getValue())) {
+        foreign.add(file.getKey());
+      }
+    }
+    return foreign;
+  }
+
+  private static SequencedMap<String, byte[]> siteFiles(Plan plan) {
+    var files = new LinkedHashMap<String, byte[]>();
+    files.put(SITES, SiteFormats.csv(plan));
+    if (plan.space() == Space.GEO) {
+      files.put(GEOJSON, SiteFormats.geoJson(plan));
+    }
+    return files;
+  }
+
+  private static Path draft(Path directory, String name) {
+    return directory.resolve(".%s.%s.draft".formatted(name, ProcessHandle.current().pid()));
+  }
+}

@@ -1,0 +1,86 @@
+package depot.formats;
+
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.index.chain.MonotoneChain;
+import org.locationtech.jts.index.chain.MonotoneChainBuilder;
+import org.locationtech.jts.index.hprtree.HPRtree;
+import org.locationtech.jts.operation.valid.IsValidOp;
+import org.locationtech.jts.operation.valid.TopologyValidationError;
+
+/// Checks that one question's polygons are valid in the OGC's sense, within a budget of work.
+///
+/// JTS cannot be interrupted, and compares each pair of rings, of monotone chains and of edges
+/// whose bounding boxes overlap. A coastline has a few such pairs for each vertex, but a star has a
+/// number that grows with their square. So the pairs are counted first, and the counting stops at
+/// the budget.
+final class PolygonValidator {
+  /// Ordered pairs. To count and check so many takes about a second.
+  private static final long MAX_OVERLAPS = 40_000_000;
+
+  private static final GeometryFactory FACTORY = new GeometryFactory();
+
+  private long overlaps;
+
+  /// @throws IllegalArgumentException if it is not valid, or the budget does not suffice to tell
+  void requireValid(Polygon polygon) {
+    List<LinearRing> rings = polygon.rings().stream().map(PolygonValidator::linearRing).toList();
+    countOverlaps(rings.stream().map(LinearRing::getEnvelopeInternal).toList());
+    countOverlaps(rings.stream().flatMap(ring -> chainBoxes(ring).stream()).toList());
+    countOverlaps(rings.stream().flatMap(ring -> edgeBoxes(ring).stream()).toList());
+    LinearRing[] holes = rings.stream().skip(1).toArray(LinearRing[]::new);
+    TopologyValidationError error =
+        new IsValidOp(FACTORY.createPolygon(rings.getFirst(), holes)).getValidationError();
+    if (error != null) {
+      throw new IllegalArgumentException(
+          "the polygon is not valid: %s at [%s, %s]"
+              .formatted(
+                  error.getMessage().toLowerCase(Locale.ROOT),
+                  error.getCoordinate().x,
+                  error.getCoordinate().y));
+    }
+  }
+
+  private void countOverlaps(List<Envelope> boxes) {
+    var index = new HPRtree();
+    boxes.forEach(box -> index.insert(box, box));
+    for (Envelope box : boxes) {
+      index.query(box, _ -> overlaps++);
+      if (overlaps > MAX_OVERLAPS) {
+        throw new IllegalArgumentException(
+            "the polygons have too many long edges close together to be checked in time:"
+                + " simplify them");
+      }
+    }
+  }
+
+  private static List<Envelope> chainBoxes(LinearRing ring) {
+    var boxes = new ArrayList<Envelope>();
+    for (Object chain : MonotoneChainBuilder.getChains(ring.getCoordinates())) {
+      boxes.add(((MonotoneChain) chain).getEnvelope());
+    }
+    return boxes;
+  }
+
+  private static List<Envelope> edgeBoxes(LinearRing ring) {
+    return IntStream.range(1, ring.getNumPoints())
+        .mapToObj(end -> new Envelope(ring.getCoordinateN(end - 1), ring.getCoordinateN(end)))
+        .toList();
+  }
+
+  private static LinearRing linearRing(Points ring) {
+    return FACTORY.createLinearRing(
+        IntStream.range(0, ring.size())
+            .mapToObj(
+                vertex -> new Coordinate(ring.coordinate(vertex, 0), ring.coordinate(vertex, 1)))
+            .toArray(Coordinate[]::new));
+  }
+}

@@ -1,0 +1,215 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.search.Siting;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/// A question as the body of `POST /v1/plans`. It needs one of `k`, `radius` and `score`.
+public final class QuestionJson {
+  private static final List<String> FIELDS =
+      List.of(
+          "k",
+          "radius",
+          "score",
+          "fixed",
+          "sites",
+          "only",
+          "within",
+          "exclude",
+          "space",
+          "seconds",
+          "factor",
+          "epsilon",
+          "allowPartial",
+          "fresh",
+          "oneRound",
+          "threads",
+          "name");
+
+  private QuestionJson() {}
+
+  /// Equal questions give equal bytes. Candidate sites are packed.
+  public static byte[] write(Question question) {
+    ObjectNode tree = toTree(question);
+    if (question.siting() instanceof Siting.Among among) {
+      tree.putObject("sites").put("base64", StreamingQuestionParser.pack(among.candidates()));
+    }
+    return JsonValue.JSON.writeValueAsBytes(tree);
+  }
+
+  /// Reads a question that names its `space` if it has points, as those from [#write] do. An
+  /// unknown field is refused, since to ignore one would answer another question. Its polygons are
+  /// not validated again: that was done where the question was first taken.
+  ///
+  /// @throws IllegalArgumentException naming the field and its value
+  public static Question read(byte[] json) {
+    var body = new StreamingQuestionParser(json);
+    JsonValue rest = body.rest();
+    return read(rest, () -> Space.named(rest.get("space").text()), body::candidates);
+  }
+
+  /// Reads a user's question about drops of a known space, and validates its polygons.
+  public static Question read(byte[] json, Space space) {
+    var body = new StreamingQuestionParser(json);
+    JsonValue rest = body.rest();
+    if (rest.has("space") && Space.named(rest.get("space").text()) != space) {
+      throw new IllegalArgumentException(
+          "the question's points are of space %s, but the drops are of space %s"
+              .formatted(rest.get("space").text(), space));
+    }
+    return read(rest, () -> space, body::candidates, new PolygonValidator()::requireValid);
+  }
+
+  /// Without the candidate sites themselves.
+  static ObjectNode toTree(Question question) {
+    ObjectNode tree = JsonValue.JSON.createObjectNode();
+    if (question.k() > 0) {
+      tree.put("k", question.k());
+    }
+    if (question.radius() > 0) {
+      tree.put("radius", question.radius());
+    }
+    tree.put("seconds", question.seconds())
+        .put("factor", question.factor())
+        .put("epsilon", question.epsilon())
+        .put("sites", word(question.siting()))
+        .put("allowPartial", question.allowPartial())
+        .put("fresh", question.fresh())
+        .put("oneRound", question.oneRound());
+    if (question.threads() > 0) {
+      tree.put("threads", question.threads());
+    }
+    if (question.name() != null) {
+      tree.put("name", question.name());
+    }
+    putPlaces(tree, question);
+    putScope(tree, question.scope());
+    return tree;
+  }
+
+  static Question read(JsonValue json, Supplier<Space> space, Function<Space, Points> candidates) {
+    return read(json, space, candidates, _ -> {});
+  }
+
+  private static Question read(
+      JsonValue json,
+      Supplier<Space> space,
+      Function<Space, Points> candidates,
+      Consumer<Polygon> check) {
+    for (String name : json.node().propertyNames()) {
+      if (!FIELDS.contains(name)) {
+        throw new IllegalArgumentException(
+            "unknown field %s; expected some of %s".formatted(quote(name), FIELDS));
+      }
+    }
+    if (Stream.of("k", "radius", "score").filter(json::has).count() > 1) {
+      throw new IllegalArgumentException("give only one of k, radius and score");
+    }
+    return new Question(
+        json.has("radius") || json.has("score") ? 0 : k(json.get("k")),
+        json.has("seconds") ? json.get("seconds").number() : Question.DEFAULT_SECONDS,
+        json.has("factor") ? json.get("factor").number() : 1,
+        json.has("epsilon") ? json.get("epsilon").number() : Question.DEFAULT_EPSILON,
+        siting(json, () -> candidates.apply(space.get())),
+        json.has("allowPartial") && json.get("allowPartial").flag(),
+        json.has("fresh") && json.get("fresh").flag(),
+        json.has("oneRound") && json.get("oneRound").flag(),
+        json.has("threads") ? json.get("threads").integer() : 0,
+        json.has("name") ? json.get("name").text() : null,
+        fixed(json, space),
+        json.has("radius") ? radius(json.get("radius"), space) : 0,
+        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)));
+  }
+
+  private static String word(Siting siting) {
+    return switch (siting) {
+      case Siting.Anywhere _ -> "anywhere";
+      case Siting.AtDrops _ -> "drops";
+      case Siting.Among _ -> StreamingQuestionParser.CANDIDATES;
+    };
+  }
+
+  private static void putPlaces(ObjectNode tree, Question question) {
+    if (question.siting() instanceof Siting.Among among) {
+      tree.put("space", among.candidates().space().toString());
+    }
+    Points fixed = question.fixed();
+    if (fixed != null) {
+      tree.put("space", fixed.space().toString());
+      tree.set(question.kind() == Question.Kind.SCORE ? "score" : "fixed", PointJson.toTree(fixed));
+    }
+  }
+
+  private static void putScope(ObjectNode tree, Scope scope) {
+    if (!scope.hasAllPartitions()) {
+      scope.only().forEach(tree.putArray("only")::add);
+    }
+    if (!scope.within().isEmpty()) {
+      tree.set("within", GeoJsonPolygons.toTree(scope.within()));
+    }
+    if (!scope.exclude().isEmpty()) {
+      tree.set("exclude", GeoJsonPolygons.toTree(scope.exclude()));
+    }
+  }
+
+  private static int k(JsonValue k) {
+    int sites = k.integer();
+    if (sites == 0) {
+      throw new IllegalArgumentException(
+          "k must be from 1 to %s, not 0".formatted(Question.MAX_SITES));
+    }
+    return sites;
+  }
+
+  private static double radius(JsonValue radius, Supplier<Space> space) {
+    return radius.node().isString()
+        ? DistanceLiteral.parse(radius.text()).in(space.get())
+        : radius.require(_ -> radius.number() > 0, "above 0").asDouble();
+  }
+
+  private static Siting siting(JsonValue json, Supplier<Points> candidates) {
+    String word = json.has("sites") ? json.get("sites").text() : "anywhere";
+    return switch (word) {
+      case "anywhere" -> Siting.ANYWHERE;
+      case "drops" -> Siting.AT_DROPS;
+      case StreamingQuestionParser.CANDIDATES -> new Siting.Among(candidates.get());
+      default ->
+          throw new IllegalArgumentException(
+              "sites must be anywhere or drops, or an array of points, not " + quote(word));
+    };
+  }
+
+  private static @Nullable Points fixed(JsonValue json, Supplier<Space> space) {
+    if (json.has("score") && json.has("fixed")) {
+      throw new IllegalArgumentException(
+          "a score takes all its depots in score, and none in fixed");
+    }
+    String name = json.has("score") ? "score" : "fixed";
+    return json.has(name) ? PointJson.readAll(space.get(), json.get(name)) : null;
+  }
+
+  private static List<Integer> only(JsonValue json) {
+    if (!json.has("only")) {
+      return List.of();
+    }
+    JsonValue only = json.get("only");
+    only.require(node -> !node.isEmpty(), "an array of partitions");
+    return only.list().stream().map(JsonValue::integer).toList();
+  }
+
+  private static List<Polygon> polygons(JsonValue json, String name, Consumer<Polygon> check) {
+    return json.has(name) ? GeoJsonPolygons.read(json.get(name), check) : List.of();
+  }
+}

@@ -1,0 +1,36 @@
+package depot.formats;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/// Rows that were set aside, as CSV with the columns `file,line,reason,row`. Safe for any number of
+/// threads, whose rows it keeps in the order in which they come.
+public final class RejectsFile implements AutoCloseable {
+  private final CsvWriter csv;
+  private long count;
+
+  /// Replaces what is at the path, so that an earlier run's rows are not taken for this one's.
+  public RejectsFile(Path path) throws IOException {
+    csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(path);
+    csv.writeRecord("file", "line", "reason", "row");
+  }
+
+  public synchronized void add(List<RejectedRow> rejects) {
+    for (RejectedRow reject : rejects) {
+      csv.writeRecord(reject.source(), Long.toString(reject.line()), reject.reason(), reject.row());
+    }
+    count += rejects.size();
+  }
+
+  public synchronized long count() {
+    return count;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    csv.close();
+  }
+}

@@ -1,0 +1,87 @@
+package depot.formats;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/// Reads gzip to its very end. The JDK takes a damaged or cut-off header of a later member for the
+/// end of the file, which would leave the remaining drops out without a word.
+final class StrictGzipInputStream extends GZIPInputStream {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int TRAILER_BYTES = 8;
+
+  private final Counted counted;
+  private long takenAtLastFill;
+  private boolean ended;
+
+  private StrictGzipInputStream(Counted counted) throws IOException {
+    super(counted, BUFFER_BYTES);
+    this.counted = counted;
+  }
+
+  static boolean recognises(byte[] start) {
+    return start.length >= 2 && start[0] == 0x1f && start[1] == (byte) 0x8b;
+  }
+
+  static StrictGzipInputStream of(InputStream in) throws IOException {
+    return new StrictGzipInputStream(new Counted(in));
+  }
+
+  long bytesTaken() {
+    return counted.bytes;
+  }
+
+  @Override
+  protected void fill() throws IOException {
+    super.fill();
+    takenAtLastFill = counted.bytes;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int read = super.read(into, offset, length);
+    if (read < 0 && !ended) {
+      ended = true;
+      long afterLastMember = inf.getRemaining() + counted.bytes - takenAtLastFill - TRAILER_BYTES;
+      if (afterLastMember > 0 || counted.read() >= 0) {
+        throw new ZipException("what follows a part of it is not gzip");
+      }
+    }
+    return read;
+  }
+
+  private static final class Counted extends InputStream {
+    private final InputStream in;
+    private long bytes;
+
+    Counted(InputStream in) {
+      this.in = in;
+    }
+
+    @Override
+    public int read() throws IOException {
+      int next = in.read();
+      bytes += next < 0 ? 0 : 1;
+      return next;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int read = in.read(into, offset, length);
+      bytes += Math.max(read, 0);
+      return read;
+    }
+
+    /// Makes the JDK look for a further member even if a pipe has none ready yet.
+    @Override
+    public int available() {
+      return 1;
+    }
+
+    @Override
+    public void close() throws IOException {
+      in.close();
+    }
+  }
+}

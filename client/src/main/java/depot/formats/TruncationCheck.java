@@ -1,0 +1,58 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// Judges a file that does not end with a line break.
+///
+/// Most cuts leave too few columns or half a number, which no parser accepts. But `-74.0060152` cut
+/// to `-7` is still a number, and one that would take a depot. RFC 4180 makes the last line break
+/// optional, so its absence alone proves nothing. The file is refused if its last coordinate also
+/// has fewer decimals than that of every row just before it; otherwise it is read, with a warning.
+final class TruncationCheck {
+  static final int EVIDENCE_BYTES = 8 << 10;
+
+  private static final int EVIDENCE_ROWS = 100;
+  private static final Pattern LAST_DECIMALS = Pattern.compile("\\.(\\d*)[^,.]*$");
+
+  private TruncationCheck() {}
+
+  static void check(ColumnHeader header, CsvBlock last, Consumer<String> warnings) {
+    if (last.endsWithLineBreak()) {
+      return;
+    }
+    List<String> lines = last.lines();
+    long line = last.firstLine() + lines.size() - 1;
+    if (header.slotByColumn()[header.slotByColumn().length - 1] >= 0 && endsShort(lines)) {
+      throw new BadInputException(
+          header.source(),
+          line,
+          "the file seems cut off at %s, which has fewer decimals than the rows before it; if it is whole, end it with a line break"
+              .formatted(quote(lines.getLast())));
+    }
+    warnings.accept(
+        "%s:%s: no line break ends the file; check that it was not cut off"
+            .formatted(header.source(), line));
+  }
+
+  /// The first line is left out, as it may be the header.
+  private static boolean endsShort(List<String> lines) {
+    int last = lines.size() - 1;
+    return last > 1
+        && lines.subList(Math.max(1, last - EVIDENCE_ROWS), last).stream()
+                .filter(line -> !line.isEmpty())
+                .mapToInt(TruncationCheck::decimals)
+                .min()
+                .orElse(0)
+            > decimals(lines.getLast());
+  }
+
+  private static int decimals(String line) {
+    Matcher matcher = LAST_DECIMALS.matcher(line);
+    return matcher.find() ? matcher.group(1).length() : 0;
+  }
+}

@@ -1,0 +1,60 @@
+package depot.formats;
+
+import static java.nio.ByteOrder.BIG_ENDIAN;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/// Points in Well-Known Binary, as ISO and as PostGIS write it.
+///
+/// ```
+/// point = littleEndian:1 type:4 srid:4? x:8 y:8 z:8? m:8?
+/// ```
+final class Wkb {
+  private static final int POSTGIS_Z = 0x8000_0000;
+  private static final int POSTGIS_M = 0x4000_0000;
+  private static final int POSTGIS_SRID = 0x2000_0000;
+  private static final int PREFIX_BYTES = 5;
+  private static final Other MALFORMED = new Other("malformed");
+  private static final List<String> KINDS =
+      List.of(
+          "a line", "a polygon", "a multipoint", "a multiline", "a multipolygon", "a collection");
+
+  /// A geometry that is no point.
+  record Other(String kind) {
+    @Override
+    public String toString() {
+      return kind;
+    }
+  }
+
+  private Wkb() {}
+
+  /// The x, y or z of a point, which is NaN if it has none; or an [Other].
+  static Object ordinate(byte[] geometry, int ordinate) {
+    if (geometry.length < PREFIX_BYTES || (geometry[0] != 0 && geometry[0] != 1)) {
+      return MALFORMED;
+    }
+    var bytes = ByteBuffer.wrap(geometry).order(geometry[0] == 1 ? LITTLE_ENDIAN : BIG_ENDIAN);
+    int type = bytes.getInt(1);
+    int code = type & ~(POSTGIS_Z | POSTGIS_M | POSTGIS_SRID);
+    int kind = code % 1000;
+    if (code >= 4000 || kind != 1) {
+      return code < 4000 && kind >= 2 && kind < 2 + KINDS.size()
+          ? new Other(KINDS.get(kind - 2))
+          : MALFORMED;
+    }
+    boolean hasZ = (type & POSTGIS_Z) != 0 || code / 1000 % 2 == 1;
+    boolean hasM = (type & POSTGIS_M) != 0 || code >= 2000;
+    int start = PREFIX_BYTES + ((type & POSTGIS_SRID) == 0 ? 0 : Integer.BYTES);
+    if (geometry.length != start + (2 + (hasZ ? 1 : 0) + (hasM ? 1 : 0)) * Double.BYTES) {
+      return MALFORMED;
+    }
+    if (Double.isNaN(bytes.getDouble(start))
+        && Double.isNaN(bytes.getDouble(start + Double.BYTES))) {
+      return new Other("empty");
+    }
+    return ordinate < 2 || hasZ ? bytes.getDouble(start + ordinate * Double.BYTES) : Double.NaN;
+  }
+}

@@ -1,0 +1,143 @@
+package depot.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PlanFormatsTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(Space.class)
+  void plansComeBackBitForBit(Space space) throws IOException {
+    for (boolean exact : List.of(true, false)) {
+      Plan plan = plan(space, exact);
+      PlanFiles.write(plan, directory);
+
+      Plan read = PlanFiles.read(directory);
+      assertThat(read).usingRecursiveComparison().isEqualTo(plan);
+      assertThat(read.sites()).isEqualTo(plan.sites());
+      assertThat(DropCsv.read("sites", SiteFormats.csv(plan))).isEqualTo(plan.sites());
+      assertThat(PlanFiles.foreignSiteFiles(read, directory)).isEmpty();
+    }
+  }
+
+  @Test
+  void anotherPlanReplacesEveryFile() throws IOException {
+    PlanFiles.write(plan(Space.GEO, true), directory);
+    PlanFiles.write(plan(Space.EUCLIDEAN_2, true), directory);
+
+    assertThat(directory.toFile().list())
+        .containsExactlyInAnyOrder("plan.json", "certificate.csv", "sites.csv");
+    Files.writeString(directory.resolve("sites.csv"), "x,y\n");
+    assertThat(PlanFiles.foreignSiteFiles(PlanFiles.read(directory), directory))
+        .containsExactly("sites.csv");
+  }
+
+  @Test
+  void geoJsonPutsTheLongitudeFirst() {
+    Plan plan = plan(Space.GEO, true);
+    JsonValue feature = JsonValue.parse(SiteFormats.geoJson(plan)).get("features").list().get(7);
+
+    assertThat(feature.get("geometry").get("coordinates").list().stream().map(JsonValue::number))
+        .containsExactly(plan.sites().coordinate(7, 1), plan.sites().coordinate(7, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "factor": 1.5      | "factor": 1.4      | factor must be radius / lowerBound
+          "drops": 70000     | "drops": 70001     | drops must be the partitions' total
+          "complete": false  | "complete": true   | complete must be false
+          "k": 200           | "k": 100           | k must be the question's 200
+          "exact": true      | "exact": false     | farthestDrop is given
+          {"partition":5,    | {"partition":0,    | covered twice
+          "radius": 3.0      | "radius": "3"      | radius must be a number
+          "radius": 3.0      | "id": 3            | Duplicate
+          """)
+  void aPlanThatContradictsItselfIsRefused(String from, String to, String complaint) {
+    Plan plan = plan(Space.GEO, true);
+    byte[] json = new String(PlanJson.write(plan), UTF_8).replace(from, to).getBytes(UTF_8);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> PlanJson.read(json, CertificateCsv.write(plan.certificate())))
+        .withMessageStartingWith("plan.json: ")
+        .withMessageContaining(complaint);
+  }
+
+  @Test
+  void aQuestionNeedsOnlyK() {
+    assertThat(QuestionJson.read("{\"k\": 3}".getBytes(UTF_8))).isEqualTo(Question.of(3, 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {}                          | k is missing
+          {"k": 2.5}                  | k must be a whole number
+          {"k": 4294967297}           | 4294967297
+          {"k": 0}                    | k must be from 1
+          {"k": 1, "secs": 1}         | unknown field 'secs'
+          {"k": 1, "fresh": "yes"}    | fresh must be true or false
+          {"k": 1, "sites": "towns"}  | 'towns'
+          {"k": 1, "seconds": 1e999}  | seconds must be
+          [1]                         | expected a JSON object
+          {"k": 1} {                  | not JSON
+          """)
+  void aBadQuestionIsExplained(String json, String complaint) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> QuestionJson.read(json.getBytes(UTF_8)))
+        .withMessageContaining(complaint);
+  }
+
+  private static Plan plan(Space space, boolean exact) {
+    var random = new SplittableRandom(1);
+    int k = 200;
+    double[] coordinates =
+        random
+            .doubles((long) k * space.axes(), -90, 90)
+            .map(value -> Math.scalb(value, -random.nextInt(100)))
+            .toArray();
+    coordinates[0] = -0.0;
+    var sites = new Points(space, coordinates);
+    long[] counts = random.longs(k, 1, Long.MAX_VALUE).toArray();
+    return new Plan(
+        17,
+        Instant.parse("2027-01-04T02:00:09.412Z"),
+        new Question(k, 0.5, 1.25, 0.3, Siting.AT_DROPS, true, true, !exact, 3, "nightly"),
+        Coverage.of(new Coverage.Entry(0, 41, 70_000_000_000L), new Coverage.Entry(5, 0, 0)),
+        List.of(2, 3),
+        sites,
+        3,
+        new Certificate(sites, counts, 2),
+        exact ? new Plan.SiteStatistics(sites.at(1), 5, counts, random.doubles(k).toArray()) : null,
+        exact ? new Plan.Movement(16, 4, 0.1, 0.7) : null,
+        List.of(new Plan.Step("pin", 0.013, 4_096)),
+        new TreeMap<>(),
+        0);
+  }
+}

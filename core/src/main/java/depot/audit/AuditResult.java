@@ -1,0 +1,72 @@
+package depot.audit;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/// What an audit found in some partitions, in order of site and then of sector. Sites that found
+/// nothing take no room, so a regional partition's verdict is small.
+public record AuditResult(List<Finding> findings) {
+  public static final AuditResult NONE = new AuditResult(List.of());
+
+  /// Ties go to the lower partition, so that the order of merging cannot show.
+  private static final Comparator<Finding> BY_DISTANCE =
+      Comparator.comparingDouble(Finding::distance)
+          .thenComparingInt(finding -> -finding.partition());
+
+  /// A site's farthest drop in one direction.
+  ///
+  /// @param drops in a tally, which has one sector, all the drops nearest to the site; otherwise 0
+  public record Finding(
+      int site, int sector, double distance, double[] drop, int partition, long drops) {
+    /// Orders findings; there are at most 256 sectors.
+    public long slot() {
+      return (long) site << 8 | sector;
+    }
+  }
+
+  public AuditResult merge(AuditResult other) {
+    var merged = new ArrayList<Finding>(Math.max(findings.size(), other.findings.size()));
+    int mine = 0;
+    int theirs = 0;
+    while (mine < findings.size() && theirs < other.findings.size()) {
+      Finding a = findings.get(mine);
+      Finding b = other.findings.get(theirs);
+      merged.add(a.slot() < b.slot() ? a : b.slot() < a.slot() ? b : combine(a, b));
+      mine += a.slot() <= b.slot() ? 1 : 0;
+      theirs += b.slot() <= a.slot() ? 1 : 0;
+    }
+    merged.addAll(findings.subList(mine, findings.size()));
+    merged.addAll(other.findings.subList(theirs, other.findings.size()));
+    return new AuditResult(merged);
+  }
+
+  public Optional<Finding> farthest() {
+    return findings.stream().max(BY_DISTANCE);
+  }
+
+  /// The distance of the farthest drop found, not yet rounded; 0 if there was none.
+  public double radius() {
+    return farthest().map(Finding::distance).orElse(0.0);
+  }
+
+  public Points worst(Space space) {
+    var worst = new Points.Builder(space, findings.size());
+    findings.forEach(finding -> worst.add(finding.drop(), 0));
+    return worst.build();
+  }
+
+  private static Finding combine(Finding a, Finding b) {
+    Finding far = BY_DISTANCE.compare(a, b) >= 0 ? a : b;
+    return new Finding(
+        far.site(),
+        far.sector(),
+        far.distance(),
+        far.drop(),
+        far.partition(),
+        a.drops() + b.drops());
+  }
+}

@@ -1,0 +1,57 @@
+package depot.cut;
+
+import depot.geometry.Area;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Scope;
+import depot.query.AreaQuery;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.PartitionQuery;
+import depot.search.Deadline;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/// The drops of a [Scope]. The five steps see no others, so none can become a site or a row of a
+/// certificate. Coverages still count all of a partition, which is how lost drops would show.
+public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullable Area area)
+    implements DropSource {
+  public static ScopedDrops of(DropSource all, Scope scope) {
+    return new ScopedDrops(
+        all,
+        scope.hasAllPartitions() ? all.partitions() : new TreeSet<>(scope.only()),
+        scope.hasArea() ? new Area(all.space(), scope.within(), scope.exclude()) : null);
+  }
+
+  @Override
+  public Space space() {
+    return all.space();
+  }
+
+  @Override
+  public Coverage pin(Deadline patience) {
+    return all.pin(partitions, patience);
+  }
+
+  @Override
+  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
+    return all.ask(cut, area == null ? survey : new AreaQuery<>(area, survey), patience);
+  }
+
+  @Override
+  public Set<Integer> absentFor(double seconds) {
+    return all.absentFor(seconds);
+  }
+
+  @Override
+  public long bytesMoved() {
+    return all.bytesMoved();
+  }
+
+  @Override
+  public long summaryBytesMoved() {
+    return all.summaryBytesMoved();
+  }
+}

@@ -1,0 +1,128 @@
+package depot.index;
+
+import depot.geometry.Area;
+import depot.geometry.NestedGrid;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.Optional;
+
+/// A segment's tree with the places outside an area cut away.
+///
+/// Only the nodes that the area's edge passes through are visited and replaced. A subtree wholly
+/// inside stays as it is, so every walk skips and counts whole boxes as it does without an area.
+final class SegmentClipper {
+  private record Branch(SegmentNode left, SegmentNode right) {}
+
+  /// @param kept which of the whole leaf's places are in the area
+  private record ClippedLeaf(SegmentNode whole, BitSet kept) {}
+
+  private final MemorySegment bytes;
+  private final Area area;
+  private final Runnable yieldPoint;
+  private final IdentityHashMap<SegmentNode, Branch> forks = new IdentityHashMap<>();
+  private final IdentityHashMap<SegmentNode, ClippedLeaf> remnants = new IdentityHashMap<>();
+  private final Optional<SegmentNode> root;
+
+  SegmentClipper(MemorySegment bytes, Area area, Runnable yieldPoint) {
+    this.bytes = bytes;
+    this.area = area;
+    this.yieldPoint = yieldPoint;
+    var reader = new SegmentReader(bytes, area.space(), yieldPoint);
+    this.root = reader.root().flatMap(node -> clip(reader, node));
+  }
+
+  SegmentReader reader() {
+    return new Reader();
+  }
+
+  private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node) {
+    return switch (area.shareOf(node.box())) {
+      case NONE -> Optional.empty();
+      case ALL -> Optional.of(node);
+      case SOME -> node.isLeaf() ? clipLeaf(reader.places(node), node) : clipHalves(reader, node);
+    };
+  }
+
+  private Optional<SegmentNode> clipHalves(SegmentReader reader, SegmentNode node) {
+    Optional<SegmentNode> left = clip(reader, reader.left(node));
+    Optional<SegmentNode> right = clip(reader, reader.right(node));
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.or(() -> right);
+    }
+    SegmentNode fork =
+        replace(node, node.splitLevel(), 0, left.get().drops() + right.get().drops());
+    forks.put(fork, new Branch(left.get(), right.get()));
+    return Optional.of(fork);
+  }
+
+  private Optional<SegmentNode> clipLeaf(SegmentLeaf leaf, SegmentNode node) {
+    int axes = node.axes();
+    double[] places = leaf.coordinates();
+    var kept = new BitSet();
+    long drops = 0;
+    for (int place = 0; place < leaf.size(); place++) {
+      // One place may have to be held against every edge.
+      yieldPoint.run();
+      if (area.contains(places, place * axes)) {
+        kept.set(place);
+        drops += leaf.count(place);
+      }
+    }
+    if (kept.isEmpty()) {
+      return Optional.empty();
+    }
+    int first = kept.nextSetBit(0) * axes;
+    int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
+    SegmentNode remnant = replace(node, splitLevel, kept.cardinality(), drops);
+    remnants.put(remnant, new ClippedLeaf(node, kept));
+    return Optional.of(remnant);
+  }
+
+  /// The box stays as it was, which costs an audit a little time and nothing else.
+  private static SegmentNode replace(SegmentNode node, int splitLevel, int places, long drops) {
+    return new SegmentNode(
+        node.start(), node.offset(), splitLevel, places, 0, drops, 0, node.box());
+  }
+
+  private final class Reader extends SegmentReader {
+    Reader() {
+      super(bytes, area.space(), yieldPoint);
+    }
+
+    @Override
+    public Optional<SegmentNode> root() {
+      return root;
+    }
+
+    @Override
+    public SegmentNode left(SegmentNode parent) {
+      Branch fork = forks.get(parent);
+      return fork == null ? super.left(parent) : fork.left();
+    }
+
+    @Override
+    public SegmentNode right(SegmentNode parent) {
+      Branch fork = forks.get(parent);
+      return fork == null ? super.right(parent) : fork.right();
+    }
+
+    @Override
+    SegmentLeaf unpack(SegmentNode node, int places) {
+      yieldPoint.run();
+      ClippedLeaf remnant = remnants.get(node);
+      if (remnant == null) {
+        return super.unpack(node, places);
+      }
+      SegmentLeaf leaf = super.unpack(remnant.whole(), remnant.whole().places());
+      int axes = node.axes();
+      for (int to = 0, from = -1; to < places; to++) {
+        from = remnant.kept().nextSetBit(from + 1);
+        System.arraycopy(leaf.coordinates, from * axes, leaf.coordinates, to * axes, axes);
+        leaf.counts[to] = leaf.counts[from];
+      }
+      leaf.size = places;
+      return leaf;
+    }
+  }
+}

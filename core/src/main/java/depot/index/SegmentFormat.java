@@ -1,0 +1,115 @@
+package depot.index;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import depot.geometry.Space;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.zip.CRC32C;
+
+/// The bytes of a segment, little-endian. Children come before their parent, so a segment is
+/// written in one pass, and the root is found from the end.
+///
+/// ```
+/// segment = subtree? trailer
+/// subtree = places record | subtree subtree record          places: see Leaf
+/// record  = checksum:4 splitLevel:2 places:1 decimalAxes:1 drops:8 link:8 box:16·axes
+/// trailer = checksum:4 "DSEG" version:1 space:1
+/// ```
+///
+/// A checksum is the CRC-32C of the rest, plus the offset, so that a misplaced write fails too.
+final class SegmentFormat {
+  static final int TRAILER_BYTES = 10;
+  static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+  private static final VarHandle SHORT =
+      MethodHandles.byteArrayViewVarHandle(short[].class, LITTLE_ENDIAN);
+  private static final int MAGIC = 'D' | 'S' << 8 | 'E' << 16 | 'G' << 24;
+  private static final byte VERSION = 1;
+  private static final int BOX_OFFSET = 24;
+
+  private SegmentFormat() {}
+
+  static int recordBytes(int axes) {
+    return BOX_OFFSET + 2 * axes * Double.BYTES;
+  }
+
+  static void writeRecord(SegmentNode node, byte[] record) {
+    SHORT.set(record, 4, (short) node.splitLevel());
+    record[6] = (byte) node.places();
+    record[7] = (byte) node.decimalAxes();
+    LONG.set(record, 8, node.drops());
+    LONG.set(record, 16, node.link());
+    for (int i = 0; i < node.box().length; i++) {
+      LONG.set(record, BOX_OFFSET + i * Double.BYTES, Double.doubleToRawLongBits(node.box()[i]));
+    }
+    seal(record, node.offset());
+  }
+
+  /// Reads the record that ends the subtree in `[start, end)`, through the scratch array `record`.
+  static SegmentNode readRecord(MemorySegment segment, long start, long end, byte[] record) {
+    long offset = end - record.length;
+    readSealed(segment, start, offset, record);
+    var box = new double[(record.length - BOX_OFFSET) / Double.BYTES];
+    for (int i = 0; i < box.length; i++) {
+      box[i] = Double.longBitsToDouble((long) LONG.get(record, BOX_OFFSET + i * Double.BYTES));
+    }
+    return new SegmentNode(
+        start,
+        offset,
+        (short) SHORT.get(record, 4),
+        Byte.toUnsignedInt(record[6]),
+        record[7],
+        (long) LONG.get(record, 8),
+        (long) LONG.get(record, 16),
+        box);
+  }
+
+  static byte[] trailer(Space space, long offset) {
+    var trailer = new byte[TRAILER_BYTES];
+    INT.set(trailer, 4, MAGIC);
+    trailer[8] = VERSION;
+    trailer[9] = (byte) space.ordinal();
+    seal(trailer, offset);
+    return trailer;
+  }
+
+  static Space readTrailer(MemorySegment segment) {
+    var trailer = new byte[TRAILER_BYTES];
+    readSealed(segment, 0, segment.byteSize() - TRAILER_BYTES, trailer);
+    int space = Byte.toUnsignedInt(trailer[9]);
+    if ((int) INT.get(trailer, 4) != MAGIC
+        || trailer[8] != VERSION
+        || space >= Space.values().length) {
+      throw new DamagedSegmentException(
+          "not a segment of format %s: format %s, space %s".formatted(VERSION, trailer[8], space));
+    }
+    return Space.values()[space];
+  }
+
+  static int checksum(byte[] bytes, int from, int to) {
+    var crc = new CRC32C();
+    crc.update(bytes, from, to - from);
+    return (int) crc.getValue();
+  }
+
+  private static void seal(byte[] bytes, long offset) {
+    INT.set(bytes, 0, checksum(bytes, Integer.BYTES, bytes.length) + (int) offset);
+  }
+
+  /// Copies before it checks, so what is used is what was checked.
+  private static void readSealed(MemorySegment segment, long start, long offset, byte[] bytes) {
+    if (offset < start) {
+      throw new DamagedSegmentException("no room for a record at offset " + offset);
+    }
+    MemorySegment.copy(segment, JAVA_BYTE, offset, bytes, 0, bytes.length);
+    if ((int) INT.get(bytes, 0) != checksum(bytes, Integer.BYTES, bytes.length) + (int) offset) {
+      throw new DamagedSegmentException(
+          "the record at offset %s fails its checksum".formatted(offset));
+    }
+  }
+}

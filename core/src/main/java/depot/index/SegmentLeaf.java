@@ -1,0 +1,107 @@
+package depot.index;
+
+/// The places of one leaf, and their packing into bits. One instance is filled again and again.
+///
+/// Each axis is a column of integer codes, less the code of the box's low edge, in as few bits as
+/// the box's width needs. A code is the coordinate in units of 1e-7 if the whole column survives
+/// that unchanged, and otherwise the double's own bits. A last column holds each count less one.
+public final class SegmentLeaf {
+  /// An audit's work grows with the root of this; the tree's share of the bytes falls with it.
+  static final int CAPACITY = 128;
+
+  /// Five columns of 64 bits, and room for the last access to overhang.
+  static final int MAX_BYTES = (5 * CAPACITY + 2) * Long.BYTES;
+
+  private static final double DECIMAL_UNITS = 1e7;
+
+  private final int axes;
+  final double[] coordinates;
+  final long[] counts = new long[CAPACITY + 1];
+  final byte[] bytes = new byte[MAX_BYTES];
+  int size;
+
+  SegmentLeaf(int axes) {
+    this.axes = axes;
+    this.coordinates = new double[(CAPACITY + 1) * axes];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /// Packed place after place; only the first [#size] count.
+  public double[] coordinates() {
+    return coordinates;
+  }
+
+  public long count(int place) {
+    return counts[place];
+  }
+
+  static int packedBytes(SegmentNode leaf) {
+    int bitsEach = countWidth(leaf);
+    for (int axis = 0; axis < leaf.axes(); axis++) {
+      bitsEach += width(leaf, axis);
+    }
+    return Math.ceilDiv(bitsEach * leaf.places(), Byte.SIZE);
+  }
+
+  /// Unpacks the first `places` only.
+  void unpack(SegmentNode leaf, int places) {
+    size = places;
+    int column = 0;
+    for (int axis = 0; axis < axes; axis++) {
+      boolean decimal = isDecimal(leaf, axis);
+      long base = code(leaf.low(axis), decimal);
+      int width = width(leaf, axis);
+      for (int place = 0; place < places; place++) {
+        coordinates[place * axes + axis] =
+            value(base + get(column + place * width, width), decimal);
+      }
+      column += width * leaf.places();
+    }
+    int width = countWidth(leaf);
+    for (int place = 0; place < places; place++) {
+      counts[place] = 1 + get(column + place * width, width);
+    }
+  }
+
+  private long get(int bit, int width) {
+    int at = bit >>> 3;
+    int shift = bit & 7;
+    long value = (long) SegmentFormat.LONG.get(bytes, at) >>> shift;
+    if (width > 56) {
+      value |= (long) bytes[at + Long.BYTES] << 1 << (63 - shift);
+    }
+    return width == Long.SIZE ? value : value & ((1L << width) - 1);
+  }
+
+  static boolean isDecimal(SegmentNode leaf, int axis) {
+    return (leaf.decimalAxes() >> axis & 1) == 1;
+  }
+
+  static int width(SegmentNode leaf, int axis) {
+    boolean decimal = isDecimal(leaf, axis);
+    return Long.SIZE
+        - Long.numberOfLeadingZeros(code(leaf.high(axis), decimal) - code(leaf.low(axis), decimal));
+  }
+
+  static int countWidth(SegmentNode leaf) {
+    return Long.SIZE - Long.numberOfLeadingZeros(leaf.drops() - leaf.places());
+  }
+
+  static long code(double value, boolean decimal) {
+    return decimal
+        ? (long) Math.rint(value * DECIMAL_UNITS)
+        : ordered(Double.doubleToRawLongBits(value));
+  }
+
+  static double value(long code, boolean decimal) {
+    return decimal ? code / DECIMAL_UNITS : Double.longBitsToDouble(ordered(code));
+  }
+
+  /// Makes a double's bits compare as the double does; it is its own inverse.
+  private static long ordered(long bits) {
+    return bits ^ (bits >> 63 >>> 1);
+  }
+}

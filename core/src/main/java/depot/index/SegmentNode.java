@@ -1,0 +1,36 @@
+package depot.index;
+
+/// A node of a segment's tree: all the segment's places in one cell of the grid.
+///
+/// @param start where the bytes of its subtree begin
+/// @param offset where its record begins, which is last in the subtree
+/// @param splitLevel the coarsest level that parts its places
+/// @param places how many a leaf has; 0 for an inner node
+/// @param decimalAxes one bit for each axis that a leaf codes in decimal
+/// @param link an inner node's left child, or the checksum of a leaf's places
+/// @param box the least coordinate on each axis, then the greatest
+public record SegmentNode(
+    long start,
+    long offset,
+    int splitLevel,
+    int places,
+    int decimalAxes,
+    long drops,
+    long link,
+    double[] box) {
+  public boolean isLeaf() {
+    return places > 0;
+  }
+
+  public int axes() {
+    return box.length / 2;
+  }
+
+  public double low(int axis) {
+    return box[axis];
+  }
+
+  public double high(int axis) {
+    return box[axes() + axis];
+  }
+}

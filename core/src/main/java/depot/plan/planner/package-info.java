@@ -1,2 +1,0 @@
-/// From a question to a plan in five steps: pin, summarise, solve, audit, issue.
-package depot.plan.planner;

@@ -1,2 +1,0 @@
-/// What can be asked of partitions, how their answers merge, and the bytes of both.
-package depot.plan.survey;

@@ -1,0 +1,152 @@
+package depot.planner;
+
+import depot.bound.BoundSearch;
+import depot.bound.Certificate;
+import depot.coreset.Net;
+import depot.cut.Cut;
+import depot.cut.NetFetcher;
+import depot.geometry.NestedGrid;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.geometry.ZOrder;
+import depot.plan.Coverage;
+import depot.query.DropLookupQuery;
+import depot.search.Auditor.AuditFindings;
+import depot.search.NetSource;
+import depot.search.Problem;
+import depot.search.Siting;
+import depot.search.Solution;
+import depot.search.schedule.Scheduler;
+import depot.search.workingset.NetSizes;
+import depot.solver.greedy.Recentring;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/// Sites and a certificate on their way to being a plan.
+///
+/// @param source every certificate row, and every site that must be a drop, is a drop of this
+/// @param searched a search has worked on the sites, tonight or on an earlier night
+record DraftPlan(
+    Problem problem, Points sites, Certificate certificate, Coverage source, boolean searched) {
+
+  private static final int PACKING_THREADS = 4;
+
+  static Points coarseNet(Problem problem, NetSource nets) {
+    return nets.fetch(0, NetSizes.coarse(problem.k())).points();
+  }
+
+  static Points firstOf(Points points, int count) {
+    return points.select(IntStream.range(0, Math.min(count, points.size())).toArray());
+  }
+
+  /// Farthest-first on some of the cut's drops. No audit has seen the result yet.
+  static DraftPlan solve(Problem problem, Points working, Cut cut) {
+    GreedySolution greedy = GreedySolution.on(working, problem);
+    Points sites =
+        new Recentring(working, problem.siting()).improve(problem.fixed(), greedy.sites());
+    return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
+  }
+
+  /// Takes more care over sites that no search will improve. A net's points lie in a corner of
+  /// their cells, so sites are centred on the cells' middles, which are half as far from any drop.
+  static DraftPlan solveUnsearched(Problem problem, NetSource.Coreset net, Cut cut) {
+    GreedySolution greedy = GreedySolution.on(net.points(), problem);
+    Points working =
+        net.error() > 0 && problem.siting() instanceof Siting.Anywhere
+            ? NestedGrid.middles(net.points(), NestedGrid.levelFor(problem.space(), net.error()))
+            : net.points();
+    Points sites = greedy.recentred(working, problem);
+    return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
+  }
+
+  /// The fixed depots, and then the new sites.
+  Points network() {
+    return problem.withFixed(sites);
+  }
+
+  boolean keeps(double factor, double radius) {
+    return Rounding.factorUp(Rounding.radiusUp(radius), certificate.lowerBound()) <= factor;
+  }
+
+  /// Audit rounds: solves a working set, adds the drops that are worst served, and repeats until
+  /// the factor holds on the cut.
+  ///
+  /// The certificate proves g/2, and the sites cover the working set within g·√(1+ε/2). While the
+  /// factor 2+ε fails, the farthest drop is therefore about εg/4 from all of the working set, and
+  /// joins it. Only finitely many drops can be that far apart, so the rounds end. Among candidates
+  /// the same holds with 3 in place of 2.
+  DraftPlan repaired(double factor, AuditFindings findings, NetSource nets, Cut cut) {
+    Net working = exhaustive(coarseNet(problem, nets));
+    double radius = findings.radius();
+    DraftPlan best = keeps(factor, radius) ? this : packed(nets);
+    Points latest = sites;
+    for (int round = 0; !best.keeps(factor, radius); round++) {
+      int before = working.size();
+      working = working.merge(exhaustive(findings.violators()), Integer.MAX_VALUE);
+      if (round > 0 && working.size() == before) {
+        throw new IllegalStateException(
+            "no drop explains a radius of %s over a bound of %s"
+                .formatted(radius, best.certificate.lowerBound()));
+      }
+      GreedySolution greedy = GreedySolution.on(working.points(), problem);
+      best = best.with(greedy.certificate());
+      int greedyFactor = Siting.greedyFactor(problem.siting());
+      double gap = greedyFactor * best.certificate.lowerBound();
+      // New picks would move every site, and with it every hole that the audits have found.
+      var recentring = new Recentring(working.points(), problem.siting());
+      latest = recentring.improve(problem.fixed(), latest);
+      if (recentring.radius(problem.withFixed(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
+        latest = recentring.improve(problem.fixed(), greedy.sites());
+      }
+      Points network = problem.withFixed(latest);
+      findings = cut.audit(network, Math.min(0.8 * gap, recentring.radius(network)));
+      if (findings.radius() < radius) {
+        radius = findings.radius();
+        best = new DraftPlan(problem, latest, best.certificate, source, false);
+      }
+    }
+    return best;
+  }
+
+  /// With the witnesses of a greedy packing, whose higher bound often spares every round of repair.
+  /// Its work is small and fixed, so it runs on a clock that stands still.
+  private DraftPlan packed(NetSource nets) {
+    Points drops = nets.fetch(0, NetSizes.forPacking(problem.k())).points();
+    var scheduler = Scheduler.unlimited(PACKING_THREADS, 0);
+    return with(BoundSearch.pack(problem, certificate, drops, scheduler));
+  }
+
+  /// This draft with nothing that the cut cannot vouch for. The roll is called only when a
+  /// partition has gone missing, or has lost batches.
+  DraftPlan movedTo(Cut cut, Scheduler scheduler) {
+    if (cut.descendsFrom(source)) {
+      return new DraftPlan(problem, sites, certificate, cut.coverage(), searched);
+    }
+    BitSet rows = cut.ask(new DropLookupQuery(certificate.rows()));
+    Certificate proved = BoundSearch.reprove(problem, certificate, rows::get, scheduler);
+    Points allowed =
+        problem.siting() instanceof Siting.AtDrops
+            ? sites.select(cut.ask(new DropLookupQuery(sites)).stream().toArray())
+            : sites;
+    if (allowed.isEmpty()) {
+      return solve(problem, coarseNet(problem, new NetFetcher(cut)), cut);
+    }
+    return new DraftPlan(problem, allowed, proved, cut.coverage(), searched);
+  }
+
+  DraftPlan with(Solution solution) {
+    return new DraftPlan(problem, solution.sites(), certificate, source, true);
+  }
+
+  /// Keeps the stronger of the two certificates.
+  DraftPlan with(Certificate other) {
+    return other.lowerBound() > certificate.lowerBound()
+        ? new DraftPlan(problem, sites, other, source, searched)
+        : this;
+  }
+
+  private static Net exhaustive(Points drops) {
+    return new Net(NestedGrid.FINEST, drops.select(ZOrder.of(drops)), true)
+        .coarsened(NestedGrid.FINEST, Integer.MAX_VALUE);
+  }
+}

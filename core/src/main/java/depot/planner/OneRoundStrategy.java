@@ -1,0 +1,54 @@
+package depot.planner;
+
+import depot.bound.Certificate;
+import depot.bound.Witnesses;
+import depot.cut.Cut;
+import depot.cut.NetFetcher;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.plan.Question;
+import depot.query.NetQuery;
+import depot.search.NetSource.Coreset;
+import depot.solver.greedy.FarthestFirst;
+
+/// The classic composable-coreset result: farthest-first on the merged net, and no audit.
+///
+/// The sites cover the net within g and the net covers the drops within δ, so the radius is at most
+/// g + δ, against a bound of g/2. That is 2+ε once δ ≤ εg/2.
+record OneRoundStrategy(Question question) implements PlanStrategy {
+  private static final int BUDGET = NetQuery.MAX_CELLS;
+
+  @Override
+  public SiteEvaluation assess(Cut cut) {
+    int k = question.k();
+    double factor = question.guaranteedFactor();
+    var nets = new NetFetcher(cut);
+    Coreset net = nets.fetch(0, 4 * k + 1_024);
+    while (true) {
+      Points picks = FarthestFirst.traverse(net.points(), k + 1);
+      Points sites = DraftPlan.firstOf(picks, k);
+      Certificate witnesses = Witnesses.of(picks, k);
+      double radius = Rounding.radiusUp(gap(picks, sites) + net.error());
+      if (Rounding.factorUp(radius, witnesses.lowerBound()) <= factor) {
+        return new SiteEvaluation(cut.coverage(), cut.inArea(), sites, radius, witnesses, null, 0);
+      }
+      Coreset finer =
+          nets.fetch(Math.min(0.99 * net.error(), (factor - 2) * witnesses.lowerBound()), BUDGET);
+      if (finer.error() >= net.error()) {
+        throw new UnanswerableException(
+            "one round cannot keep epsilon %s within %s cells; raise epsilon, or let the plan be audited"
+                .formatted(question.epsilon(), BUDGET));
+      }
+      net = finer;
+    }
+  }
+
+  /// How far the last pick is from the sites; no point of the net is farther.
+  private static double gap(Points picks, Points sites) {
+    double gap = Double.POSITIVE_INFINITY;
+    for (int site = 0; site < sites.size(); site++) {
+      gap = Math.min(gap, picks.distance(picks.size() - 1, sites, site));
+    }
+    return gap;
+  }
+}

@@ -1,0 +1,19 @@
+package depot.planner;
+
+import depot.cut.Cut;
+
+/// How one kind of question gets from cuts to figures. What it has found outlives any one cut.
+interface PlanStrategy {
+  /// These drops have no answer to the question.
+  final class UnanswerableException extends RuntimeException {
+    UnanswerableException(String reason) {
+      super(reason);
+    }
+  }
+
+  /// Works on an early cut, for as long as the question allows.
+  default void search(Cut cut, double pinSeconds) {}
+
+  /// Holds the result against the final cut, and repairs it until the guarantee holds.
+  SiteEvaluation assess(Cut cut);
+}

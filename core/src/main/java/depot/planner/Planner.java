@@ -1,0 +1,70 @@
+package depot.planner;
+
+import depot.cut.NetCache;
+import depot.cut.ScopedDrops;
+import depot.plan.Plan;
+import depot.plan.PlanOutcome;
+import depot.plan.PlanProgress;
+import depot.plan.PlanPublisher;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.query.DropSource;
+import depot.query.NetQuery;
+import depot.search.Deadline;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Answers a question in five steps: pin, summarise, solve, audit, issue.
+///
+/// @param heapBytes about the most that the searches should take
+public record Planner(
+    DropSource drops,
+    PlanPublisher publisher,
+    NetCache memory,
+    long heapBytes,
+    InstantSource calendar,
+    long seed) {
+  /// The searches' memory follows the cells that they are given: see journal/sharing-a-planner.md.
+  private static final long BYTES_FOR_A_CELL_AND_AXIS = 256;
+
+  private static final int MIN_CELLS = 1 << 16;
+
+  /// A planner that remembers nothing from other plans.
+  public Planner(DropSource drops, PlanPublisher publisher, InstantSource calendar, long seed) {
+    this(drops, publisher, new NetCache(), Runtime.getRuntime().maxMemory(), calendar, seed);
+  }
+
+  /// The largest net that a search may have.
+  int mostCells() {
+    long bytesForACell = BYTES_FOR_A_CELL_AND_AXIS * drops.space().axes();
+    return Math.clamp(heapBytes / bytesForACell, MIN_CELLS, NetQuery.MAX_CELLS);
+  }
+
+  /// @param deadline the question's seconds, counted from when it was asked
+  /// @param earlier a plan to start from, unless the question wants a fresh one
+  /// @throws IllegalArgumentException if the question names another space or an unknown partition
+  public PlanOutcome answer(
+      Question question,
+      Deadline deadline,
+      @Nullable Plan earlier,
+      Consumer<PlanProgress> progress) {
+    question.requireSuits(drops.space(), drops.partitions());
+    boolean warm =
+        earlier != null
+            && question.startsWarm()
+            && earlier.space() == drops.space()
+            && earlier.question().sharesSubjectWith(question);
+    return new PlanExecution(
+            within(question.scope()), question, deadline, warm ? earlier : null, progress)
+        .conclude();
+  }
+
+  /// The remembered nets are of all the drops, so a narrower scope neither reads nor adds to them.
+  private Planner within(Scope scope) {
+    return scope.equals(Scope.EVERYTHING)
+        ? this
+        : new Planner(
+            ScopedDrops.of(drops, scope), publisher, new NetCache(), heapBytes, calendar, seed);
+  }
+}

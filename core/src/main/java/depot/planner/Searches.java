@@ -1,0 +1,110 @@
+package depot.planner;
+
+import depot.bound.BoundSearch;
+import depot.bound.Certificate;
+import depot.cut.Cut;
+import depot.geometry.Rounding;
+import depot.geometry.Slack;
+import depot.plan.PlanProgress;
+import depot.search.Deadline;
+import depot.search.NetSource;
+import depot.search.Solution;
+import depot.search.schedule.Scheduler;
+import depot.search.workingset.WorkingSet;
+import depot.solver.RadiusSearch;
+import java.util.function.Consumer;
+
+/// The two anytime searches side by side: one shrinks the radius, the other raises the bound.
+final class Searches {
+  /// A factor that only rounding keeps from 1, as when one drop is far from every candidate.
+  private static final double OPTIMAL_FACTOR = 1 + Slack.CHECKABLE;
+
+  /// On a surface, the search for sites spends much of its time waiting for nets and audits.
+  private static final double BOUND_SHARE_ON_A_SURFACE = 5.0 / 8;
+
+  private final Cut cut;
+  private final WorkingSet workingSet;
+  private final double goal;
+  private final Deadline clock;
+  private final Consumer<PlanProgress> progress;
+  private volatile DraftPlan best;
+  private volatile double radius;
+
+  /// @param radius the audited radius of the draft's sites
+  /// @param goal the factor at which both searches stop
+  Searches(
+      DraftPlan start,
+      double radius,
+      Cut cut,
+      NetSource nets,
+      double goal,
+      Consumer<PlanProgress> progress) {
+    this.best = start;
+    this.radius = radius;
+    this.cut = cut;
+    this.workingSet = new WorkingSet(cut.drops().space(), nets);
+    this.goal = goal;
+    this.clock = cut.clock();
+    this.progress = progress;
+  }
+
+  /// The best so far, which outlives a search that lost its partitions.
+  DraftPlan best() {
+    return best;
+  }
+
+  double radius() {
+    return radius;
+  }
+
+  void run(Scheduler scheduler) {
+    report();
+    scheduler
+        .until(() -> best.keeps(Math.max(goal, OPTIMAL_FACTOR), radius))
+        .runSideBySide(
+            best.problem().space().axes() == 2 ? BOUND_SHARE_ON_A_SURFACE : 0.5,
+            this::shrinkRadius,
+            this::raiseBound);
+    workingSet.close();
+  }
+
+  void shrinkRadius(Scheduler scheduler) {
+    DraftPlan start = best;
+    if (!scheduler.isOver() && !start.sites().isEmpty() && !start.keeps(OPTIMAL_FACTOR, radius)) {
+      RadiusSearch.improve(
+          start.problem(),
+          new Solution(start.sites(), radius),
+          start.searched(),
+          workingSet,
+          cut.beside(start.problem().fixed()),
+          scheduler,
+          this::offer);
+    }
+  }
+
+  void raiseBound(Scheduler scheduler) {
+    if (!scheduler.isOver()) {
+      BoundSearch.improve(
+          best.problem(), best.certificate(), () -> radius, workingSet, scheduler, this::offer);
+    }
+  }
+
+  private synchronized void offer(Solution solution) {
+    if (solution.radius() < radius) {
+      best = best.with(solution);
+      radius = solution.radius();
+      report();
+    }
+  }
+
+  private synchronized void offer(Certificate certificate) {
+    best = best.with(certificate);
+    report();
+  }
+
+  private void report() {
+    progress.accept(
+        new PlanProgress(
+            clock.secondsElapsed(), Rounding.radiusUp(radius), best.certificate().lowerBound()));
+  }
+}

@@ -1,0 +1,189 @@
+package depot.planner;
+
+import depot.bound.Certificate;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Question;
+import depot.search.NetSource;
+import depot.search.Problem;
+import depot.search.schedule.Scheduler;
+import depot.solver.greedy.FarthestFirst;
+import java.util.List;
+import java.util.OptionalInt;
+
+/// Narrows a [SiteCountBounds] from both ends, with the two searches for a given k.
+///
+/// Where drops have dimension d, the radius goes as k^(-1/d). So each round searches at one k, sees
+/// what radius or bound comes of it, and from that estimates the k that would just have met the
+/// question's. A round that misses by a little is worth nothing. So each is longer than the last,
+/// and can expect to do better than the one that its estimate came from. See
+/// journal/fewest-sites.md.
+final class SiteCountSearch {
+  /// Each round's share of the time left. Few sites need little time and more tries.
+  private static final List<Double> ROUNDS = List.of(0.15, 0.35, 1.0);
+
+  private static final List<Double> ROUNDS_FOR_FEW = List.of(0.1, 0.13, 0.18, 0.26, 0.44, 1.0);
+  private static final int FEW = 200;
+
+  /// A round shorter than so many tallies would tell less than the first guess does. The last two
+  /// are always tried, since that guess alone would often miss.
+  private static final int TALLIES_IN_A_ROUND = 12;
+
+  private static final double ALWAYS_TRIED = 0.35;
+
+  /// What searches reach, as parts of the gap between farthest-first's picks. The radius grows with
+  /// the dimension, by a step for each.
+  private static final double BOUND_FOR_A_GAP = 0.6;
+
+  private static final double RADIUS_FOR_A_GAP = 0.5;
+  private static final double RADIUS_STEP = 0.12;
+
+  /// After a miss, the next round aims this much beyond the radius.
+  private static final double CAUTION = 0.015;
+
+  /// A searched layout is tight in every cell, so it can be patched only if it misses by less.
+  private static final double PATCHABLE = 1.002;
+
+  /// About how much longer the radius of a first plan is than that of a searched one.
+  private static final double USUAL_GAIN = 1.3;
+
+  private final Question question;
+  private final SiteCountBounds bracket;
+  private final Cut cut;
+  private final NetSource nets;
+  private final Space space;
+  private final GreedyRadiusCover reach;
+  private final double tallySeconds;
+  private final double dimension;
+
+  SiteCountSearch(
+      Question question, SiteCountBounds bracket, Cut cut, NetSource nets, double tallySeconds) {
+    this.question = question;
+    this.bracket = bracket;
+    this.cut = cut;
+    this.nets = nets;
+    this.space = cut.drops().space();
+    this.reach = new GreedyRadiusCover(question, cut);
+    this.tallySeconds = tallySeconds;
+    // The bracket starts as a greedy cover at the radius, and a packing at twice that.
+    double doubling = (double) bracket.sites().size() / Math.max(1, bracket.leastSites());
+    this.dimension = Math.clamp(StrictMath.log(doubling) / StrictMath.log(2), 1, space.axes());
+  }
+
+  void run(Scheduler scheduler) {
+    scheduler
+        .until(() -> bracket.isWithin(question.factor()))
+        .runSideBySide(0.5, this::shedSites, this::proveMore);
+  }
+
+  private void shedSites(Scheduler scheduler) {
+    double guess =
+        Math.min(picks(RADIUS_FOR_A_GAP + RADIUS_STEP * dimension), guessFromTheFewest(scheduler));
+    DraftPlan last = null;
+    for (double round : rounds(guess, scheduler)) {
+      OptionalInt k = open(Math.ceil(guess), scheduler);
+      if (k.isEmpty()) {
+        return;
+      }
+      // Adding sites to a layout keeps its work, but removing them undoes it.
+      int sites = k.getAsInt();
+      Searches searches =
+          searches(last != null && last.problem().k() <= sites ? grown(last, sites) : fresh(sites));
+      searches.shrinkRadius(scheduler.share(round));
+      last = searches.best();
+      boolean met = reach.isMetBy(searches.radius());
+      if (met || reach.isMetBy(searches.radius() / PATCHABLE)) {
+        bracket.offer(met ? last.sites() : reach.completed(last.sites()));
+      }
+      guess = estimate(sites, searches.radius() * (met ? 1 : 1 + CAUTION));
+    }
+  }
+
+  private List<Double> rounds(double guess, Scheduler scheduler) {
+    double least = scheduler.shareOfTimeLeft(TALLIES_IN_A_ROUND * tallySeconds);
+    return (guess < FEW ? ROUNDS_FOR_FEW : ROUNDS)
+        .stream().filter(share -> share >= Math.min(ALWAYS_TRIED, least)).toList();
+  }
+
+  /// How many picks farthest-first makes before the question's radius is this part of their gap.
+  private int picks(double part) {
+    double gap = question.radius() / part;
+    return FarthestFirst.traverse(reach.net(nets), question.fixedIn(space), Question.MAX_SITES, gap)
+        .size();
+  }
+
+  /// The k for the question's radius, if this one gave that radius or bound.
+  private double estimate(int k, double radius) {
+    return k * StrictMath.pow(radius / question.radius(), dimension);
+  }
+
+  /// Where drops lie in clumps that one site each can serve, the greedy cover is far too large, and
+  /// the lower bound nearly enough. A first plan of that many sites shows it.
+  private double guessFromTheFewest(Scheduler scheduler) {
+    OptionalInt k = open(0, scheduler);
+    if (k.isEmpty()) {
+      return 0;
+    }
+    return estimate(k.getAsInt(), cut.tally(fresh(k.getAsInt()).network()).radius() / USUAL_GAIN);
+  }
+
+  private void proveMore(Scheduler scheduler) {
+    double guess = picks(BOUND_FOR_A_GAP);
+    DraftPlan last = null;
+    for (double round : rounds(guess, scheduler)) {
+      OptionalInt k = open(Math.floor(guess), scheduler);
+      if (k.isEmpty()) {
+        return;
+      }
+      DraftPlan start = fresh(k.getAsInt());
+      // What k sites cannot do, fewer cannot.
+      if (last != null && k.getAsInt() <= last.problem().k()) {
+        start = start.with(last.certificate());
+      }
+      var searches = new Searches(start, 2 * question.radius(), cut, nets, 1, _ -> {});
+      searches.raiseBound(scheduler.share(round));
+      last = searches.best();
+      double bound = last.certificate().lowerBound();
+      boolean proved = bound >= reach.beyond();
+      if (proved) {
+        bracket.offer(last.certificate(), k.getAsInt());
+      }
+      guess = estimate(k.getAsInt(), bound * (proved ? 1 : 1 - CAUTION));
+    }
+  }
+
+  /// The k nearest to a guess that is not yet known to be enough or too few; empty if there is
+  /// none, or no time to try it.
+  private OptionalInt open(double guess, Scheduler scheduler) {
+    int least = Math.max(1, bracket.leastSites());
+    int most = bracket.sites().size() - 1;
+    return scheduler.isOver() || least > most
+        ? OptionalInt.empty()
+        : OptionalInt.of(Math.clamp((long) guess, least, most));
+  }
+
+  private DraftPlan fresh(int k) {
+    Problem problem = question.problem(space, k);
+    return DraftPlan.solve(problem, DraftPlan.coarseNet(problem, nets), cut);
+  }
+
+  /// Adds sites where drops are worst served.
+  private DraftPlan grown(DraftPlan last, int k) {
+    Points sites = FarthestFirst.traverse(last.sites(), k);
+    Points worst =
+        sites.size() < k
+            ? cut.audit(last.network(), question.radius() / 2).violators()
+            : Points.of(space);
+    if (!worst.isEmpty()) {
+      var rest = new Problem(space, k - sites.size(), question.siting(), last.network());
+      sites = sites.concat(GreedySolution.on(worst, rest).sites());
+    }
+    return new DraftPlan(
+        question.problem(space, k), sites, Certificate.none(space), cut.coverage(), false);
+  }
+
+  private Searches searches(DraftPlan start) {
+    return new Searches(start, cut.tally(start.network()).radius(), cut, nets, 1, _ -> {});
+  }
+}

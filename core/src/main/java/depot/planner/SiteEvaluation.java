@@ -1,0 +1,77 @@
+package depot.planner;
+
+import depot.audit.AuditResult;
+import depot.bound.Certificate;
+import depot.cut.Cut;
+import depot.geometry.KdTree;
+import depot.geometry.Points;
+import depot.geometry.Rounding;
+import depot.geometry.Vectors;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// The published figures of some sites on one cut.
+///
+/// @param inArea the cut's coverage, less the drops that the question leaves out
+record SiteEvaluation(
+    Coverage coverage,
+    Coverage inArea,
+    Points sites,
+    double radius,
+    Certificate certificate,
+    Plan.@Nullable SiteStatistics service,
+    int leastSites) {
+  /// From the tally of the sites, which include any fixed depots.
+  static SiteEvaluation exact(Cut cut, Points sites, Certificate certificate, AuditResult tally) {
+    Coverage inArea = cut.inArea();
+    var drops = new long[sites.size()];
+    var radii = new double[drops.length];
+    long counted = 0;
+    for (AuditResult.Finding finding : tally.findings()) {
+      drops[finding.site()] = finding.drops();
+      radii[finding.site()] = Rounding.radiusUp(finding.distance());
+      counted += finding.drops();
+    }
+    if (counted != inArea.drops()) {
+      throw new IllegalStateException(
+          "the sites serve %s drops, but the cut holds %s".formatted(counted, inArea.drops()));
+    }
+    AuditResult.Finding farthest = tally.farthest().orElseThrow();
+    var service = new Plan.SiteStatistics(farthest.drop(), farthest.partition(), drops, radii);
+    return new SiteEvaluation(
+        cut.coverage(), inArea, sites, radii[farthest.site()], certificate, service, 0);
+  }
+
+  SiteEvaluation withLeastSites(int least) {
+    return new SiteEvaluation(coverage, inArea, sites, radius, certificate, service, least);
+  }
+
+  /// For each partition that has drops outside the question's area, how many.
+  SortedMap<Integer, Long> leftOut() {
+    var leftOut = new TreeMap<Integer, Long>();
+    coverage.entries().forEach(entry -> leftOut.put(entry.partition(), entry.drops()));
+    inArea.entries().forEach(entry -> leftOut.merge(entry.partition(), -entry.drops(), Long::sum));
+    leftOut.values().removeIf(drops -> drops == 0);
+    return leftOut;
+  }
+
+  Plan.Movement movementFrom(Plan earlier) {
+    var before = new KdTree(earlier.sites().embed());
+    Vectors now = sites.embed();
+    int moved = 0;
+    double total = 0;
+    double farthest = 0;
+    for (int site = 0; site < sites.size(); site++) {
+      double distance =
+          sites.distance(site, earlier.sites(), before.nearest(now.values(), now.offset(site)));
+      moved += distance > radius / 10 ? 1 : 0;
+      total += distance;
+      farthest = Math.max(farthest, distance);
+    }
+    return new Plan.Movement(
+        earlier.id(), moved, total / Math.max(1, sites.size() - earlier.fixedSites()), farthest);
+  }
+}

@@ -1,0 +1,53 @@
+package depot.planner;
+
+import depot.plan.Plan;
+import depot.query.DropSource;
+import depot.search.Deadline;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/// Charges the time and bytes of a plan to its steps. The bytes of nets all go to "summarise",
+/// whichever step asked for them, so the other steps show audits and pins alone.
+final class StepTimer {
+  private final DropSource drops;
+  private final Deadline clock;
+  private final Map<String, Plan.Step> steps = new LinkedHashMap<>();
+  private double chargedSeconds;
+  private long chargedBytes;
+  private long chargedSummaryBytes;
+
+  StepTimer(DropSource drops, Deadline clock) {
+    this.drops = drops;
+    this.clock = clock;
+    this.chargedSeconds = clock.secondsElapsed();
+    this.chargedSummaryBytes = drops.summaryBytesMoved();
+    this.chargedBytes = drops.bytesMoved();
+  }
+
+  /// Charges everything since the last call to a step, and returns those seconds.
+  double charge(String step) {
+    double seconds = clock.secondsElapsed() - chargedSeconds;
+    long summaryBytes = drops.summaryBytesMoved() - chargedSummaryBytes;
+    long bytes = Math.max(summaryBytes, drops.bytesMoved() - chargedBytes);
+    chargedSeconds += seconds;
+    chargedSummaryBytes += summaryBytes;
+    chargedBytes += bytes;
+    if (summaryBytes > 0) {
+      add("summarise", 0, summaryBytes);
+    }
+    add(step, seconds, bytes - summaryBytes);
+    return seconds;
+  }
+
+  List<Plan.Step> steps() {
+    return List.copyOf(steps.values());
+  }
+
+  private void add(String step, double seconds, long bytes) {
+    steps.merge(
+        step,
+        new Plan.Step(step, seconds, bytes),
+        (a, b) -> new Plan.Step(step, a.seconds() + b.seconds(), a.bytesMoved() + b.bytesMoved()));
+  }
+}

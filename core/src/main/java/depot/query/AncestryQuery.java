@@ -1,0 +1,53 @@
+package depot.query;
+
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/// Asks which of some earlier cuts name batches that a partition no longer has. Only a loss beyond
+/// the fault model brings that about, and the versions are then made again from other batches.
+///
+/// @param earlier none is ahead of the cut that is asked
+public record AncestryQuery(Space space, List<Coverage> earlier) implements BooleanQuery {
+  public AncestryQuery {
+    earlier = List.copyOf(earlier);
+  }
+
+  @Override
+  public int questions() {
+    return earlier.size();
+  }
+
+  @Override
+  public BitSet answer(PartitionSnapshot holding) {
+    var broken = new BitSet();
+    for (int cut = 0; cut < earlier.size(); cut++) {
+      broken.set(
+          cut,
+          earlier
+              .get(cut)
+              .entryOf(holding.partition())
+              .filter(entry -> !hadOnce(holding, entry))
+              .isPresent());
+    }
+    return broken;
+  }
+
+  private static boolean hadOnce(PartitionSnapshot holding, Coverage.Entry entry) {
+    return entry.version() <= holding.version()
+        && holding.digests().applyAsLong(entry.version()) == entry.digest();
+  }
+
+  @Override
+  public AncestryQuery about(Set<Integer> partitions) {
+    return new AncestryQuery(
+        space, earlier.stream().map(cut -> cut.restrictedTo(partitions)).toList());
+  }
+
+  @Override
+  public byte[] encode() {
+    return QueryCodec.encode(this);
+  }
+}

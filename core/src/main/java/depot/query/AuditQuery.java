@@ -1,0 +1,29 @@
+package depot.query;
+
+import depot.audit.AuditRequest;
+import depot.audit.AuditResult;
+import depot.geometry.Points;
+
+/// Asks for the drops that some sites serve worst.
+public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
+  @Override
+  public Points sites() {
+    return audit.sites();
+  }
+
+  @Override
+  public AuditResult answer(PartitionSnapshot holding) {
+    return audit.of(holding.partition(), holding.segments());
+  }
+
+  /// A tally is repeated when it has taken so long that its cut is too old to publish.
+  @Override
+  public boolean recurs() {
+    return audit.counts();
+  }
+
+  @Override
+  public byte[] encode() {
+    return QueryCodec.encode(audit);
+  }
+}

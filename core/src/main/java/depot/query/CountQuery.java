@@ -1,0 +1,58 @@
+package depot.query;
+
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Asks each partition for its count of drops. Inside an [AreaQuery], those of the area.
+public record CountQuery(Space space) implements PartitionQuery<Coverage> {
+  @Override
+  public Coverage answer(PartitionSnapshot holding) {
+    return Coverage.of(holding.entry());
+  }
+
+  @Override
+  public Coverage nothing() {
+    return Coverage.NONE;
+  }
+
+  /// A large partition may be answered in parts. The left one may be remembered from another
+  /// version, so the version and the digest are those of the right.
+  @Override
+  public Coverage combine(Coverage left, Coverage right) {
+    Map<Integer, Coverage.Entry> sums =
+        Stream.concat(left.entries().stream(), right.entries().stream())
+            .collect(
+                Collectors.toMap(
+                    Coverage.Entry::partition,
+                    entry -> entry,
+                    (a, b) ->
+                        new Coverage.Entry(
+                            b.partition(), b.version(), a.drops() + b.drops(), b.digest())));
+    return new Coverage(sums.values().stream().toList());
+  }
+
+  /// It is part of every attempt to publish a plan of an area.
+  @Override
+  public boolean recurs() {
+    return true;
+  }
+
+  @Override
+  public byte[] encode() {
+    return QueryCodec.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(Coverage result) {
+    return QueryFields.encodeCoverage(result);
+  }
+
+  @Override
+  public Coverage decodeResult(ByteBuffer bytes) {
+    return QueryFields.decodeCoverage(bytes);
+  }
+}

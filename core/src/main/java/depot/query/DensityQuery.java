@@ -1,0 +1,85 @@
+package depot.query;
+
+import depot.coreset.DensityGrid;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.search.Deadline;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+
+/// Asks for the density in the smallest squares, down to `side`, of which at most `budget` are
+/// occupied.
+public record DensityQuery(Space space, double side, int budget)
+    implements PartitionQuery<DensityGrid> {
+  private static final int SKETCH_SQUARES = 256;
+  private static final int PICTURE_SQUARES = 65_536;
+  private static final int SQUARE_BYTES = 24;
+
+  public DensityQuery {
+    if (budget < DensityGrid.MIN_BUDGET || budget > PICTURE_SQUARES) {
+      throw new IllegalArgumentException("a density of %s squares".formatted(budget));
+    }
+  }
+
+  /// The drops of the partitions that answer in time. A sketch first agrees on the scale.
+  public static CoveredResult<DensityGrid> picture(DropSource drops, Deadline patience) {
+    Coverage cut = drops.pin(patience.fromNow(patience.secondsLeft() / 3));
+    var sketch = new DensityQuery(drops.space(), DensityGrid.FINEST_SIDE, SKETCH_SQUARES);
+    double side =
+        Math.max(DensityGrid.FINEST_SIDE, drops.ask(cut, sketch, patience).result().side() / 32);
+    return drops.ask(cut, new DensityQuery(drops.space(), side, PICTURE_SQUARES), patience);
+  }
+
+  @Override
+  public DensityGrid answer(PartitionSnapshot holding) {
+    DensityGrid density = nothing();
+    for (Segment segment : holding.segments()) {
+      density = combine(density, DensityGrid.of(segment, density.side(), budget));
+    }
+    return density;
+  }
+
+  @Override
+  public DensityGrid nothing() {
+    return new DensityGrid(side, Map.of());
+  }
+
+  @Override
+  public DensityGrid combine(DensityGrid left, DensityGrid right) {
+    return left.merge(right, budget);
+  }
+
+  @Override
+  public byte[] encode() {
+    return QueryCodec.encode(this);
+  }
+
+  /// `side:8 (first:8 second:8 drops:8)*`
+  @Override
+  public byte[] encodeResult(DensityGrid result) {
+    var encoded = new byte[Double.BYTES + SQUARE_BYTES * result.drops().size()];
+    ByteBuffer bytes = ByteBuffer.wrap(encoded).putDouble(result.side());
+    result
+        .drops()
+        .forEach((square, count) ->
+            bytes.putDouble(square.first()).putDouble(square.second()).putLong(count));
+    return encoded;
+  }
+
+  @Override
+  public DensityGrid decodeResult(ByteBuffer bytes) {
+    if (bytes.remaining() % SQUARE_BYTES != Double.BYTES
+        || bytes.remaining() / SQUARE_BYTES > budget) {
+      throw new IllegalArgumentException("%s bytes are not a density".formatted(bytes.remaining()));
+    }
+    var density = new DensityGrid(bytes.getDouble(), new HashMap<>());
+    while (bytes.hasRemaining()) {
+      density
+          .drops()
+          .put(new DensityGrid.Square(bytes.getDouble(), bytes.getDouble()), bytes.getLong());
+    }
+    return density;
+  }
+}

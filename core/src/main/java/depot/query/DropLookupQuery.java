@@ -1,0 +1,24 @@
+package depot.query;
+
+import depot.audit.DropLookup;
+import depot.geometry.Points;
+import java.util.BitSet;
+
+/// Asks which of some points are drops.
+public record DropLookupQuery(Points points) implements BooleanQuery {
+
+  @Override
+  public int questions() {
+    return points.size();
+  }
+
+  @Override
+  public BitSet answer(PartitionSnapshot holding) {
+    return DropLookup.of(points, holding.segments());
+  }
+
+  @Override
+  public byte[] encode() {
+    return QueryCodec.encode(this);
+  }
+}

@@ -1,0 +1,47 @@
+package depot.query;
+
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.search.Deadline;
+import java.util.Set;
+import java.util.SortedSet;
+
+/// All that a planner knows of the drops, whether files hold them or a cluster. Safe to call from
+/// several threads.
+///
+/// A partition that cannot be reached in time is left out of the returned coverage and is no error
+/// here. The planner alone decides what is missing, by comparing with [#partitions].
+public interface DropSource {
+  Space space();
+
+  /// Every partition that a complete plan must cover.
+  SortedSet<Integer> partitions();
+
+  /// A cut: each partition's version, including every batch acknowledged before this call. Returns
+  /// as soon as all have answered.
+  Coverage pin(Deadline patience);
+
+  /// A cut of some partitions, which should not wait for the others.
+  default Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
+    return pin(patience).restrictedTo(wanted);
+  }
+
+  /// The partitions that have missed every pin for this long, whichever plans asked. Only a hint as
+  /// to how long they are worth waiting for.
+  default Set<Integer> absentFor(double seconds) {
+    return Set.of();
+  }
+
+  /// Puts a survey to each partition of a cut, once, at exactly the cut's version. Patience is for
+  /// reaching a partition: one that is known to be at work may be given longer. On a cluster,
+  /// cancelling the deadline or interrupting the thread stops the survey on every node.
+  <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience);
+
+  /// The bytes that have crossed the network on behalf of this object, in the whole tree.
+  long bytesMoved();
+
+  /// Those of them that asked for nets or brought them.
+  default long summaryBytesMoved() {
+    return 0;
+  }
+}

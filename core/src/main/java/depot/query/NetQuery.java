@@ -1,0 +1,88 @@
+package depot.query;
+
+import depot.coreset.Net;
+import depot.coreset.NetExtractor;
+import depot.coreset.ZOrderRange;
+import depot.geometry.NestedGrid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/// Asks for the net at the finest level, up to `level`, that has at most `budget` cells in a slice.
+///
+/// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
+///   then leave out the cells that they can tell it has.
+public record NetQuery(Space space, int level, int budget, Coverage known, ZOrderRange slice)
+    implements PartitionQuery<Net> {
+  /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
+  public static final int MAX_CELLS = 1 << 22;
+
+  public NetQuery {
+    if (level < 0 || level > NestedGrid.FINEST || budget < 1 || budget > MAX_CELLS) {
+      throw new IllegalArgumentException("a net at level %s of %s cells".formatted(level, budget));
+    }
+  }
+
+  public NetQuery(Space space, int level, int budget) {
+    this(space, level, budget, Coverage.NONE, ZOrderRange.all(space));
+  }
+
+  @Override
+  public Net answer(PartitionSnapshot holding) {
+    long knownVersion = known.versionOf(holding.partition());
+    Net young = netOf(holding, layer -> layer.version() > knownVersion);
+    // A net that overflowed stays whole, as the guide to smaller slices.
+    return young.size() == 0 || knownVersion == 0 || young.level() < level
+        ? young
+        : young.without(netOf(holding, layer -> layer.version() <= knownVersion));
+  }
+
+  private Net netOf(PartitionSnapshot holding, Predicate<PartitionSnapshot.Layer> wanted) {
+    Net net = nothing();
+    for (PartitionSnapshot.Layer layer : holding.layers()) {
+      if (wanted.test(layer)) {
+        net = combine(net, NetExtractor.of(layer.segment(), net.level(), budget, slice));
+      }
+    }
+    return net;
+  }
+
+  @Override
+  public NetQuery about(Set<Integer> partitions) {
+    return new NetQuery(space, level, budget, known.restrictedTo(partitions), slice);
+  }
+
+  @Override
+  public boolean summarises() {
+    return true;
+  }
+
+  @Override
+  public Net nothing() {
+    return new Net(level, Points.of(space), true);
+  }
+
+  @Override
+  public Net combine(Net left, Net right) {
+    boolean leftAddsNothing = left.size() == 0 && left.level() >= right.level();
+    return leftAddsNothing ? right : left.merge(right, budget);
+  }
+
+  @Override
+  public byte[] encode() {
+    return QueryCodec.encode(this);
+  }
+
+  @Override
+  public byte[] encodeResult(Net result) {
+    return QueryResultCodec.encode(result);
+  }
+
+  @Override
+  public Net decodeResult(ByteBuffer bytes) {
+    return QueryResultCodec.decodeNet(bytes, this);
+  }
+}

@@ -1,0 +1,53 @@
+package depot.query;
+
+import depot.index.Segment;
+import depot.plan.Coverage;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/// All the drops of one partition at one version.
+///
+/// @param digests gives [Coverage.Entry#digest] for this version and for any before it
+public record PartitionSnapshot(
+    int partition, long version, List<Layer> layers, LongUnaryOperator digests) {
+  /// A segment, and the version of the newest batch in it.
+  public record Layer(Segment segment, long version) {}
+
+  public PartitionSnapshot {
+    layers = List.copyOf(layers);
+  }
+
+  /// Drops with no history that could be lost.
+  public PartitionSnapshot(int partition, long version, List<Layer> layers) {
+    this(partition, version, layers, _ -> 0);
+  }
+
+  /// Segments whose ages are not told apart.
+  public static PartitionSnapshot of(int partition, long version, List<Segment> segments) {
+    return new PartitionSnapshot(
+        partition, version, segments.stream().map(segment -> new Layer(segment, version)).toList());
+  }
+
+  public List<Segment> segments() {
+    return layers.stream().map(Layer::segment).toList();
+  }
+
+  /// The same holding, seen through a view of each segment.
+  public PartitionSnapshot mapSegments(UnaryOperator<Segment> view) {
+    List<Layer> views =
+        layers.stream()
+            .map(layer -> new Layer(view.apply(layer.segment()), layer.version()))
+            .toList();
+    return new PartitionSnapshot(partition, version, views, digests);
+  }
+
+  /// The count comes from the segments themselves, so a lost or doubled one shows in it.
+  public Coverage.Entry entry() {
+    return new Coverage.Entry(
+        partition,
+        version,
+        segments().stream().mapToLong(Segment::drops).sum(),
+        digests.applyAsLong(version));
+  }
+}

@@ -1,0 +1,31 @@
+package depot.query;
+
+import depot.audit.AuditResult;
+import depot.geometry.Points;
+import java.nio.ByteBuffer;
+
+/// A survey that finds drops around each of some sites.
+public sealed interface PerSiteQuery extends PartitionQuery<AuditResult>
+    permits AuditQuery, NearestDropsQuery {
+  Points sites();
+
+  @Override
+  default AuditResult nothing() {
+    return AuditResult.NONE;
+  }
+
+  @Override
+  default AuditResult combine(AuditResult left, AuditResult right) {
+    return left.merge(right);
+  }
+
+  @Override
+  default byte[] encodeResult(AuditResult result) {
+    return QueryResultCodec.encode(result, sites().space());
+  }
+
+  @Override
+  default AuditResult decodeResult(ByteBuffer bytes) {
+    return QueryResultCodec.decodeVerdict(bytes, sites());
+  }
+}

@@ -1,0 +1,159 @@
+package depot.query;
+
+import static depot.query.QueryFields.ENTRY_BYTES;
+import static depot.query.QueryFields.allocate;
+import static depot.query.QueryFields.coverage;
+import static depot.query.QueryFields.encodeCoverage;
+import static depot.query.QueryFields.endWith;
+import static depot.query.QueryFields.points;
+import static depot.query.QueryFields.read;
+import static depot.query.QueryFields.require;
+import static depot.query.QueryFields.size;
+
+import depot.audit.AuditRequest;
+import depot.coreset.ZOrderRange;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/// The bytes of surveys, little-endian, with the fields of [QueryFields].
+///
+/// ```
+/// survey   = version:1 kind:1 space:1 (net | density | audit | nearest | rollCall | census |
+///            ancestry | area)
+/// net      = level:4 budget:4 from to entry*
+///   from, to = count:1 point?
+/// density  = side:8 budget:4
+/// audit    = beyond:8 points
+/// nearest  = within:8 points
+/// rollCall = points
+/// census   = nothing
+/// ancestry = (count:4 entry*)*
+/// ```
+///
+/// An area is in the [AreaCodec], and results are in the [QueryResultCodec].
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
+final class QueryCodec {
+  private static final byte VERSION = 1;
+  private static final byte NET = 1;
+  private static final byte AUDIT = 2;
+  private static final byte ROLL_CALL = 3;
+  private static final byte CENSUS = 4;
+  static final byte AREA = 5;
+  private static final byte ANCESTRY = 6;
+  private static final byte NEAREST = 7;
+  private static final byte DENSITY = 9;
+
+  private QueryCodec() {}
+
+  static byte[] encode(NetQuery survey) {
+    List<Coverage.Entry> known = survey.known().entries();
+    ZOrderRange slice = survey.slice();
+    ByteBuffer bytes =
+        header(
+                NET,
+                survey.space(),
+                10 + size(slice.from()) + size(slice.to()) + ENTRY_BYTES * known.size())
+            .putInt(survey.level())
+            .putInt(survey.budget());
+    for (Points end : List.of(slice.from(), slice.to())) {
+      bytes.put((byte) end.size());
+      Arrays.stream(end.coordinates()).forEach(bytes::putDouble);
+    }
+    return bytes.put(encodeCoverage(survey.known())).array();
+  }
+
+  static byte[] encode(CountQuery survey) {
+    return header(CENSUS, survey.space(), 0).array();
+  }
+
+  static byte[] encode(AncestryQuery survey) {
+    int length =
+        survey.earlier().stream().mapToInt(cut -> 4 + ENTRY_BYTES * cut.entries().size()).sum();
+    ByteBuffer bytes = header(ANCESTRY, survey.space(), length);
+    survey.earlier().forEach(cut -> bytes.putInt(cut.entries().size()).put(encodeCoverage(cut)));
+    return bytes.array();
+  }
+
+  static byte[] encode(AuditRequest audit) {
+    Points sites = audit.sites();
+    return endWith(header(AUDIT, sites.space(), 8 + size(sites)).putDouble(audit.beyond()), sites);
+  }
+
+  static byte[] encode(NearestDropsQuery survey) {
+    Points points = survey.sites();
+    return endWith(
+        header(NEAREST, points.space(), 8 + size(points)).putDouble(survey.within()), points);
+  }
+
+  static byte[] encode(DropLookupQuery survey) {
+    return endWith(
+        header(ROLL_CALL, survey.points().space(), size(survey.points())), survey.points());
+  }
+
+  static byte[] encode(DensityQuery survey) {
+    return header(DENSITY, survey.space(), 12)
+        .putDouble(survey.side())
+        .putInt(survey.budget())
+        .array();
+  }
+
+  static PartitionQuery<?> decode(ByteBuffer source) {
+    return read(
+        source,
+        bytes -> {
+          byte version = bytes.get();
+          byte kind = bytes.get();
+          int spaceCode = Byte.toUnsignedInt(bytes.get());
+          require(
+              version == VERSION && spaceCode < Space.values().length,
+              "format %s in space %s",
+              version,
+              spaceCode);
+          Space space = Space.values()[spaceCode];
+          return switch (kind) {
+            case NET -> netSurvey(bytes, space);
+            case DENSITY -> new DensityQuery(space, bytes.getDouble(), bytes.getInt());
+            case AUDIT -> {
+              double beyond = bytes.getDouble();
+              yield new AuditQuery(
+                  new AuditRequest(points(bytes, space, bytes.remaining()), beyond));
+            }
+            case NEAREST -> {
+              double within = bytes.getDouble();
+              yield new NearestDropsQuery(points(bytes, space, bytes.remaining()), within);
+            }
+            case ROLL_CALL -> new DropLookupQuery(points(bytes, space, bytes.remaining()));
+            case CENSUS -> new CountQuery(space);
+            case ANCESTRY -> ancestrySurvey(bytes, space);
+            case AREA -> AreaCodec.decode(bytes, space);
+            default -> throw new IllegalArgumentException("no survey is of kind " + kind);
+          };
+        });
+  }
+
+  private static AncestryQuery ancestrySurvey(ByteBuffer bytes, Space space) {
+    var earlier = new ArrayList<Coverage>();
+    while (bytes.hasRemaining()) {
+      earlier.add(coverage(bytes, bytes.getInt()));
+    }
+    return new AncestryQuery(space, earlier);
+  }
+
+  private static NetQuery netSurvey(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    int budget = bytes.getInt();
+    int pointBytes = space.axes() * Double.BYTES;
+    Points from = points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
+    Points to = points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
+    return new NetQuery(space, level, budget, coverage(bytes), new ZOrderRange(from, to));
+  }
+
+  static ByteBuffer header(byte kind, Space space, int more) {
+    return allocate(3 + more).put(VERSION).put(kind).put((byte) space.ordinal());
+  }
+}

@@ -1,0 +1,119 @@
+package depot.query;
+
+import static depot.query.QueryFields.allocate;
+import static depot.query.QueryFields.points;
+import static depot.query.QueryFields.read;
+import static depot.query.QueryFields.require;
+
+import depot.audit.AuditResult;
+import depot.coreset.Net;
+import depot.geometry.NestedGrid;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.PlaceCursor;
+import depot.index.Segment;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+
+/// The bytes of what surveys find, little-endian, with the fields of [QueryFields].
+///
+/// ```
+/// net      = level:4 exhaustive:1 segment
+/// audit    = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
+/// census   = entry*
+/// rollCall = one bit for each point
+/// ancestry = one bit for each list
+/// ```
+///
+/// The result of an area is that of the survey inside it.
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
+final class QueryResultCodec {
+  private static final int FINDING_BYTES = 25;
+
+  private QueryResultCodec() {}
+
+  /// A segment packs a drop on a map into about six bytes, and brings its own checksums.
+  static byte[] encode(Net net) {
+    ByteBuffer segment = Segment.of(net.points()).bytes().asByteBuffer();
+    return allocate(5 + segment.remaining())
+        .putInt(net.level())
+        .put((byte) (net.exhaustive() ? 1 : 0))
+        .put(segment)
+        .array();
+  }
+
+  static Net decodeNet(ByteBuffer source, NetQuery survey) {
+    return read(
+        source,
+        bytes -> {
+          int level = bytes.getInt();
+          boolean exhaustive = bytes.get() == 1;
+          Segment segment = Segment.open(MemorySegment.ofBuffer(bytes));
+          bytes.position(bytes.limit());
+          boolean asked = segment.space() == survey.space() && segment.drops() <= survey.budget();
+          require(asked, "a net of %s points in %s", segment.drops(), segment.space());
+          return new Net(level, placesInOrder(segment), exhaustive);
+        });
+  }
+
+  /// The count that a segment claims gets no more room than its bytes could fill.
+  private static Points placesInOrder(Segment segment) {
+    int axes = segment.space().axes();
+    var points =
+        new Points.Builder(
+            segment.space(), (int) Math.min(segment.drops(), segment.bytes().byteSize()));
+    for (PlaceCursor places = segment.places(); places.next(); ) {
+      points.add(places.coordinates(), places.offset());
+    }
+    Points all = points.build();
+    require(all.size() == segment.drops(), "%s points in a net of %s", all.size(), segment.drops());
+    double[] coordinates = all.coordinates();
+    for (int at = axes; at < coordinates.length; at += axes) {
+      if (NestedGrid.compare(coordinates, at - axes, coordinates, at, axes) >= 0) {
+        throw new IllegalArgumentException(
+            "point %s of a net is out of order".formatted(at / axes));
+      }
+    }
+    return all;
+  }
+
+  static byte[] encode(AuditResult verdict, Space space) {
+    ByteBuffer bytes =
+        allocate(verdict.findings().size() * (FINDING_BYTES + space.axes() * Double.BYTES));
+    for (AuditResult.Finding finding : verdict.findings()) {
+      bytes.putInt(finding.site()).put((byte) finding.sector()).putInt(finding.partition());
+      bytes.putDouble(finding.distance()).putLong(finding.drops());
+      for (double coordinate : finding.drop()) {
+        bytes.putDouble(coordinate);
+      }
+    }
+    return bytes.array();
+  }
+
+  static AuditResult decodeVerdict(ByteBuffer source, Points sites) {
+    return read(
+        source,
+        bytes -> {
+          var findings = new ArrayList<AuditResult.Finding>();
+          while (bytes.hasRemaining()) {
+            int site = bytes.getInt();
+            int sector = Byte.toUnsignedInt(bytes.get());
+            int partition = bytes.getInt();
+            double distance = bytes.getDouble();
+            long drops = bytes.getLong();
+            double[] drop =
+                points(bytes, sites.space(), sites.space().axes() * Double.BYTES).coordinates();
+            var finding = new AuditResult.Finding(site, sector, distance, drop, partition, drops);
+            boolean inOrder = findings.isEmpty() || findings.getLast().slot() < finding.slot();
+            require(
+                inOrder && site >= 0 && site < sites.size() && distance >= 0 && drops >= 0,
+                "a finding of site %s at distance %s",
+                site,
+                distance);
+            findings.add(finding);
+          }
+          return new AuditResult(findings);
+        });
+  }
+}

@@ -1,0 +1,75 @@
+package depot.verify;
+
+import depot.geometry.Points;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/// Points that a plan says are drops, crossed off as drops with exactly their coordinates go by.
+/// Safe to share between threads.
+final class ClaimedDrops {
+  private record Place(double x, double y, double z, double w) {
+    /// Adding zero makes one value of 0.0 and -0.0.
+    static Place of(Points points, int point) {
+      int axes = points.space().axes();
+      return new Place(
+          points.coordinate(point, 0) + 0.0,
+          points.coordinate(point, 1) + 0.0,
+          axes > 2 ? points.coordinate(point, 2) + 0.0 : 0,
+          axes > 3 ? points.coordinate(point, 3) + 0.0 : 0);
+    }
+
+    /// The usual hash would crowd points with small whole coordinates into a few buckets.
+    @Override
+    public int hashCode() {
+      return Long.hashCode(mix(mix(mix(mix(0, x), y), z), w));
+    }
+
+    private static long mix(long hash, double value) {
+      long bits = hash + Double.doubleToLongBits(value);
+      return (bits ^ (bits >>> 32)) * 0x9E3779B97F4A7C15L;
+    }
+  }
+
+  private final Points points;
+  private final Set<Place> unseen;
+
+  ClaimedDrops(Points points) {
+    this.points = points;
+    unseen = ConcurrentHashMap.newKeySet(points.size());
+    IntStream.range(0, points.size()).forEach(point -> unseen.add(Place.of(points, point)));
+  }
+
+  void crossOff(Points drops) {
+    if (unseen.isEmpty()) {
+      return;
+    }
+    for (int drop = 0; drop < drops.size(); drop++) {
+      Place place = Place.of(drops, drop);
+      // Looking first spares the lock that removing takes.
+      if (unseen.contains(place)) {
+        unseen.remove(place);
+      }
+    }
+  }
+
+  /// A bit for each point, set if some drop has matched it.
+  byte[] matched() {
+    var matched = new BitSet();
+    matched.set(0, points.size());
+    unmatched().forEach(matched::clear);
+    return matched.toByteArray();
+  }
+
+  /// Takes over what was [#matched] elsewhere.
+  void crossOff(byte[] matched) {
+    BitSet.valueOf(matched).stream().forEach(point -> unseen.remove(Place.of(points, point)));
+  }
+
+  /// The indices of the points that no drop has matched.
+  IntStream unmatched() {
+    return IntStream.range(0, points.size())
+        .filter(point -> unseen.contains(Place.of(points, point)));
+  }
+}

@@ -1,0 +1,50 @@
+package depot.verify;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// The drops seen so far, grouped by their nearest site or, in a tie, by their set of nearest
+/// sites. For one thread.
+final class NearestSiteCounts {
+  /// Drops that have the same nearest sites, and the distance of the farthest of them.
+  record Group(long drops, double radius) {
+    Group plus(Group other) {
+      return new Group(drops + other.drops, Math.max(radius, other.radius));
+    }
+  }
+
+  private final long[] drops;
+  private final double[] radii;
+  private final Map<List<Integer>, Group> ties = new HashMap<>();
+
+  NearestSiteCounts(int sites) {
+    drops = new long[sites];
+    radii = new double[sites];
+  }
+
+  void add(int[] nearestSites, double distance, long count) {
+    if (nearestSites.length == 1) {
+      int site = nearestSites[0];
+      drops[site] += count;
+      radii[site] = Math.max(radii[site], distance);
+    } else {
+      List<Integer> sites = Arrays.stream(nearestSites).sorted().boxed().toList();
+      ties.merge(sites, new Group(count, distance), Group::plus);
+    }
+  }
+
+  void add(PartialVerification.Served served) {
+    ties.merge(served.sites(), new Group(served.drops(), served.radius()), Group::plus);
+  }
+
+  void addTo(Map<List<Integer>, Group> groups) {
+    for (int site = 0; site < drops.length; site++) {
+      if (drops[site] > 0) {
+        groups.merge(List.of(site), new Group(drops[site], radii[site]), Group::plus);
+      }
+    }
+    ties.forEach((sites, group) -> groups.merge(sites, group, Group::plus));
+  }
+}

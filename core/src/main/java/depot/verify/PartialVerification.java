@@ -1,0 +1,22 @@
+package depot.verify;
+
+import java.util.List;
+import java.util.Map;
+
+/// What one [Verifier] learnt from its share of the drops, so that many machines can check one
+/// plan. A share that is left out or given twice shows in the counts.
+///
+/// @param drops for each partition, those in the plan's area
+/// @param leftOut for each partition, those outside it
+/// @param rowsSeen a bit for each row of the certificate, set if it is among these drops
+/// @param sitesSeen the same for the new sites, if they must be drops
+public record PartialVerification(
+    List<Served> served,
+    Map<Integer, Long> drops,
+    Map<Integer, Long> leftOut,
+    byte[] rowsSeen,
+    byte[] sitesSeen,
+    byte[] farthestSeen) {
+  /// Drops that have the same nearest sites, and the distance of the farthest of them.
+  public record Served(List<Integer> sites, long drops, double radius) {}
+}

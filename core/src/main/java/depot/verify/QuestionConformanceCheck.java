@@ -1,0 +1,114 @@
+package depot.verify;
+
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import java.util.stream.IntStream;
+
+/// Checks that a plan's sites are what its question allows, and that its certificate proves what it
+/// says. None of this needs the drops.
+record QuestionConformanceCheck(Plan plan, int threads) {
+  /// A closed ball lies in any larger open one. This much larger is well clear of rounding.
+  private static final double JUST_OVER = 1 + 1e-9;
+
+  void report(VerificationErrors faults) {
+    checkSites(faults);
+    switch (plan.question().kind()) {
+      case PLAN -> checkFactor(faults);
+      case FEWEST -> checkLeastSites(faults);
+      case SCORE ->
+          faults.require(plan.k() == 0, "a score has %s sites that were not given", plan.k());
+    }
+  }
+
+  private void checkSites(VerificationErrors faults) {
+    Question question = plan.question();
+    Points added = plan.newSites();
+    faults.require(
+        !plan.sites().isEmpty() && added.size() <= plan.k(),
+        "there are %s sites for k = %s",
+        added.size(),
+        plan.k());
+    Points first =
+        plan.sites()
+            .select(IntStream.range(0, Math.min(plan.fixedSites(), plan.sites().size())).toArray());
+    faults.require(
+        question.fixed() == null || first.equals(question.fixed()),
+        "the sites do not begin with the %s fixed depots",
+        plan.fixedSites());
+    if (question.siting() instanceof Siting.Among among) {
+      var sought = new ClaimedDrops(added);
+      sought.crossOff(among.candidates());
+      sought
+          .unmatched()
+          .forEach(site ->
+              faults.require(
+                  false, "the site at %s is not a candidate", Verifier.text(added, site)));
+    }
+  }
+
+  private void checkFactor(VerificationErrors faults) {
+    Question question = plan.question();
+    double guarantee = (question.siting() instanceof Siting.Among ? 3 : 2) + question.epsilon();
+    faults.require(
+        plan.radius() <= guarantee * plan.lowerBound() * (1 + ReferenceGeometry.ROUNDING),
+        "the factor %s is above the guaranteed %s",
+        plan.radius() / plan.lowerBound(),
+        guarantee);
+    checkProof(plan.certificate(), question.k(), faults);
+  }
+
+  /// To need m sites is for m − 1 to leave some drop beyond the radius.
+  private void checkLeastSites(VerificationErrors faults) {
+    double asked = plan.question().radius();
+    faults.require(
+        VerificationErrors.isTight(plan.radius(), asked),
+        "the radius is %s, but %s was asked for",
+        plan.radius(),
+        asked);
+    Certificate stated = plan.certificate();
+    faults.require(
+        plan.leastSites() == 0 || !stated.rows().isEmpty(),
+        "the certificate has no rows to prove that %s sites are needed",
+        plan.leastSites());
+    if (plan.leastSites() > 0) {
+      var proof = new Certificate(stated.rows(), stated.weights(), asked * JUST_OVER);
+      checkProof(proof, plan.leastSites() - 1, faults);
+    }
+  }
+
+  private void checkProof(Certificate certificate, int k, VerificationErrors faults) {
+    Points fixed = plan.question().fixed();
+    if (fixed != null) {
+      checkClearOf(fixed, certificate, faults);
+    }
+    if (k > 0) {
+      CertificateCheck.objection(certificate, k, plan.question().siting(), threads)
+          .ifPresent(objection -> faults.require(false, "%s", objection));
+    }
+  }
+
+  private static void checkClearOf(
+      Points fixed, Certificate certificate, VerificationErrors faults) {
+    Points rows = certificate.rows();
+    var ruler = new ReferenceGeometry(rows.space());
+    VantagePointTree.Search search =
+        new VantagePointTree(ruler.vectors(fixed), 2 * ruler.chordError())
+        .new Search(ruler.vectors(rows));
+    for (int row = 0; row < rows.size(); row++) {
+      for (int depot : search.nearest(row, -1)) {
+        double distance = ruler.distance(rows, row, fixed, depot);
+        if (!VerificationErrors.covers(distance, certificate.lowerBound())) {
+          faults.require(
+              false,
+              "the bound %s is not proved: the certificate's row %s is only %s from a fixed depot",
+              certificate.lowerBound(),
+              Verifier.text(rows, row),
+              distance);
+        }
+      }
+    }
+  }
+}

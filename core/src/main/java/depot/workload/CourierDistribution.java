@@ -1,0 +1,88 @@
+package depot.workload;
+
+import static depot.workload.UsPlaces.REGIONS;
+import static depot.workload.UsPlaces.UNITED_STATES;
+
+import depot.geometry.Space;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/// A courier's drops: most near towns, by population, and a few scattered round every place alike.
+/// Partition p draws from the interval `[from[p], to[p])` of the [UsPlaces].
+record CourierDistribution(double[] from, double[] to, long[] dropsByPartition)
+    implements DropDistribution {
+  /// Each partition is a run of regions or, past 600 partitions, a part of one. Its number of drops
+  /// is its expected share, rounded so that the total is exact.
+  static CourierDistribution regional(long drops, int partitions) {
+    double[] cuts = partitions <= REGIONS ? joinRegions(partitions) : splitRegions(partitions);
+    var counts = new long[partitions];
+    Arrays.setAll(counts, p -> Math.round(cuts[p + 1] * drops) - Math.round(cuts[p] * drops));
+    return new CourierDistribution(
+        Arrays.copyOf(cuts, partitions), Arrays.copyOfRange(cuts, 1, partitions + 1), counts);
+  }
+
+  /// Each partition spans the country.
+  static CourierDistribution mixed(RoundRobinDistribution deal) {
+    var ends = new double[deal.partitions()];
+    Arrays.fill(ends, 1);
+    long[] counts = IntStream.range(0, deal.partitions()).mapToLong(deal::drops).toArray();
+    return new CourierDistribution(new double[deal.partitions()], ends, counts);
+  }
+
+  @Override
+  public Space space() {
+    return Space.GEO;
+  }
+
+  @Override
+  public long drops(int partition) {
+    return dropsByPartition[partition];
+  }
+
+  @Override
+  public void draw(
+      int partition, long index, SplittableRandom random, double[] coordinates, int offset) {
+    double position = from[partition] + random.nextDouble() * (to[partition] - from[partition]);
+    UNITED_STATES.draw(position, random, coordinates, offset);
+  }
+
+  /// Region r goes to partition r · P / 600.
+  private static double[] joinRegions(int partitions) {
+    return IntStream.rangeClosed(0, partitions)
+        .mapToDouble(p -> UNITED_STATES.regionStart(Math.ceilDiv(p * REGIONS, partitions)))
+        .toArray();
+  }
+
+  /// Each further partition goes to the region whose parts are then the largest.
+  private static double[] splitRegions(int partitions) {
+    var parts = new int[REGIONS];
+    Arrays.fill(parts, 1);
+    var largestFirst =
+        new PriorityQueue<>(
+            Comparator.<Integer>comparingDouble(region -> -share(region) / parts[region])
+                .thenComparingInt(region -> region));
+    IntStream.range(0, REGIONS).forEach(largestFirst::add);
+    for (int made = REGIONS; made < partitions; made++) {
+      int region = largestFirst.remove();
+      parts[region]++;
+      largestFirst.add(region);
+    }
+    var cuts = new double[partitions + 1];
+    int partition = 0;
+    for (int region = 0; region < REGIONS; region++) {
+      for (int part = 0; part < parts[region]; part++) {
+        cuts[partition++] =
+            UNITED_STATES.regionStart(region) + share(region) * part / parts[region];
+      }
+    }
+    cuts[partitions] = 1;
+    return cuts;
+  }
+
+  private static double share(int region) {
+    return UNITED_STATES.regionStart(region + 1) - UNITED_STATES.regionStart(region);
+  }
+}

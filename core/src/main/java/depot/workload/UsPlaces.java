@@ -1,0 +1,106 @@
+package depot.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.geometry.Sphere;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/// The places of the United States, laid end to end on [0, 1) in order of region and then of
+/// longitude, each as long as its share of the drops. So a region, a run of regions and a part of
+/// one are all just intervals.
+final class UsPlaces {
+  static final int REGIONS = 600;
+  static final UsPlaces UNITED_STATES = new UsPlaces(readPlaces("places-us.csv"));
+
+  private static final double TOWN_SHARE = 0.95;
+  private static final double FARTHEST_KILOMETRES = 25;
+  private static final double KILOMETRES_PER_DEGREE = 111.195;
+  private static final int GUIDES = 1 << 16;
+
+  private record Place(double latitude, double longitude, double population, int region) {}
+
+  private final Place[] places;
+  private final double[] placeStart;
+  private final double[] regionStart = new double[REGIONS + 1];
+
+  /// The place at each multiple of 1/GUIDES, from which the one at any position is a step or two.
+  private final int[] guide = new int[GUIDES + 1];
+
+  private UsPlaces(List<Place> sorted) {
+    places = sorted.toArray(Place[]::new);
+    placeStart = new double[places.length + 1];
+    double population = sorted.stream().mapToLong(place -> (long) place.population).sum();
+    for (int i = 0; i < places.length; i++) {
+      double share = TOWN_SHARE * places[i].population / population + ruralShareOfAPlace();
+      placeStart[i + 1] = i + 1 == places.length ? 1 : placeStart[i] + share;
+      regionStart[places[i].region + 1] = placeStart[i + 1];
+    }
+    for (int i = 1; i <= GUIDES; i++) {
+      guide[i] = placeAt((double) i / GUIDES, guide[i - 1]);
+    }
+  }
+
+  /// Where a region begins; that of [#REGIONS] is 1.
+  double regionStart(int region) {
+    return regionStart[region];
+  }
+
+  /// Writes a drop near the place at this position.
+  void draw(double position, SplittableRandom random, double[] coordinates, int offset) {
+    int index = placeAt(position, guide[(int) (position * GUIDES)]);
+    Place place = places[index];
+    double share = placeStart[index + 1] - placeStart[index];
+    boolean rural = random.nextDouble() * share < ruralShareOfAPlace();
+    double u = random.nextDouble();
+    double kilometres =
+        rural
+            ? FARTHEST_KILOMETRES * u * u
+            : u * Math.min(FARTHEST_KILOMETRES, 0.02 * Math.sqrt(place.population));
+    double degrees = kilometres / KILOMETRES_PER_DEGREE;
+    double bearing = 360 * random.nextDouble() - 180;
+    double east = degrees * Sphere.sin(bearing) / Sphere.cos(place.latitude);
+    coordinates[offset] = toSevenDecimals(place.latitude + degrees * Sphere.cos(bearing));
+    coordinates[offset + 1] = toSevenDecimals(place.longitude + east);
+  }
+
+  private double ruralShareOfAPlace() {
+    return (1 - TOWN_SHARE) / places.length;
+  }
+
+  private int placeAt(double position, int from) {
+    int index = from;
+    while (index + 1 < places.length && placeStart[index + 1] <= position) {
+      index++;
+    }
+    return index;
+  }
+
+  private static double toSevenDecimals(double degrees) {
+    return Math.rint(degrees * 1e7) / 1e7;
+  }
+
+  private static List<Place> readPlaces(String resource) {
+    try (InputStream in = Objects.requireNonNull(UsPlaces.class.getResourceAsStream(resource))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .skip(1)
+          .map(line -> line.split(",", -1))
+          .map(fields ->
+              new Place(
+                  Double.parseDouble(fields[0]),
+                  Double.parseDouble(fields[1]),
+                  Double.parseDouble(fields[2]),
+                  Integer.parseInt(fields[3])))
+          .sorted(Comparator.comparingInt(Place::region).thenComparingDouble(Place::longitude))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

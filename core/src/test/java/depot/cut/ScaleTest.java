@@ -1,0 +1,94 @@
+package depot.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.planner.Plans;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.PartitionQuery;
+import depot.search.Deadline;
+import depot.search.NetSource.Coreset;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ScaleTest {
+  private static final int BUDGET = 1_800;
+
+  private final NetCache memory = new NetCache();
+  private int trips;
+
+  @Test
+  void anOutgrownNetSparesTheTripsThatFindTheScale() {
+    sample(square(20_000, 1), memory);
+    assertThat(trips).isGreaterThan(1);
+    Coreset unaided = sample(square(60_000, 1), new NetCache());
+
+    assertThat(sample(square(60_000, 1), memory)).isEqualTo(unaided);
+    assertThat(trips).isOne();
+  }
+
+  @Test
+  void aScaleThatNoLongerHoldsCostsTripsAndNothingElse() {
+    for (double side : new double[] {1e-3, 1e3}) {
+      var misled = new NetCache();
+      sample(square(20_000, 1), misled);
+
+      Coreset net = sample(square(60_000, side), misled);
+
+      assertThat(net.points().size()).isBetween(BUDGET / 2, BUDGET);
+      assertThat(net.error()).isLessThan(side / 10);
+    }
+  }
+
+  private static Points square(int drops, double side) {
+    return new Points(
+        Space.EUCLIDEAN_2, new SplittableRandom(drops).doubles(2L * drops, 0, side).toArray());
+  }
+
+  private Coreset sample(Points all, NetCache remembered) {
+    trips = 0;
+    var drops = new Counted(Plans.drops(List.of(all)));
+    Deadline clock = Deadline.after(60, System::nanoTime);
+    return new NetFetcher(new Cut(drops, drops.pin(clock), clock, 60), remembered, BUDGET)
+        .fetch(0, BUDGET);
+  }
+
+  private final class Counted implements DropSource {
+    private final DropSource drops;
+
+    Counted(DropSource drops) {
+      this.drops = drops;
+    }
+
+    @Override
+    public Space space() {
+      return drops.space();
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return drops.partitions();
+    }
+
+    @Override
+    public Coverage pin(Deadline patience) {
+      return drops.pin(patience);
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
+      trips++;
+      return drops.ask(cut, survey, patience);
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+  }
+}

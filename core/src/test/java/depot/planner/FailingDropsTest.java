@@ -1,0 +1,551 @@
+package depot.planner;
+
+import static depot.planner.PlannerTest.assertExact;
+import static depot.planner.Plans.issued;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.cut.NetCache;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Shapes;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.PlanOutcome;
+import depot.plan.PlanPublisher;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.query.AuditQuery;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.NetQuery;
+import depot.query.PartitionQuery;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.search.Siting;
+import depot.verify.Verifier;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// The planner against drops that grow, vanish and lie, on a clock that moves only while it waits.
+class FailingDropsTest {
+  private static final Space SPACE = Space.EUCLIDEAN_2;
+
+  /// Any seconds at all make the planner pin a final cut, though these leave no time to search.
+  private static final double AN_INSTANT = 1e-9;
+
+  private final List<Points> batches = new ArrayList<>(List.of(cloud(0), cloud(100), cloud(200)));
+  private final SortedSet<Integer> unpinned = new TreeSet<>();
+  private final SortedSet<Integer> silent = new TreeSet<>();
+  private IntConsumer beforePin = _ -> {};
+  private Consumer<PartitionQuery<?>> beforeSurvey = _ -> {};
+  private PlanPublisher publisher = PlanPublisher.ALONE;
+  private final NetCache memory = new NetCache();
+  private long summaryBytes;
+  private Set<Integer> longAbsent = Set.of();
+  private boolean doubled;
+  private double seconds = AN_INSTANT;
+  private int pins;
+  private long nanos;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aMissingPartitionIsRefusedByNameAfterTenSeconds(double asked) {
+    seconds = asked;
+    unpinned.add(1);
+    assertThat(ask(false, null))
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class,
+            refusal -> assertThat(refusal.missing()).containsExactly(1));
+    assertThat(nanos / 1e9).isBetween(10.0, 10.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aPartitionThatPinsButNeverAnswersIsMissingToo(double asked) {
+    seconds = asked;
+    silent.add(2);
+    assertThat(ask(false, null))
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class,
+            refusal -> assertThat(refusal.missing()).containsExactly(2));
+    assertThat(issued(ask(true, null)).missing()).containsExactly(2);
+  }
+
+  @Test
+  void faultsInARowDoNotAddTheirWaitsUp() {
+    beforePin = pin -> nanos += pin == 1 ? 9_000_000_000L : 0;
+    publisher =
+        patience -> {
+          nanos += patience.timeLeft().toNanos() + 1_000;
+          return Optional.empty();
+        };
+    assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
+    assertThat(nanos / 1e9).isBetween(10.0, 11.1);
+  }
+
+  @Test
+  void aPartitionLostJustBeforeTheLimitIsRefusedSoonAfterIt() {
+    seconds = 0;
+    beforePin = pin -> nanos += pin == 1 ? 9_500_000_000L : 0;
+    silent.add(2);
+    assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
+    assertThat(nanos / 1e9).isBetween(10.0, 12.0);
+  }
+
+  @Test
+  void aPartitionLostBeforeTheFinalCutTakesItsRowsAndSitesWithIt() {
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            unpinned.add(0);
+          }
+        };
+    assertOwesNothingToPartitionZero(issued(ask(true, null)));
+  }
+
+  @Test
+  void aBriefAbsenceDoesNotMakeAPlanPartial() {
+    beforePin =
+        pin -> {
+          unpinned.clear();
+          if (pin == 2) {
+            unpinned.add(0);
+          }
+        };
+    assertThat(issued(ask(true, null)).complete()).isTrue();
+  }
+
+  @Test
+  void aFarDropSavedDuringTheSearchIsCoveredWithinTheFactor() {
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            batches.add(Points.of(SPACE, 1e6, 1e6));
+          }
+        };
+    assertExact(issued(ask(false, null)), all());
+    assertThat(batches).hasSize(4);
+  }
+
+  @Test
+  void aPlanThatIsOvertakenOrSlowPinsAgain() {
+    beforePin =
+        pin -> {
+          batches.add(Points.of(SPACE, pin, 0));
+          nanos += pin == 2 ? 6_000_000_000L : 0;
+        };
+    publisher = _ -> Optional.of(plan -> pins < 5 ? Optional.empty() : Optional.of(plan));
+    Plan plan = issued(ask(false, null));
+    assertExact(plan, all());
+    assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(6));
+  }
+
+  /// An audit that the partitions have not seen before takes six seconds, and a batch arrives
+  /// before every pin. They remember the surveys that recur, as the nodes of a cluster do.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aPlanWhoseAuditIsSlowIsPublishedWhileBatchesArrive(int k) {
+    var remembered = new HashSet<ByteBuffer>();
+    beforePin = _ -> batches.add(batches.getFirst());
+    beforeSurvey =
+        survey -> {
+          boolean known = survey.recurs() && !remembered.add(ByteBuffer.wrap(survey.encode()));
+          nanos += survey instanceof AuditQuery && !known ? 6_000_000_000L : 0;
+        };
+    double radius = k == 0 ? 12 : 0;
+    Plan plan =
+        issued(
+            ask(
+                new Question(
+                    k,
+                    seconds,
+                    1,
+                    1,
+                    Siting.AT_DROPS,
+                    false,
+                    false,
+                    false,
+                    2,
+                    null,
+                    null,
+                    radius,
+                    Scope.EVERYTHING),
+                null));
+
+    var verifier = new Verifier(plan);
+    IntStream.range(0, batches.size()).forEach(b -> verifier.accept(b % 3, batches.get(b)));
+    assertThat(verifier.finish(Set.of(0, 1, 2), 1).faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void thePublishersTimeIsTakenBeforeTheFinalCutIsPinned(double asked) {
+    seconds = asked;
+    publisher =
+        new PlanPublisher() {
+          @Override
+          public Optional<Turn> awaitTurn(Deadline patience) {
+            return ALONE.awaitTurn(patience);
+          }
+
+          @Override
+          public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
+            batches.add(Points.of(SPACE, 1e6, pins));
+            return Optional.of(Instant.ofEpochSecond(batches.size()));
+          }
+        };
+    Plan plan = issued(ask(false, null));
+    assertExact(plan, all());
+    assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(4));
+  }
+
+  @Test
+  void aFirstPlanPinsOnce() {
+    seconds = 0;
+    assertExact(issued(ask(false, null)), all());
+    assertThat(pins).isOne();
+  }
+
+  @Test
+  void aFirstPlanThatIsOvertakenPinsAgainInTheSameTurn() {
+    seconds = 0;
+    beforePin = pin -> batches.add(Points.of(SPACE, 1e6 * pin, 0));
+    publisher =
+        _ -> {
+          assertThat(pins).isOne();
+          return Optional.of(plan -> pins < 2 ? Optional.empty() : Optional.of(plan));
+        };
+    assertExact(issued(ask(false, null)), all());
+    assertThat(batches).hasSize(5);
+  }
+
+  @Test
+  void aFirstPlanThatWaitedLongForItsTurnCoversWhatCameMeanwhile() {
+    seconds = 0;
+    publisher =
+        patience -> {
+          nanos += 6_000_000_000L;
+          batches.add(Points.of(SPACE, 1e6, 1e6));
+          return PlanPublisher.ALONE.awaitTurn(patience);
+        };
+    Plan plan = issued(ask(false, null));
+    assertExact(plan, all());
+    assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(6));
+  }
+
+  @Test
+  void aPartitionThatNeverAnswersIsRefusedAfterTenSecondsToo() {
+    seconds = 0;
+    silent.add(2);
+    assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
+    assertThat(nanos / 1e9).isBetween(10.0, 10.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aPartialPlanHardlyWaitsForAPartitionThatIsLongGoneButWaitsForAnother(double asked) {
+    seconds = asked;
+    longAbsent = Set.of(1);
+    assertThat(issued(ask(true, null)).complete()).isTrue();
+    unpinned.add(1);
+    assertThat(issued(ask(true, null)).missing()).containsExactly(1);
+    assertThat(nanos / 1e9).isLessThan(1);
+    unpinned.add(2);
+    assertThat(issued(ask(true, null)).missing()).containsExactly(1, 2);
+    assertThat(nanos / 1e9).isGreaterThan(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aSummaryCountedTwiceNeverBecomesAPlan(double asked) {
+    seconds = asked;
+    doubled = true;
+    assertThatThrownBy(() -> ask(false, null)).hasMessageContaining("covered twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aWarmPlanLeavesItsSitesWhereTheyWere(double asked) {
+    seconds = asked;
+    Plan first = issued(ask(false, null));
+    batches.add(batches.getFirst());
+    Plan second = issued(ask(false, first));
+    assertExact(second, all());
+    assertThat(requireNonNull(second.movement()).farthestDistance()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, AN_INSTANT})
+  void aLaterPlanFetchesOnlyTheNewCellsAndNoneFromAMissingPartition(double asked) {
+    seconds = asked;
+    ask(false, null);
+    long cold = summaryBytes;
+    batches.add(Points.of(SPACE, -500, 3));
+    Plan later = issued(ask(false, null));
+    assertThat(summaryBytes - cold).isPositive().isLessThan(cold / 10);
+    assertExact(later, all());
+    unpinned.add(0);
+    assertExact(issued(ask(true, null)), batches.get(1).concat(batches.get(2)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "true, 3", "false, 3"})
+  void lostBatchesLeaveNoTraceInALaterPlanThoughTheirVersionsAreMadeAgain(boolean warm, int more) {
+    Plan before = issued(ask(false, null));
+    batches.set(0, cloud(150));
+    batches.addAll(Collections.nCopies(more, Points.of(SPACE, 150, 150)));
+    Plan after = issued(ask(false, warm ? before : null));
+    assertExact(after, all());
+    assertThat(Shapes.radius(after.sites(), all())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void batchesThatAreLostDuringAPlanLeaveNoTraceInIt(int k) {
+    beforePin = pin -> batches.set(0, cloud(pin == 1 ? 0 : 150));
+    Plan plan =
+        issued(
+            ask(
+                new Question(
+                    k,
+                    seconds,
+                    1,
+                    0.1,
+                    Siting.AT_DROPS,
+                    false,
+                    false,
+                    false,
+                    2,
+                    null,
+                    null,
+                    k == 0 ? 12 : 0,
+                    Scope.EVERYTHING),
+                null));
+    var verifier = new Verifier(plan);
+    List.of(0, 1, 2).forEach(batch -> verifier.accept(batch, batches.get(batch)));
+    assertThat(verifier.finish(Set.of(0, 1, 2), 1).faults()).isEmpty();
+  }
+
+  @Test
+  void aFirstPlanThatLosesAPartitionWhileItWaitsTakesNoRowsOrSitesFromIt() {
+    seconds = 0;
+    publisher =
+        patience -> {
+          nanos += unpinned.add(0) ? 6_000_000_000L : 0;
+          return PlanPublisher.ALONE.awaitTurn(patience);
+        };
+    assertOwesNothingToPartitionZero(issued(ask(true, null)));
+  }
+
+  @Test
+  void anAreaWhoseDropsAreAllMissingIsNotCalledEmpty() {
+    var aroundPartitionOne = Points.of(SPACE, 90, 90, 160, 90, 160, 160, 90, 160, 90, 90);
+    var scope = new Scope(List.of(), List.of(new Polygon(List.of(aroundPartitionOne))), List.of());
+    var question =
+        new Question(
+            9, seconds, 1, 0.1, Siting.AT_DROPS, true, false, false, 2, null, null, 0, scope);
+    unpinned.add(1);
+    assertThat(ask(question, null))
+        .isInstanceOfSatisfying(
+            PlanOutcome.Unavailable.class,
+            refusal -> assertThat(refusal.missing()).containsExactly(1));
+    unpinned.clear();
+    assertExact(issued(ask(question, null)), batches.get(1));
+  }
+
+  @Test
+  void everyQuestionSurvivesALostPartitionAndALateDropBeforeItsFinalCut() {
+    Points fixed = Points.of(SPACE, 120, 120);
+    var among = new Siting.Among(all().concat(Points.of(SPACE, 400, 401)));
+    Points corner = Points.of(Space.EUCLIDEAN_2, 200, 200, 220, 200, 200, 220, 200, 200);
+    var scope = new Scope(List.of(), List.of(), List.of(new Polygon(List.of(corner))));
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            unpinned.add(0);
+            batches.addAll(List.of(cloud(0), Points.of(SPACE, 400, 400)));
+          }
+        };
+    for (Siting siting : List.of(Siting.AT_DROPS, among)) {
+      for (int k : List.of(0, 9)) {
+        pins = 0;
+        unpinned.clear();
+        batches.subList(3, batches.size()).clear();
+        Plan plan =
+            issued(
+                ask(
+                    new Question(
+                        k,
+                        seconds,
+                        1,
+                        0.1,
+                        siting,
+                        true,
+                        false,
+                        false,
+                        2,
+                        null,
+                        fixed,
+                        k == 0 ? 12 : 0,
+                        scope),
+                    null));
+
+        var verifier = new Verifier(plan);
+        List.of(1, 2, 4).forEach(batch -> verifier.accept(batch % 3, batches.get(batch)));
+        assertThat(verifier.finish(Set.of(0, 1, 2), 1).faults()).isEmpty();
+        assertThat(plan.missing()).containsExactly(0);
+      }
+    }
+  }
+
+  @Test
+  void aPartitionOutsideTheScopeIsNotMissed() {
+    unpinned.add(1);
+    var scope = new Scope(List.of(0, 2), List.of(), List.of());
+    Plan plan =
+        issued(
+            ask(
+                new Question(
+                    9,
+                    seconds,
+                    1,
+                    0.1,
+                    Siting.AT_DROPS,
+                    false,
+                    false,
+                    false,
+                    2,
+                    null,
+                    null,
+                    0,
+                    scope),
+                null));
+    assertThat(plan.complete()).isTrue();
+    assertExact(plan, batches.get(0).concat(batches.get(2)));
+  }
+
+  private PlanOutcome ask(boolean allowPartial, @Nullable Plan earlier) {
+    return ask(
+        new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null),
+        earlier);
+  }
+
+  private PlanOutcome ask(Question question, @Nullable Plan earlier) {
+    return new Planner(
+            new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH.plusNanos(nanos), 1)
+        .answer(question, Deadline.after(0, () -> nanos), earlier, _ -> {});
+  }
+
+  private void assertOwesNothingToPartitionZero(Plan plan) {
+    Points left = batches.get(1).concat(batches.get(2));
+    assertThat(plan.missing()).containsExactly(0);
+    assertExact(plan, left);
+    assertThat(Shapes.radius(plan.sites(), left)).isZero();
+  }
+
+  private Points all() {
+    return batches.stream().reduce(Points::concat).orElseThrow();
+  }
+
+  private static Points cloud(int origin) {
+    return new Points(
+        SPACE, new SplittableRandom(origin).doubles(600, origin, origin + 50).toArray());
+  }
+
+  /// Batch b belongs to partition b mod 3. Surveys and results travel as bytes.
+  private final class Scripted implements DropSource {
+    @Override
+    public Space space() {
+      return SPACE;
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return new TreeSet<>(List.of(0, 1, 2));
+    }
+
+    @Override
+    public Coverage pin(Deadline patience) {
+      beforePin.accept(++pins);
+      nanos += unpinned.isEmpty() ? 0 : patience.timeLeft().toNanos();
+      return new Coverage(
+          partitions().stream()
+              .filter(p -> !unpinned.contains(p))
+              .map(p -> holding(p, Long.MAX_VALUE).entry())
+              .toList());
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
+      beforeSurvey.accept(survey);
+      CoveredResult<R> merged = survey.none();
+      for (Coverage.Entry entry : cut.entries()) {
+        if (silent.contains(entry.partition())) {
+          nanos += patience.timeLeft().toNanos();
+          continue;
+        }
+        PartitionSnapshot holding = holding(entry.partition(), entry.version());
+        byte[] reply = answer(PartitionQuery.decode(ByteBuffer.wrap(survey.encode())), holding);
+        summaryBytes += survey instanceof NetQuery ? reply.length : 0;
+        var part =
+            new CoveredResult<>(
+                Coverage.of(holding.entry()), survey.decodeResult(ByteBuffer.wrap(reply)));
+        merged = survey.merge(merged, doubled ? survey.merge(part, part) : part);
+      }
+      return merged;
+    }
+
+    @Override
+    public Set<Integer> absentFor(double seconds) {
+      return longAbsent;
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+
+    private static <R> byte[] answer(PartitionQuery<R> survey, PartitionSnapshot holding) {
+      return survey.encodeResult(survey.answer(holding));
+    }
+
+    private PartitionSnapshot holding(int partition, long version) {
+      var segments = new ArrayList<PartitionSnapshot.Layer>();
+      for (int batch = partition; batch < batches.size() && segments.size() < version; batch += 3) {
+        segments.add(
+            new PartitionSnapshot.Layer(Segment.of(batches.get(batch)), segments.size() + 1));
+      }
+      return new PartitionSnapshot(
+          partition, segments.size(), segments, upTo -> digest(partition, upTo));
+    }
+
+    private long digest(int partition, long version) {
+      return IntStream.range(0, (int) version)
+          .mapToLong(batch -> Arrays.hashCode(batches.get(partition + 3 * batch).coordinates()))
+          .sum();
+    }
+  }
+}

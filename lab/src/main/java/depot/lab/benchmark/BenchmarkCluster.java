@@ -1,0 +1,289 @@
+package depot.lab.benchmark;
+
+import depot.cli.local.ClusterFile;
+import depot.cli.local.LocalCluster;
+import depot.cli.local.NodeProcesses;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.client.PlanClient;
+import depot.cluster.membership.ClusterStatus;
+import depot.formats.QuestionJson;
+import depot.geometry.Points;
+import depot.lab.DepotProcess;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import depot.store.DurableFiles;
+import depot.verify.VerificationResult;
+import depot.verify.Verifier;
+import depot.workload.TrafficGenerator;
+import depot.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.json.JsonMapper;
+
+/// A fresh cluster of the shipped program with new data, used only as its users could.
+final class BenchmarkCluster implements AutoCloseable {
+  private static final int REPLICAS = 3;
+  private static final Duration LATEST_PLAN = Duration.ofMinutes(10);
+
+  /// A client reads its replies on one thread, which must not be what is measured.
+  private static final int DROPS_A_SECOND_FOR_A_CLIENT = 20_000;
+
+  /// @param seconds from the request to the last byte of the answer
+  record Timed(Plan plan, double seconds) {}
+
+  private record Saved(int partition, long version, Points drops) {}
+
+  private final List<Saved> days = new CopyOnWriteArrayList<>();
+  private final List<ClusterConnection> senders = new ArrayList<>();
+  private final BenchmarkOptions setting;
+  private final long seed;
+  private final Workload workload;
+  private final Path directory;
+  private final ClusterFile roster;
+  private final ClusterConnection connection;
+
+  BenchmarkCluster(BenchmarkOptions setting, long seed) throws IOException, InterruptedException {
+    this.setting = setting;
+    this.seed = seed;
+    workload = Workload.named(setting.workload, setting.drops, setting.partitions, seed);
+    directory = Files.createTempDirectory(Files.createDirectories(setting.directory), "depot-");
+    roster = DepotProcess.up(directory, setting.nodes, setting.partitions, workload.space());
+    List<URI> urls = roster.nodes().stream().map(node -> URI.create(node.url())).toList();
+    connection = new ClusterConnection(urls, Optional.empty(), ClusterConnection.USUAL_TIMEOUT);
+  }
+
+  /// Runs `depot generate`, and returns the drops acknowledged for each second that it took.
+  double ingest() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    DepotProcess.run(
+        "generate",
+        setting.workload,
+        "--points=" + setting.drops,
+        "--partitions=" + setting.partitions,
+        "--seed=" + seed,
+        "--url=" + roster.nodes().getFirst().url());
+    double dropsPerSecond = workload.drops() / secondsSince(startNanos);
+    // Or the first plan's wait would include this client's own start.
+    connection.send(ApiRequest.get("/healthz"));
+    return dropsPerSecond;
+  }
+
+  /// Saves a three-hundredth more, as one batch for each partition.
+  void ingestOneMoreDay() {
+    var day =
+        Workload.named(
+            setting.workload, setting.drops / 300, setting.partitions, seed + 1 + days.size());
+    var client = new PartitionClient(connection);
+    IntStream.range(0, day.partitions())
+        .parallel()
+        .filter(partition -> day.drops(partition) > 0)
+        .forEach(partition -> {
+          Points drops = day.partition(partition);
+          try {
+            days.add(
+                new Saved(
+                    partition,
+                    client.save(partition, UUID.randomUUID().toString(), drops).version(),
+                    drops));
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
+  }
+
+  LiveTraffic startTraffic() throws IOException {
+    var traffic = new TrafficGenerator(workload, setting.trafficDropsPerSecond, seed);
+    var clients = new ArrayList<PartitionClient>();
+    do {
+      senders.add(roster.connect(ClusterConnection.USUAL_TIMEOUT));
+      clients.add(new PartitionClient(senders.getLast()));
+    } while (clients.size() * DROPS_A_SECOND_FOR_A_CLIENT < setting.trafficDropsPerSecond);
+    return new LiveTraffic(clients, traffic);
+  }
+
+  /// A plan that starts from no earlier one. If the node that was asked dies, another is.
+  Timed plan(double seconds) throws IOException {
+    return ask(fresh(seconds));
+  }
+
+  /// The same through depot's own client, which also leaves a node that falls silent. The time then
+  /// includes fetching the certificate.
+  Timed planThroughClient(double seconds) throws IOException {
+    long startNanos = System.nanoTime();
+    Plan plan = new PlanClient(connection).plan(fresh(seconds));
+    return new Timed(plan, secondsSince(startNanos));
+  }
+
+  Timed ask(Question question) throws IOException {
+    ApiRequest request =
+        ApiRequest.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
+            .withHeader("Idempotency-Key", UUID.randomUUID().toString())
+            .withTimeout(LATEST_PLAN.plusSeconds((long) question.seconds()));
+    long startNanos = System.nanoTime();
+    byte[] answer = connection.send(request).body();
+    double waited = secondsSince(startNanos);
+    long id = JsonMapper.shared().readTree(answer).required("id").asLong();
+    return new Timed(new PlanClient(connection).get(id), waited);
+  }
+
+  ClusterFile roster() {
+    return roster;
+  }
+
+  /// How many requests the nodes have answered with a status, by their own metrics.
+  long answered(int status) throws IOException {
+    long count = 0;
+    for (ClusterFile.Entry node : roster.nodes()) {
+      byte[] page =
+          connection.send(ApiRequest.get("/metrics").preferring(URI.create(node.url()))).body();
+      count +=
+          new String(page, StandardCharsets.UTF_8)
+              .lines()
+              .filter(line ->
+                  line.startsWith("depot_http_requests_total")
+                      && line.contains("\"%d\"".formatted(status)))
+              .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+              .sum();
+    }
+    return count;
+  }
+
+  ClusterStatus status() throws IOException {
+    return ClusterStatus.fetch(connection);
+  }
+
+  /// Sends a node a signal, such as `KILL`. The result is the moment at which it went.
+  CompletableFuture<Long> signalAfter(double seconds, String signal, String node) {
+    long pid = Optional.ofNullable(NodeProcesses.running(roster).get(node)).orElseThrow().pid();
+    var kill = new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            kill.start().onExit().join();
+            return System.nanoTime();
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        },
+        CompletableFuture.delayedExecutor((long) (seconds * 1e3), TimeUnit.MILLISECONDS));
+  }
+
+  /// Starts the nodes that are down, and returns once all is healthy.
+  void revive() throws IOException, InterruptedException {
+    DepotProcess.run("up", "--dir", directory);
+  }
+
+  /// Kills every node, and returns the seconds until all is healthy again.
+  double restart() throws IOException, InterruptedException {
+    NodeProcesses.kill(processes());
+    long startNanos = System.nanoTime();
+    revive();
+    return secondsSince(startNanos);
+  }
+
+  Collection<ProcessHandle> processes() throws IOException {
+    return NodeProcesses.running(ClusterFile.read(directory)).values();
+  }
+
+  /// On each replica: all of the nodes' directories, with a file of several names counted once.
+  double diskBytesADrop() throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of("du", "-skc"));
+    roster.nodes().forEach(node -> command.add(node.dir()));
+    Process du = new ProcessBuilder(command).redirectError(Redirect.DISCARD).start();
+    try (var lines = du.inputReader()) {
+      String total = lines.lines().toList().getLast();
+      du.waitFor();
+      return 1_024.0 * Long.parseLong(total.split("\t", -1)[0]) / REPLICAS / setting.drops;
+    }
+  }
+
+  /// Reads the latest plan, without its certificate, and returns the seconds that it took.
+  double readLatest() throws IOException {
+    long startNanos = System.nanoTime();
+    connection.send(ApiRequest.get("/v1/plans/latest"));
+    return secondsSince(startNanos);
+  }
+
+  /// Checks a plan against drops made again from the seed, not against those that were stored.
+  ///
+  /// @throws IllegalStateException if it is wrong in any way
+  void verify(Plan plan, LiveTraffic traffic) throws IOException, InterruptedException {
+    var verifier = new Verifier(plan);
+    IntStream.range(0, workload.partitions())
+        .boxed()
+        .flatMap(p -> IntStream.range(0, workload.chunkCount(p)).mapToObj(i -> new int[] {p, i}))
+        .toList()
+        .parallelStream()
+        .forEach(chunk -> verifier.accept(chunk[0], workload.chunk(chunk[0], chunk[1])));
+    var versions = new HashMap<Integer, Long>();
+    plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
+    traffic.finish().parallelStream()
+        .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
+        .forEach(write -> verifier.accept(write.partition(), traffic.batch(write).drops()));
+    days.stream()
+        .filter(saved -> saved.version() <= versions.getOrDefault(saved.partition(), 0L))
+        .forEach(saved -> verifier.accept(saved.partition(), saved.drops()));
+    VerificationResult verdict =
+        verifier.finish(
+            IntStream.range(0, workload.partitions()).boxed().collect(Collectors.toSet()),
+            Runtime.getRuntime().availableProcessors());
+    if (!verdict.accepted() || !plan.complete()) {
+      throw new IllegalStateException(
+          "plan %d of seed %d misses %s, or is wrong: %s"
+              .formatted(plan.id(), seed, plan.missing(), verdict.faults()));
+    }
+  }
+
+  /// The nodes' logs stay, in case the measurement failed.
+  @Override
+  public void close() throws IOException {
+    connection.close();
+    senders.forEach(ClusterConnection::close);
+    try {
+      LocalCluster.down(directory);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+    for (ClusterFile.Entry node : roster.nodes()) {
+      DurableFiles.deleteTree(Path.of(node.dir()));
+    }
+  }
+
+  private Question fresh(double seconds) {
+    return new Question(
+        setting.k,
+        seconds,
+        1,
+        Question.DEFAULT_EPSILON,
+        Siting.ANYWHERE,
+        false,
+        true,
+        false,
+        0,
+        null);
+  }
+
+  private static double secondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+}

@@ -1,0 +1,54 @@
+package depot.lab.benchmark;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/// The cluster and the data of a measurement.
+final class BenchmarkOptions {
+  @Option(names = "--drops", description = "Ingested before the first plan.")
+  long drops;
+
+  @Option(names = "--nodes")
+  int nodes;
+
+  @Option(names = "--partitions")
+  int partitions;
+
+  @Option(names = "--workload")
+  String workload = "courier";
+
+  @Option(names = "-k")
+  int k = 2_000;
+
+  @Option(names = "--seconds", description = "What a plan is given.")
+  double seconds = 10;
+
+  @Option(names = "--traffic", description = "Drops a second, in small batches, during plans.")
+  double trafficDropsPerSecond;
+
+  @Option(names = "--seed", description = "New each time, unless given.")
+  long seed = System.currentTimeMillis() / 1_000;
+
+  @Option(names = "--dir", description = "The cluster's files go in a new directory here.")
+  Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  BenchmarkOptions(long drops, int nodes, int partitions, double trafficDropsPerSecond) {
+    this.drops = drops;
+    this.nodes = nodes;
+    this.partitions = partitions;
+    this.trafficDropsPerSecond = trafficDropsPerSecond;
+  }
+
+  @Override
+  public String toString() {
+    return "%d %s drops, %d partitions, %d nodes, k = %d, traffic of %.0f drops a second, %d cores"
+        .formatted(
+            drops,
+            workload,
+            partitions,
+            nodes,
+            k,
+            trafficDropsPerSecond,
+            Runtime.getRuntime().availableProcessors());
+  }
+}

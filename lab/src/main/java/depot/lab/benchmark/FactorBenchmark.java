@@ -1,0 +1,114 @@
+package depot.lab.benchmark;
+
+import depot.lab.benchmark.BenchmarkCluster.Timed;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.search.Siting;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// `lab/run reach`: the factor that plans of several lengths and kinds reach on one fresh cluster.
+@Command(
+    name = "reach",
+    description =
+        "Asks a fresh cluster for a series of plans, verifies them, and prints a line for each.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class FactorBenchmark implements Callable<Integer> {
+  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, 1);
+
+  @Option(names = "--threads", description = "The planner's.")
+  private int threads = 16;
+
+  @Option(names = "--steps", description = "Also prints where each plan's time went.")
+  private boolean showSteps;
+
+  @Parameters(
+      paramLabel = "PLAN",
+      description = {
+        "Seconds, for a fresh plan with sites anywhere; or with a suffix:",
+        "10:drops has sites at drops, 80:two has two threads, 10:kill loses a data node midway,",
+        "and 1:warm first ingests one more day, then starts from the last plan."
+      })
+  private List<String> plans = List.of("1", "10", "60");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
+      bench.ingest();
+      try (LiveTraffic traffic = bench.startTraffic()) {
+        var answers = new ArrayList<Timed>();
+        for (String plan : plans) {
+          answers.add(
+              ask(
+                  bench,
+                  Double.parseDouble(plan.split(":", -1)[0]),
+                  plan.replaceFirst("[^:]*:?", "")));
+        }
+        for (int i = 0; i < plans.size(); i++) {
+          long startNanos = System.nanoTime();
+          bench.verify(answers.get(i).plan(), traffic);
+          print(plans.get(i), answers.get(i), (System.nanoTime() - startNanos) / 1e9);
+        }
+      }
+    }
+    return 0;
+  }
+
+  private Timed ask(BenchmarkCluster bench, double seconds, String kind)
+      throws IOException, InterruptedException {
+    switch (kind) {
+      case "warm" -> bench.ingestOneMoreDay();
+      case "kill" -> {
+        var _ =
+            bench.signalAfter(seconds / 2, "KILL", MainBenchmark.busiestDataNode(bench.status()));
+      }
+      case "", "drops", "two" -> {}
+      default -> throw new IllegalArgumentException("no plan is of the kind '%s'".formatted(kind));
+    }
+    Siting siting = kind.equals("drops") ? Siting.AT_DROPS : Siting.ANYWHERE;
+    return bench.ask(
+        new Question(
+            setting.k,
+            seconds,
+            1,
+            Question.DEFAULT_EPSILON,
+            siting,
+            false,
+            !kind.equals("warm"),
+            false,
+            kind.equals("two") ? 2 : threads,
+            null));
+  }
+
+  private void print(String asked, Timed timed, double verifySeconds) {
+    Plan plan = timed.plan();
+    Plan.Movement movement = plan.movement();
+    System.out.printf(
+        Locale.ROOT,
+        "%s %s: %.2f s, %.5g / %.5g = %.4f%s, verified in %.0f s%s%n",
+        setting.workload,
+        asked,
+        timed.seconds(),
+        plan.radius(),
+        plan.lowerBound(),
+        plan.factor(),
+        movement == null ? "" : ", " + movement.moved() + " moved",
+        verifySeconds,
+        showSteps ? steps(plan) : "");
+  }
+
+  private static String steps(Plan plan) {
+    return plan.steps().stream()
+        .map(step -> String.format(Locale.ROOT, "%s %.2f", step.name(), step.seconds()))
+        .collect(Collectors.joining(", ", " (", ")"));
+  }
+}

@@ -1,0 +1,62 @@
+package depot.lab.benchmark;
+
+import depot.formats.PlanFiles;
+import depot.plan.Plan;
+import depot.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/// `lab/run fleet`: plans on a cluster of many machines that `depot generate` has filled, and their
+/// check by those machines together. lab/fleet/README.md gives the steps.
+@Command(
+    name = "fleet",
+    description = "Times plans on many machines, and verifies them there from the seed.",
+    mixinStandardHelpOptions = true,
+    subcommands = {FleetPlans.class, FleetVerifyShare.class, FleetVerifyMerge.class})
+public final class FleetCommand {
+  @Option(names = "--workload", scope = ScopeType.INHERIT)
+  private String workload = "courier";
+
+  @Option(names = "--points", scope = ScopeType.INHERIT)
+  private long points = 12_000_000_000L;
+
+  @Option(names = "--partitions", scope = ScopeType.INHERIT)
+  private int partitions = 1_000;
+
+  @Option(names = "--seed", scope = ScopeType.INHERIT)
+  private long seed = 1;
+
+  @Option(
+      names = "--record",
+      scope = ScopeType.INHERIT,
+      description = "Holds the plans, and what was sent beside them.")
+  Path record = Path.of("record");
+
+  Workload workload() {
+    return Workload.named(workload, points, partitions, seed);
+  }
+
+  /// In order of id.
+  List<Plan> plans() throws IOException {
+    var plans = new ArrayList<Plan>();
+    for (Path file : filesNamed(PlanFiles.PLAN, record)) {
+      plans.add(PlanFiles.read(file.resolveSibling("")));
+    }
+    plans.sort(Comparator.comparingLong(Plan::id));
+    return plans;
+  }
+
+  static List<Path> filesNamed(String ending, Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(ending)).sorted().toList();
+    }
+  }
+}

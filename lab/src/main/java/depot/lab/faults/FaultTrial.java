@@ -1,0 +1,105 @@
+package depot.lab.faults;
+
+import depot.cli.local.ClusterFile;
+import depot.cli.local.LocalCluster;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.geometry.Space;
+import depot.lab.DepotProcess;
+import depot.lab.faults.history.History;
+import depot.lab.faults.history.HistoryChecker;
+import depot.lab.faults.history.HistoryFile;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.nemesis.FaultLog;
+import depot.lab.faults.nemesis.FaultSchedule;
+import depot.lab.faults.nemesis.Nemesis;
+import depot.lab.faults.nemesis.RecoveryCheck;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.rig.NodeDisk;
+import depot.lab.faults.sabotage.ProgramVariant;
+import depot.lab.faults.traffic.ClientTraffic;
+import depot.lab.faults.traffic.RecordingClient;
+import depot.lab.faults.traffic.TrafficRates;
+import depot.lab.fuzz.FuzzSeeds;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/// One life of one fresh cluster: load, rounds of faults, and the check of what clients saw.
+///
+/// The seed fixes the batches and the faults, but not how real processes interleave.
+record FaultTrial(
+    long seed,
+    int nodes,
+    int partitions,
+    Space space,
+    ProgramVariant variant,
+    TrafficRates pace,
+    List<FaultSchedule> rounds) {
+
+  private static final int FORMER_BATCHES_PER_PARTITION = 20;
+
+  /// @param directory gets the nodes' disks and logs, `faults.log` and `history.json.gz`
+  TrialResults run(Path directory) throws IOException, InterruptedException {
+    Path home = Files.createDirectories(directory).toRealPath();
+    Path classes = home.resolve("classes");
+    variant.writeClasses(classes);
+    DepotProcess.up(
+        home, nodes, partitions, space, "--repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS);
+    if (rounds.stream().anyMatch(FaultSchedule::needsFormerCluster)) {
+      fillAndFoundAgain(home);
+    }
+    LocalCluster.down(home);
+    var violations = new ArrayList<Violation>();
+    Nemesis nemesis;
+    FaultLog tally;
+    History history;
+    try (var log = new PrintWriter(Files.newBufferedWriter(home.resolve("faults.log")), true);
+        var rig = new FaultyCluster(home, command -> variant.command(command, classes), seed);
+        var clients = new RecordingClient(rig::urls, Optional.empty());
+        var load = new ClientTraffic(clients, space, partitions, pace, seed)) {
+      log.println(this);
+      tally = new FaultLog(remark -> note(log, clients, remark));
+      nemesis = new Nemesis(rig, load, tally, seed);
+      load.start();
+      violations.addAll(nemesis.play(rounds));
+      violations.addAll(
+          load.finish(nemesis.recovered() ? RecoveryCheck.LIMIT : Duration.ofSeconds(5)));
+      history = load.history();
+    }
+    HistoryFile.write(history, home.resolve("history.json.gz"));
+    return TrialResults.of(
+        HistoryChecker.check(history), tally.byKind(), nemesis.recoveries(), violations);
+  }
+
+  /// Makes the running cluster a former one, whose disks are kept and whose logs are longer at
+  /// first than those of its successor.
+  private void fillAndFoundAgain(Path home) throws IOException, InterruptedException {
+    ClusterFile roster = ClusterFile.read(home);
+    try (ClusterConnection connection = roster.connect(RecoveryCheck.LIMIT)) {
+      var client = new PartitionClient(connection);
+      for (int batch = 0; batch < FORMER_BATCHES_PER_PARTITION * partitions; batch++) {
+        client.save(batch % partitions, "former-" + batch, FuzzSeeds.drops(space, 5));
+      }
+    }
+    LocalCluster.down(home);
+    for (ClusterFile.Entry node : roster.nodes()) {
+      Path disk = Path.of(node.dir());
+      Files.move(disk, NodeDisk.formerDisk(disk));
+    }
+    DepotProcess.run("up", "--dir", home);
+  }
+
+  /// With the time of the nodes' logs, and that of the history.
+  private static void note(PrintWriter log, RecordingClient clients, String remark) {
+    log.printf(
+        "%tT.%<tL %8.3f %s%n", LocalTime.now(ZoneOffset.UTC), clients.nowMicros() / 1e6, remark);
+  }
+}

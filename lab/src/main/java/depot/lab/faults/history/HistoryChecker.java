@@ -1,0 +1,62 @@
+package depot.lab.faults.history;
+
+import depot.lab.faults.history.PlanOrderCheck.Sighting;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/// Holds a history against the promises. It knows nothing of the cluster but what clients saw.
+public final class HistoryChecker {
+  /// @param batches those acknowledged
+  /// @param plans those seen, each of which was recomputed
+  /// @param whatIfs the plans with fixed depots, candidates, a radius, a score or a scope
+  /// @param certificates the plans whose certificate was also fetched and checked
+  public record Verdict(
+      int exchanges,
+      int batches,
+      int plans,
+      int partialPlans,
+      int whatIfs,
+      int certificates,
+      List<Violation> violations) {}
+
+  private HistoryChecker() {}
+
+  public static Verdict check(History history) {
+    var violations = new ArrayList<Violation>();
+    var saved = new SavedBatches(history, violations::add);
+    var seen = new PlanOrderCheck(history, violations::add);
+    List<List<Sighting>> plans = List.copyOf(seen.ofEachPlan());
+    Map<Long, String> certificates = certificates(history);
+    plans.reversed().parallelStream()
+        .map(sightings ->
+            new PlanCheck(
+                    history, saved, sightings, seen.lastAbsentMicros(sightings.getFirst().plan()))
+                .run(Optional.ofNullable(certificates.get(sightings.getFirst().plan().id()))))
+        .forEachOrdered(violations::addAll);
+    history.exchanges().stream()
+        .filter(exchange -> exchange.status() == 500)
+        .map(error -> Promise.NEVER_WRONG.broken("%s hit a bug: %s", error, error.response()))
+        .forEach(violations::add);
+    return new Verdict(
+        history.exchanges().size(),
+        saved.count(),
+        plans.size(),
+        (int) plans.stream().filter(sightings -> !sightings.getFirst().plan().complete()).count(),
+        (int) plans.stream().filter(sightings -> sightings.getFirst().plan().isWhatIf()).count(),
+        certificates.size(),
+        violations);
+  }
+
+  private static Map<Long, String> certificates(History history) {
+    var byPlan = new HashMap<Long, String>();
+    for (HttpExchangeRecord exchange : history.exchanges()) {
+      if (exchange.succeeded() && exchange.target().endsWith("/certificate.csv")) {
+        byPlan.put(Long.parseLong(exchange.target().split("/", -1)[3]), exchange.response());
+      }
+    }
+    return byPlan;
+  }
+}

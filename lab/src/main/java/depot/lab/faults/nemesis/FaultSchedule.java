@@ -1,0 +1,82 @@
+package depot.lab.faults.nemesis;
+
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/// What a round does: a storm of random faults, or one of the orders of events that are known to
+/// break an unguarded Raft.
+public enum FaultSchedule {
+  STORM(RandomFaults::rage),
+  OLD_COPY(OldDiskSchedules::oldCopy),
+  EMPTY_DISK(OldDiskSchedules::emptyDisk),
+  OLD_COPY_DEPOSED_LEADER(OldDiskSchedules::oldCopyWithDeposedLeader),
+  STUCK_FOLLOWER(OldDiskSchedules::stuckFollower),
+  RESENT_APPENDS(OldDiskSchedules::resentAppends),
+  BLACKOUT(PowerLossSchedules::blackout),
+  BLACKOUT_OLD_DISK(PowerLossSchedules::withOldDisk),
+  BLACKOUT_FOREIGN_DISK(PowerLossSchedules::withForeignDisk),
+  BLACKOUT_TWO_BEHIND(PowerLossSchedules::withTwoBehind),
+  PARTITIONED_EX_LEADER(DeposedLeaderSchedules::partitioned),
+  PAUSED_EX_LEADER(DeposedLeaderSchedules::paused),
+  REPLACED_TAIL(DeposedLeaderSchedules::replacedTail),
+  LONG_PAUSE(DeposedLeaderSchedules::pausedForLong),
+  TORN_LOG_TAIL(MidOperationSchedules::tornLogTail),
+  DURING_COMPACTION(MidOperationSchedules::duringCompaction),
+  DURING_SNAPSHOT_INSTALLATION(MidOperationSchedules::duringSnapshotInstallation),
+  DURING_MEMBERSHIP_CHANGE(MidOperationSchedules::duringMembershipChange),
+  REPLACED_NODE_RETURNS(ReplicaMoveSchedules::replacedNodeReturns),
+  MACHINE_DESTROYED(ReplicaMoveSchedules::machineDestroyed),
+  STORM_WHILE_MOVING(ReplicaMoveSchedules::stormWhileMoving),
+  ROLLING_UPGRADE(Upgrades::rollingUpgrade),
+  MIXED_VERSIONS(Upgrades::mixedVersions),
+  LOST_NODE_RETURNS(ReplicaMoveSchedules::lostNodeReturns),
+  OLD_COPY_FROM_A_LOSS(OldDiskSchedules::oldCopyFromALoss),
+
+  // From here on, an operator's procedures. They damage any disk, so they stay out of random
+  // trials.
+  ROLLING_RESTART(Procedures::rollingRestart),
+  DISK_REPLACEMENT(Procedures::diskReplacement),
+  MAJORITY_DOWN(Procedures::majorityDown),
+  TWO_DISKS_GONE(Procedures::twoDisksGone),
+  DISK_FILLS(Procedures::diskFills),
+  LOST_FOR_GOOD(Procedures::lostForGood),
+  MACHINE_REPLACEMENT(Procedures::machineReplacement),
+  DRAIN_AND_ACTIVATE(Procedures::drainAndActivate),
+  BACKUP_AND_RESTORE(Procedures::backupAndRestore);
+
+  interface Script {
+    void play(FaultContext scene) throws IOException, InterruptedException;
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  final Script script;
+
+  FaultSchedule(Script script) {
+    this.script = script;
+  }
+
+  public static List<FaultSchedule> faults() {
+    return List.copyOf(EnumSet.complementOf(EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE)));
+  }
+
+  /// With the two faults for which the operator's procedure is to start the nodes again.
+  public static List<FaultSchedule> procedures() {
+    return Stream.concat(
+            Stream.of(BLACKOUT, REPLACED_NODE_RETURNS),
+            EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE).stream())
+        .toList();
+  }
+
+  /// Whether it may give a machine the disk of an earlier cluster.
+  public boolean needsFormerCluster() {
+    return List.of(STORM, STORM_WHILE_MOVING, MIXED_VERSIONS, BLACKOUT_FOREIGN_DISK).contains(this);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,143 @@
+package depot.lab.faults.nemesis;
+
+import static depot.lab.faults.history.Promise.RECOVERS;
+
+import depot.client.ClusterConnection;
+import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.ClusterStatus.Copy;
+import depot.cluster.membership.ClusterStatus.Group;
+import depot.lab.faults.history.HttpExchangeRecord;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.rig.FaultyCluster;
+import depot.lab.faults.traffic.ClientTraffic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The rule for when faults end: within 60 s every partition takes a write, a complete plan is
+/// published, and every replica of every group has caught up. The traffic goes on meanwhile.
+public final class RecoveryCheck {
+  public static final Duration LIMIT = Duration.ofSeconds(60);
+
+  private static final Duration POLL = Duration.ofMillis(400);
+
+  /// The catalog has no version to compare, and under traffic every follower lacks the entries in
+  /// flight. So each must come this near to the foremost, while plans are being published.
+  private static final long MAX_CATALOG_LAG = 4;
+
+  private final ClusterConnection operator;
+  private final Optional<CopyCount> copies;
+  private final ClientTraffic load;
+  private final long endNanos = System.nanoTime() + LIMIT.toNanos();
+
+  /// The version that each partition was first seen to have after its write.
+  private final Map<Integer, Long> dueVersions = new HashMap<>();
+
+  private Optional<ClusterStatus> healthy = Optional.empty();
+
+  private Optional<Violation> miscount = Optional.empty();
+  private String lastTrouble = "nothing";
+
+  /// The time runs from now.
+  public RecoveryCheck(ClusterConnection operator, ClientTraffic load) {
+    this(operator, Optional.empty(), load);
+  }
+
+  /// Each status that says `healthy` is held against the rig's disks.
+  RecoveryCheck(FaultyCluster rig, ClientTraffic load) throws IOException {
+    this(rig.operator(), Optional.of(new CopyCount(rig)), load);
+  }
+
+  private RecoveryCheck(
+      ClusterConnection operator, Optional<CopyCount> copies, ClientTraffic load) {
+    this.operator = operator;
+    this.copies = copies;
+    this.load = load;
+  }
+
+  public Optional<Violation> await() throws InterruptedException {
+    Optional<Violation> noWrite = load.probe(LIMIT);
+    Optional<String> lack = awaitNo(this::laggards);
+    if (lack.isEmpty()) {
+      lack = awaitNo(this::refusal);
+    }
+    return lack.map(what -> RECOVERS.broken("%d s after the faults: %s", LIMIT.toSeconds(), what))
+        .or(() -> noWrite)
+        .or(() -> miscount);
+  }
+
+  /// What was the last to come right.
+  String lastTrouble() {
+    return lastTrouble;
+  }
+
+  /// The status that showed every replica caught up, if one did.
+  Optional<ClusterStatus> healthy() {
+    return healthy;
+  }
+
+  private Optional<String> awaitNo(Supplier<Optional<String>> trouble) throws InterruptedException {
+    Optional<String> last = trouble.get();
+    while (last.isPresent() && System.nanoTime() < endNanos) {
+      lastTrouble = last.get();
+      Thread.sleep(POLL);
+      last = trouble.get();
+    }
+    lastTrouble = last.orElse(lastTrouble);
+    return last.or(
+        () -> Optional.of("only just recovered").filter(_ -> System.nanoTime() > endNanos));
+  }
+
+  private Optional<String> laggards() {
+    try {
+      if (copies.isPresent()) {
+        copies.get().notePlans();
+      }
+      ClusterStatus status = ClusterStatus.fetch(operator);
+      if (copies.isPresent() && miscount.isEmpty()) {
+        miscount = copies.get().check(status);
+      }
+      List<Group> groups =
+          Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
+              .filter(it -> !caughtUp(it))
+              .toList();
+      List<ClusterStatus.Node> nodes =
+          status.nodes().stream().filter(node -> !node.state().equals("ready")).toList();
+      if (!groups.isEmpty() || !nodes.isEmpty() || !status.state().equals("healthy")) {
+        return Optional.of(
+            status.state()
+                + " "
+                + JsonMapper.shared()
+                    .writeValueAsString(List.of(status.problems(), groups, nodes)));
+      }
+      healthy = Optional.of(status);
+      return Optional.empty();
+    } catch (IOException noStatus) {
+      return Optional.of(noStatus.toString());
+    }
+  }
+
+  private boolean caughtUp(Group group) {
+    if (!group.state().equals("healthy") || !group.replicas().stream().allMatch(Copy::caughtUp)) {
+      return false;
+    }
+    if (group.partition().isEmpty()) {
+      var lags = group.replicas().stream().flatMap(copy -> copy.lag().stream()).sorted().toList();
+      return lags.isEmpty() || lags.getLast() - lags.getFirst() <= MAX_CATALOG_LAG;
+    }
+    group.version().ifPresent(version -> dueVersions.putIfAbsent(group.partition().get(), version));
+    long due = dueVersions.getOrDefault(group.partition().get(), Long.MAX_VALUE);
+    return group.replicas().stream().allMatch(copy -> copy.version().orElse(-1L) >= due);
+  }
+
+  private Optional<String> refusal() {
+    HttpExchangeRecord answer = load.plan(0);
+    return answer.succeeded() ? Optional.empty() : Optional.of(answer + ": " + answer.response());
+  }
+}

@@ -1,0 +1,105 @@
+package depot.lab.faults.sabotage;
+
+import static depot.lab.faults.sabotage.ProgramVariant.REPLICATION;
+
+import depot.lab.faults.history.Promise;
+import depot.lab.faults.nemesis.FaultSchedule;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/// Bugs to plant, each with the schedule that should expose it and the promises that it breaks.
+@SuppressWarnings("ImmutableEnumChecker")
+public enum PlantedBug {
+  /// Guard 1: a starting replica waits for no peer.
+  NO_RESTART_GATE(
+      FaultSchedule.OLD_COPY,
+      Set.of(Promise.SAVED_ONCE),
+      new BytecodeEdit.Call(REPLICATION + "ReplicaRecovery", "attempt", "awaited", "nobody")),
+
+  /// Guard 2: a leader answers pins and `latest` from its own state.
+  NO_READ_THROUGH_LOG(
+      FaultSchedule.PARTITIONED_EX_LEADER,
+      Set.of(Promise.NEVER_BACK, Promise.INCLUDED),
+      new BytecodeEdit.Call(
+          "depot.cluster.partition.HostedPartition", "commit", "submit", "readLocally"),
+      new BytecodeEdit.Call(
+          "depot.cluster.catalog.CatalogClient", "answer", "submit", "readLocally")),
+
+  /// Guard 3: a follower answers an append that was sent again while it still syncs the first.
+  NO_WITHHOLDING(
+      FaultSchedule.RESENT_APPENDS,
+      Set.of(Promise.SAVED_ONCE),
+      new BytecodeEdit.Call(REPLICATION + "AppendHandler", "append", "tryLock", "pretendToLock"),
+      new BytecodeEdit.Call(REPLICATION + "AppendHandler", "append", "unlock", "pretendToUnlock"),
+      new BytecodeEdit.Call(
+          REPLICATION + "AppendHandler", "append", "withholdUntilSynced", "skip")),
+
+  /// Guard 4: a follower that went back is left to a leader that remembers it as further on.
+  NO_HELP_AFTER_DISK_LOSS(
+      FaultSchedule.STUCK_FOLLOWER,
+      Set.of(Promise.RECOVERS),
+      new BytecodeEdit.Call(REPLICATION + "LogSender", "rewind", "resignAfterDiskLoss", "skip"),
+      new BytecodeEdit.Call(REPLICATION + "ReplicaRecovery", "catchUp", "precedes", "never")),
+
+  /// The log is synced, but nobody waits for it.
+  ACKNOWLEDGE_BEFORE_SYNC(
+      FaultSchedule.BLACKOUT,
+      Set.of(Promise.SAVED_ONCE),
+      new BytecodeEdit.Call(
+          "org.apache.ratis.server.raftlog.segmented.BufferedWriteChannel",
+          "flush",
+          "force",
+          "syncLater")),
+
+  /// The format level rises as soon as one member supports the next.
+  LEVEL_RAISED_TOO_EARLY(
+      FaultSchedule.ROLLING_UPGRADE,
+      Set.of(Promise.RECOVERS),
+      new BytecodeEdit.Call(
+          "depot.cluster.membership.PlacementDriver", "place", "newestCommonTo", "newestOfAny"),
+      new BytecodeEdit.Call(
+          "depot.cluster.catalog.MapChange$RaiseFormatLevel",
+          "applyTo",
+          "require",
+          "requireNothing")),
+
+  /// Now and then a merge keeps a child's coverage and forgets its summary. The planner's own check
+  /// of the counts would refuse such a plan, so it is silenced here and below.
+  DROPPED_SUMMARY(
+      FaultSchedule.STORM,
+      Set.of(Promise.EXACT),
+      new BytecodeEdit.Call("depot.query.PartitionQuery", "merge", "combine", "dropOne"),
+      new BytecodeEdit.Agreement("depot.planner.SiteEvaluation", "exact")),
+
+  /// Now and then a merge adds a child's summary twice.
+  DOUBLED_SUMMARY(
+      FaultSchedule.STORM,
+      Set.of(Promise.EXACT),
+      new BytecodeEdit.Call("depot.query.PartitionQuery", "merge", "combine", "doubleOne"),
+      new BytecodeEdit.Agreement("depot.planner.SiteEvaluation", "exact"));
+
+  final List<BytecodeEdit> edits;
+  private final FaultSchedule exposure;
+  private final Set<Promise> breaks;
+
+  PlantedBug(FaultSchedule exposure, Set<Promise> breaks, BytecodeEdit... edits) {
+    this.exposure = exposure;
+    this.breaks = breaks;
+    this.edits = List.of(edits);
+  }
+
+  public FaultSchedule exposure() {
+    return exposure;
+  }
+
+  /// Whether this is the way in which the suite should go red. Any other would prove nothing.
+  public boolean explains(Promise broken) {
+    return breaks.contains(broken);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

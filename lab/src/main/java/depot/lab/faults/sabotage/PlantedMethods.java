@@ -1,0 +1,133 @@
+package depot.lab.faults.sabotage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
+import depot.cluster.replication.RaftReply;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.replication.StateMachine;
+import depot.query.PartitionQuery;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.json.JsonMapper;
+
+/// What a sabotaged node calls in place of its own methods. This class is copied into the node, so
+/// it may use nothing else of the lab.
+public final class PlantedMethods {
+  private static final int MERGES_PER_SLIP = 20;
+  private static final int MAX_PIN_BYTES = 8;
+
+  /// See [LaterVersion].
+  static final String VERSION_PROPERTY = "lab.laterVersion";
+
+  private static final int VERSION = Integer.getInteger(VERSION_PROPERTY, 0);
+  private static final int LEVEL_SHIFT = 4;
+  private static final AtomicInteger CLUSTER_LEVEL = new AtomicInteger();
+
+  private PlantedMethods() {}
+
+  public static List<String> nobody(Object gate) {
+    return List.of();
+  }
+
+  public static Thread startIdle(Thread.Builder builder, Runnable task) {
+    return builder.start(Thread::yield);
+  }
+
+  public static boolean never(Object position, Object other) {
+    return false;
+  }
+
+  public static void skip(Object receiver, long index) {}
+
+  public static boolean pretendToLock(Object lock, long time, TimeUnit unit) {
+    return true;
+  }
+
+  public static void pretendToUnlock(Object lock) {}
+
+  public static void syncLater(FileChannel file, boolean metadata) {
+    Thread.startVirtualThread(() -> {
+      try {
+        file.force(metadata);
+      } catch (IOException closedMeanwhile) {
+        // Nobody is waiting to hear of it.
+      }
+    });
+  }
+
+  public static CompletableFuture<RaftReply> readLocally(
+      Replica replica, byte[] command, Duration timeout)
+      throws IOException, ReflectiveOperationException {
+    if (!isRead(command) || replica.status().phase() != Phase.LEADING) {
+      return replica.submit(command, timeout);
+    }
+    Field field = replica.getClass().getDeclaredField("machine");
+    field.setAccessible(true);
+    return CompletableFuture.completedFuture(
+        new RaftReply.Done(((StateMachine) field.get(replica)).apply(command)));
+  }
+
+  public static <R> R dropOne(PartitionQuery<R> survey, R left, R right) {
+    return slips() ? left : survey.combine(left, right);
+  }
+
+  public static <R> R doubleOne(PartitionQuery<R> survey, R left, R right) {
+    return survey.combine(left, slips() ? survey.combine(right, right) : right);
+  }
+
+  public static FormatLevels laterLevels(FormatLevels shipped) {
+    return new FormatLevels(shipped.newest() + VERSION - 1, shipped.newest() + VERSION);
+  }
+
+  public static int noteLevel(int level) {
+    CLUSTER_LEVEL.accumulateAndGet(level, Math::max);
+    return level;
+  }
+
+  /// Puts the number of levels above the shipped program's in the high bits of the format byte.
+  public static byte[] writeAtClusterLevel(byte[] entry) {
+    int later = Math.max(0, CLUSTER_LEVEL.get() - FormatLevels.supported().newest());
+    entry[0] |= (byte) (later << LEVEL_SHIFT);
+    return entry;
+  }
+
+  /// Takes those bits out again, unless they name a level that this version does not know.
+  public static ByteBuffer readLaterLevels(ByteBuffer entry) {
+    if (!entry.hasRemaining() || entry.get(0) >> LEVEL_SHIFT > VERSION) {
+      return entry;
+    }
+    ByteBuffer copy = ByteBuffer.allocate(entry.remaining()).put(entry).flip();
+    return copy.put(0, (byte) (copy.get(0) % (1 << LEVEL_SHIFT)));
+  }
+
+  public static int newestOfAny(Collection<Member> nodes) {
+    return nodes.stream().mapToInt(node -> node.formatLevels().newest()).max().orElseThrow();
+  }
+
+  public static void requireNothing(Object levels, int level, String node) {}
+
+  private static boolean slips() {
+    return ThreadLocalRandom.current().nextInt(MERGES_PER_SLIP) == 0;
+  }
+
+  /// A partition's pin, or the catalog's command for the latest plan.
+  private static boolean isRead(byte[] command) {
+    if (command[0] != '{') {
+      return command.length <= MAX_PIN_BYTES;
+    }
+    byte[] body = JsonMapper.shared().readTree(command).required("body").binaryValue();
+    return new String(body, UTF_8).matches("(?i)\\{\"[^\"]*\":\"[^\"]*latest\".*");
+  }
+}

@@ -1,0 +1,76 @@
+package depot.lab.faults.sabotage;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/// The program that the nodes of one run execute: the shipped jar, behind some edited classes.
+///
+/// @param hasty checkpoints and log files are a small part of their usual size, so that minutes of
+///   light load flush, merge, trim and copy as often as hours of heavy load would; and the JVM
+///   skips its second compiler, which would spend more time on each restart than the node does
+public record ProgramVariant(boolean hasty, Optional<PlantedBug> sabotage) {
+  static final String REPLICATION = "depot.cluster.replication.";
+
+  private static final List<BytecodeEdit> HASTE =
+      List.of(
+          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "tend", 16L << 20, 32L << 10),
+          new BytecodeEdit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 128L << 10));
+
+  public void writeClasses(Path directory) throws IOException {
+    var edits = new ArrayList<BytecodeEdit>(hasty ? HASTE : List.of());
+    sabotage.ifPresent(bug -> edits.addAll(bug.edits));
+    writeClasses(edits, directory);
+  }
+
+  static void writeClasses(List<BytecodeEdit> edits, Path directory) throws IOException {
+    copy(PlantedMethods.class.getName(), directory);
+    for (BytecodeEdit edit : edits) {
+      Path file = copy(edit.className(), directory);
+      Files.write(file, edit.applyTo(Files.readAllBytes(file)));
+    }
+  }
+
+  /// A node's command, changed to prefer the classes in a directory.
+  public List<String> command(List<String> shipped, Path directory) {
+    if (!hasty && sabotage.isEmpty()) {
+      return shipped;
+    }
+    List<String> command = preferring(directory, shipped);
+    if (hasty) {
+      command.add(1, "-XX:TieredStopAtLevel=1");
+    }
+    return command;
+  }
+
+  /// A command that runs a jar or a class path, with a directory put first on that path.
+  static List<String> preferring(Path directory, List<String> original) {
+    var command = new ArrayList<>(original);
+    int jar = command.indexOf("-jar");
+    if (jar >= 0) {
+      command.set(jar, "-cp");
+      command.add(jar + 2, "depot.cli.Main");
+      command.add(jar, "--enable-native-access=ALL-UNNAMED");
+    }
+    int path = command.indexOf("-cp") + 1;
+    command.set(path, directory + File.pathSeparator + command.get(path));
+    return command;
+  }
+
+  static Path copy(String className, Path directory) throws IOException {
+    String name = className.replace('.', '/') + ".class";
+    Path file = directory.resolve(name);
+    if (!Files.exists(file)) {
+      Files.createDirectories(file.getParent());
+      try (var original = ProgramVariant.class.getResourceAsStream("/" + name)) {
+        Files.copy(Objects.requireNonNull(original, name), file);
+      }
+    }
+    return file;
+  }
+}

@@ -1,0 +1,233 @@
+package depot.lab.faults.traffic;
+
+import static depot.lab.faults.history.Promise.RECOVERS;
+
+import depot.geometry.Space;
+import depot.lab.faults.history.History;
+import depot.lab.faults.history.HttpExchangeRecord;
+import depot.lab.faults.history.Violation;
+import depot.lab.faults.traffic.RecordingClient.Request;
+import depot.workload.Workload;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/// Writers, planners and readers at work on a cluster, which they know only by its URLs.
+public final class ClientTraffic implements AutoCloseable {
+  private static final int MAX_PLANS_AT_ONCE = 8;
+  private static final int MAX_READS_AT_ONCE = 100;
+  private static final int REPEATS_AT_ONCE = 32;
+
+  private interface Errand {
+    void run(long number, SplittableRandom random) throws InterruptedException;
+  }
+
+  private final RecordingClient clients;
+  private final Workload workload;
+  private final WriteTraffic writers;
+  private final PlanTraffic planners;
+
+  /// With ids and randomness of their own, so that they take nothing from the other plans' checks.
+  private final PlanTraffic wonderers;
+
+  private final WhatIfGenerator whatIfs;
+  private final SplittableRandom whatIfSeeds;
+  private final TrafficRates pace;
+  private final Semaphore smallPlans = new Semaphore(MAX_PLANS_AT_ONCE);
+  private final SplittableRandom seeds;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  public ClientTraffic(
+      RecordingClient clients, Space space, int partitions, TrafficRates pace, long seed) {
+    this.clients = clients;
+    this.pace = pace;
+    String name = space == Space.GEO ? "courier" : "uniform-" + space.axes() + "d";
+    workload = Workload.named(name, 10_000L * partitions, partitions, seed);
+    var farDrops = new FarDrops(space);
+    writers = new WriteTraffic(clients, workload, farDrops, pace, seed);
+    planners = new PlanTraffic(clients, farDrops);
+    wonderers = new PlanTraffic(clients, farDrops);
+    whatIfs = new WhatIfGenerator(workload, farDrops);
+    whatIfSeeds = new SplittableRandom(~seed);
+    seeds = new SplittableRandom(seed);
+  }
+
+  /// Keeps up the pace until [#finish]. A batch in each partition comes first, so that no plan can
+  /// be refused for want of drops.
+  public void start() throws InterruptedException {
+    var _ = probe(Duration.ofMinutes(1));
+    repeat(
+        pace.batchesPerSecond(),
+        pace.mostUnsaved() * workload.partitions() + 1,
+        (number, random) -> writers.write(number, random, threads));
+    repeat(pace.plansPerSecond(), MAX_PLANS_AT_ONCE, (_, random) -> planners.plan(random));
+    repeat(pace.readsPerSecond(), MAX_READS_AT_ONCE, (_, random) -> planners.readLatest(random));
+    repeat(
+        pace.plansPerSecond() / 2,
+        MAX_PLANS_AT_ONCE,
+        whatIfSeeds,
+        (_, random) -> wonderers.ask(clients.anyNode(random), whatIfs.draw(random), random));
+  }
+
+  /// Asks any node, once, for a complete plan.
+  public HttpExchangeRecord plan(double seconds) {
+    return plan(clients.answeringNode(nextRandom()), seconds);
+  }
+
+  public HttpExchangeRecord plan(URI node, double seconds) {
+    return planners.planCompletely(node, seconds, nextRandom());
+  }
+
+  /// Writes a new batch, and says whether it was acknowledged in time.
+  public boolean write(int partition, int drops, Duration patience) throws InterruptedException {
+    return insistOnAll(List.of(writers.extra(partition, drops, nextRandom())), patience).isEmpty();
+  }
+
+  /// Has one node, which may be paused, sent a new batch and a request for the latest plan. Returns
+  /// at once.
+  public void pester(URI node, int partition) {
+    Request batch = writers.extra(partition, 1, nextRandom());
+    threads.execute(() -> clients.send(node, batch));
+    threads.execute(() -> planners.readLatest(node, ""));
+  }
+
+  /// Has one node asked for a small plan, unless many such are under way. Returns at once.
+  public void askForPlan(URI node) {
+    if (smallPlans.tryAcquire()) {
+      spawn(
+          threads,
+          (_, random) -> planners.planSmall(node, random),
+          0,
+          nextRandom(),
+          smallPlans::release);
+    }
+  }
+
+  /// Writes a new batch to every partition, and says if one takes none in time.
+  public Optional<Violation> probe(Duration patience) throws InterruptedException {
+    return insistOnAll(
+        IntStream.range(0, workload.partitions())
+            .mapToObj(p -> writers.extra(p, 1, nextRandom()))
+            .toList(),
+        patience);
+  }
+
+  /// Stops the traffic. Then sends every batch again, to settle those in doubt and expose any that
+  /// were lost; reads every plan again; and asks for a last plan, which must cover everything.
+  public List<Violation> finish(Duration patience) throws InterruptedException {
+    stop();
+    var violations = new ArrayList<Violation>();
+    insistOnAll(writers.sent(), patience).ifPresent(violations::add);
+    insistOnAll(planners.archive(), patience).ifPresent(violations::add);
+    insistOnAll(wonderers.archive(), patience).ifPresent(violations::add);
+    HttpExchangeRecord last = plan(0);
+    for (long end = clients.nowMicros() + patience.toNanos() / 1_000;
+        last.inconclusive() && clients.nowMicros() < end; ) {
+      Thread.sleep(Duration.ofSeconds(1));
+      last = plan(0);
+    }
+    if (!last.succeeded()) {
+      violations.add(RECOVERS.broken("the last plan, %s, got %s", last, last.response()));
+    }
+    return violations;
+  }
+
+  public RecordingClient clients() {
+    return clients;
+  }
+
+  public History history() {
+    return clients.history(workload.space(), workload.partitions());
+  }
+
+  @Override
+  public void close() {
+    stop();
+  }
+
+  private void stop() {
+    threads.shutdownNow();
+    threads.close();
+  }
+
+  private void repeat(double perSecond, int mostAtOnce, Errand errand) {
+    repeat(perSecond, mostAtOnce, nextRandom(), errand);
+  }
+
+  private void repeat(double perSecond, int mostAtOnce, SplittableRandom random, Errand errand) {
+    var room = new Semaphore(mostAtOnce);
+    long startMicros = clients.nowMicros();
+    Errand schedule =
+        (_, _) -> {
+          for (long number = 0; !threads.isShutdown(); number++) {
+            double dueMicros = startMicros + (number + random.nextDouble()) * 1e6 / perSecond;
+            TimeUnit.MICROSECONDS.sleep((long) dueMicros - clients.nowMicros());
+            SplittableRandom own = random.split();
+            if (room.tryAcquire()) {
+              spawn(threads, errand, number, own, room::release);
+            }
+          }
+        };
+    spawn(threads, schedule, 0, random, () -> {});
+  }
+
+  /// Gives up once `patience` passes without any request being settled.
+  private Optional<Violation> insistOnAll(List<Request> requests, Duration patience)
+      throws InterruptedException {
+    var open = ConcurrentHashMap.<String>newKeySet();
+    var room = new Semaphore(REPEATS_AT_ONCE);
+    var settled = new CountDownLatch(requests.size());
+    try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+      boolean moving = true;
+      for (int i = 0; i < requests.size() && moving; i++) {
+        Request request = requests.get(i);
+        open.add(request.target());
+        Errand errand =
+            (_, random) -> {
+              clients.insist(request, () -> clients.answeringNode(random));
+              open.remove(request.target());
+              settled.countDown();
+            };
+        moving = room.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
+        spawn(senders, errand, i, nextRandom(), room::release);
+      }
+      boolean all = moving && settled.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+      senders.shutdownNow();
+      return all
+          ? Optional.empty()
+          : Optional.of(RECOVERS.broken("no answer in %d s to %s", patience.toSeconds(), open));
+    }
+  }
+
+  private static void spawn(
+      ExecutorService threads,
+      Errand errand,
+      long number,
+      SplittableRandom random,
+      Runnable after) {
+    threads.execute(() -> {
+      try {
+        errand.run(number, random);
+      } catch (InterruptedException | RejectedExecutionException stopped) {
+        // The load is over.
+      } finally {
+        after.run();
+      }
+    });
+  }
+
+  private synchronized SplittableRandom nextRandom() {
+    return seeds.split();
+  }
+}

@@ -1,0 +1,126 @@
+package depot.lab.faults.traffic;
+
+import static java.util.stream.Collectors.joining;
+
+import depot.geometry.Points;
+import depot.lab.faults.traffic.RecordingClient.Request;
+import depot.workload.TrafficGenerator;
+import depot.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Sends the skewed traffic, each batch until it is answered. Some batches go to two nodes at once,
+/// some are later sent with other content, and some have a bad row.
+final class WriteTraffic {
+  private static final double MEAN_BATCH_DROPS = 25.5;
+  private static final double FAR_DROPS_PER_SECOND = 2;
+  private static final double SECONDS_PER_BULK = 50;
+  private static final double SHARE_SPOILT = 0.01;
+  private static final Duration ATTEMPT = Duration.ofSeconds(10);
+
+  private final RecordingClient clients;
+  private final Workload workload;
+  private final TrafficGenerator traffic;
+  private final FarDrops farDrops;
+  private final TrafficRates pace;
+  private final List<Semaphore> room;
+  private final AtomicInteger extras = new AtomicInteger();
+  private final List<Request> sent = Collections.synchronizedList(new ArrayList<>());
+
+  WriteTraffic(
+      RecordingClient clients, Workload workload, FarDrops farDrops, TrafficRates pace, long seed) {
+    this.clients = clients;
+    this.workload = workload;
+    this.farDrops = farDrops;
+    this.pace = pace;
+    traffic = new TrafficGenerator(workload, pace.batchesPerSecond() * MEAN_BATCH_DROPS, seed);
+    room =
+        Stream.generate(() -> new Semaphore(pace.mostUnsaved()))
+            .limit(workload.partitions())
+            .toList();
+  }
+
+  /// Sends one batch of the schedule.
+  void write(long number, SplittableRandom random, Executor senders) throws InterruptedException {
+    TrafficGenerator.Batch batch = traffic.batch(number);
+    Semaphore permits = room.get(batch.partition());
+    if (!permits.tryAcquire()) {
+      return;
+    }
+    try {
+      Request request = put(batch.partition(), batch.id(), seasoned(batch, random));
+      sent.add(request);
+      if (batch.sentTwice()) {
+        var node = clients.anyNode(random);
+        senders.execute(() -> clients.send(node, request));
+      }
+      clients.insist(request, () -> clients.anyNode(random));
+      if (random.nextDouble() < SHARE_SPOILT) {
+        sendSpoilt(request, batch.drops(), random);
+      }
+    } finally {
+      permits.release();
+    }
+  }
+
+  /// A new batch outside the schedule.
+  Request extra(int partition, int drops, SplittableRandom random) {
+    String id = "extra-" + extras.incrementAndGet();
+    Request request = put(partition, id, repeated(partition, drops, random));
+    sent.add(request);
+    return request;
+  }
+
+  /// Every sound batch so far.
+  List<Request> sent() {
+    return List.copyOf(sent);
+  }
+
+  private Points seasoned(TrafficGenerator.Batch batch, SplittableRandom random) {
+    Points drops = batch.drops();
+    if (random.nextDouble() * pace.batchesPerSecond() < FAR_DROPS_PER_SECOND) {
+      drops = drops.concat(farDrops.plant());
+    }
+    if (random.nextDouble() * pace.batchesPerSecond() * SECONDS_PER_BULK < 1) {
+      drops = drops.concat(repeated(batch.partition(), pace.bulkDrops(), random));
+    }
+    return drops;
+  }
+
+  /// Drops from the workload's own few, so that addresses repeat.
+  private Points repeated(int partition, int count, SplittableRandom random) {
+    Points pool = workload.chunk(partition, 0);
+    return pool.select(random.ints(count, 0, pool.size()).toArray());
+  }
+
+  private void sendSpoilt(Request saved, Points drops, SplittableRandom random) {
+    String longer = saved.body() + row(drops.at(0));
+    clients.send(clients.anyNode(random), new Request("PUT", saved.target(), longer, ATTEMPT));
+    double[] bad = drops.at(0);
+    bad[0] = Double.NaN;
+    clients.send(
+        clients.anyNode(random),
+        new Request("PUT", saved.target() + "-bad", saved.body() + row(bad), ATTEMPT));
+  }
+
+  private static Request put(int partition, String id, Points drops) {
+    String header = String.join(",", drops.space().axisNames()) + "\n";
+    String rows =
+        IntStream.range(0, drops.size()).mapToObj(i -> row(drops.at(i))).collect(joining());
+    return new Request(
+        "PUT", "/v1/partitions/%d/batches/%s".formatted(partition, id), header + rows, ATTEMPT);
+  }
+
+  private static String row(double[] coordinates) {
+    return Arrays.stream(coordinates).mapToObj(Double::toString).collect(joining(",", "", "\n"));
+  }
+}

@@ -1,0 +1,117 @@
+package depot.lab.tree;
+
+import depot.audit.AuditRequest;
+import depot.cluster.tree.AggregationTree;
+import depot.coreset.Net;
+import depot.geometry.NestedGrid;
+import depot.geometry.Space;
+import depot.lab.plans.GeneratedDrops;
+import depot.plan.Coverage;
+import depot.query.AuditQuery;
+import depot.query.DropSource;
+import depot.query.NetQuery;
+import depot.query.PartitionQuery;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// A flat merge against trees, and hedged reads against plain ones.
+@Command(
+    name = "tree",
+    description = "Times surveys through trees of several shapes.",
+    mixinStandardHelpOptions = true)
+public final class TreeShapeBenchmark implements Runnable {
+  private static final int REPEATS = 5;
+  private static final int SITES = 2_000;
+  private static final Duration PAUSE = Duration.ofSeconds(5);
+
+  @Parameters(paramLabel = "WORKLOAD")
+  private String name;
+
+  @Option(names = "--points")
+  private long points = 30_000_000;
+
+  @Option(names = "--partitions")
+  private int partitions = 600;
+
+  @Option(names = "--cells", description = "The net's budget.")
+  private int cells = 100_000;
+
+  @Override
+  public void run() {
+    Workload workload = Workload.named(name, points, partitions, 1);
+    Space space = workload.space();
+    List<PartitionSnapshot> holdings = GeneratedDrops.holdings(workload);
+    Net net = answer(holdings, new NetQuery(space, NestedGrid.FINEST, cells));
+    int[] sites = IntStream.range(0, SITES).map(site -> site * (net.size() / SITES)).toArray();
+    var tally = new AuditQuery(AuditRequest.tally(net.points().select(sites)));
+    compareFanIns("net of " + net.size(), space, holdings, new NetQuery(space, net.level(), cells));
+    compareFanIns("tally", space, holdings, tally);
+    compareHedging(space, holdings, tally);
+  }
+
+  private void compareFanIns(
+      String label, Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> survey) {
+    Map<Integer, Object> answers = new ConcurrentHashMap<>();
+    for (int fanIn : new int[] {4, 8, 16, 32, 64, partitions}) {
+      var links = new ModelLinks();
+      DropSource drops = new ModelCluster(space, holdings, answers, 3).start(links, fanIn);
+      double[] millis =
+          DoubleStream.generate(() -> time(drops, holdings, survey)).limit(REPEATS + 1).toArray();
+      millis = DoubleStream.of(millis).skip(1).sorted().toArray();
+      System.out.printf(
+          "%s, fan-in %d: median %.0f ms, worst %.0f ms; %.1f MB moved, at most %.1f MB to a node%n",
+          label,
+          fanIn,
+          millis[REPEATS / 2],
+          millis[REPEATS - 1],
+          drops.bytesMoved() / 1e6 / (REPEATS + 1),
+          links.mostBytesReceivedByANode() / 1e6 / (REPEATS + 1));
+    }
+  }
+
+  /// With one replica to choose from there is nobody to hedge with, and the read is a plain one.
+  private void compareHedging(
+      Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> survey) {
+    Map<Integer, Object> answers = new ConcurrentHashMap<>();
+    for (int replicas : new int[] {1, 3}) {
+      // The least name heads its group at every level, and the greatest is a leaf.
+      for (String node : List.of("0", "99")) {
+        var links = new ModelLinks();
+        DropSource drops =
+            new ModelCluster(space, holdings, answers, replicas)
+                .start(links, AggregationTree.FAN_IN);
+        time(drops, holdings, survey);
+        links.pause(node, PAUSE);
+        System.out.printf("%s, node %s paused:", replicas == 1 ? "plain" : "hedged", node);
+        for (int repeat = 0; repeat < 3; repeat++) {
+          System.out.printf(" %.0f ms", time(drops, holdings, survey));
+        }
+        System.out.println();
+      }
+    }
+  }
+
+  private static double time(
+      DropSource drops, List<PartitionSnapshot> holdings, PartitionQuery<?> survey) {
+    var cut = new Coverage(holdings.stream().map(PartitionSnapshot::entry).toList());
+    Deadline patience = Deadline.after(120, System::nanoTime);
+    if (!drops.ask(cut, survey, patience).coverage().equals(cut)) {
+      throw new IllegalStateException("the survey did not cover its cut");
+    }
+    return 1e3 * patience.secondsElapsed();
+  }
+
+  private static <R> R answer(List<PartitionSnapshot> holdings, PartitionQuery<R> survey) {
+    return holdings.parallelStream().map(survey::answer).reduce(survey::combine).orElseThrow();
+  }
+}

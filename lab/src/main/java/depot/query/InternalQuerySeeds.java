@@ -1,0 +1,20 @@
+package depot.query;
+
+import depot.audit.AuditRequest;
+import depot.geometry.Area;
+import depot.geometry.NestedGrid;
+import depot.geometry.Space;
+import depot.lab.fuzz.FuzzSeeds;
+import java.util.List;
+
+/// Seeds for fuzzing, of the surveys that only the planner makes.
+public final class InternalQuerySeeds {
+  private InternalQuerySeeds() {}
+
+  public static List<PartitionQuery<?>> of(Space space, Area area) {
+    return List.of(
+        new AreaQuery<>(area, new CountQuery(space)),
+        new AreaQuery<>(area, new NetQuery(space, NestedGrid.FINEST, 9)),
+        new AreaQuery<>(area, new AuditQuery(AuditRequest.tally(FuzzSeeds.drops(space, 2)))));
+  }
+}

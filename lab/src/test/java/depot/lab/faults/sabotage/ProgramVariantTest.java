@@ -1,0 +1,25 @@
+package depot.lab.faults.sabotage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProgramVariantTest {
+  /// If this fails after a refactoring, aim the edit at the guard's new place.
+  @ParameterizedTest
+  @EnumSource
+  void everyEditStillFitsTheCode(PlantedBug bug, @TempDir Path classes) throws IOException {
+    new ProgramVariant(true, Optional.of(bug)).writeClasses(classes);
+
+    for (BytecodeEdit edit : bug.edits) {
+      Path edited = classes.resolve(edit.className().replace('.', '/') + ".class");
+      assertThat(ClassFile.of().verify(edited)).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package depot.cli.common;
+
+import java.io.IOException;
+
+/// Tidies up if the process is told to end, as by Ctrl-C, before this is closed.
+public final class ShutdownCleanup implements AutoCloseable {
+  private static final long TIMEOUT_MILLIS = 20_000;
+
+  public interface Cleanup {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Thread hook;
+
+  public ShutdownCleanup(Cleanup cleanup) {
+    hook = new Thread(() -> await(Thread.startVirtualThread(() -> attempt(cleanup))));
+    Runtime.getRuntime().addShutdownHook(hook);
+  }
+
+  @Override
+  public void close() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException alreadyEnding) {
+      // The work failed because of the cleanup, and has nothing more to say.
+      await(hook);
+    }
+  }
+
+  private static void attempt(Cleanup cleanup) {
+    try {
+      cleanup.run();
+    } catch (IOException | InterruptedException e) {
+      System.err.println("depot: could not tidy up: " + e.getMessage());
+    }
+  }
+
+  private static void await(Thread thread) {
+    try {
+      thread.join(TIMEOUT_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package depot.cli.drops;
+
+import depot.formats.DropFile;
+import depot.formats.DropFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/// Copies of pipes, so that they can be read twice. They are deleted on closing, and on Ctrl-C.
+final class PipeSpool implements AutoCloseable {
+  private final List<Path> made = new ArrayList<>();
+
+  DropFiles withoutPipes(DropFiles files) throws IOException {
+    var kept = new TreeMap<>(files.byPartition());
+    for (Map.Entry<Integer, DropFile> file : kept.entrySet()) {
+      if (file.getValue().isPipe()) {
+        Path directory = own(Files.createTempDirectory("depot-ingest"));
+        file.setValue(file.getValue().copiedTo(own(directory.resolve("pipe"))));
+      }
+    }
+    return new DropFiles(kept, files.columns(), files.inOrder());
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Path path : made.reversed()) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  private Path own(Path path) {
+    made.add(path);
+    path.toFile().deleteOnExit();
+    return path;
+  }
+}

@@ -1,0 +1,109 @@
+package depot.cli.local;
+
+import depot.client.ClusterConnection;
+import depot.client.tls.TlsContexts;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `cluster.json`: a cluster of processes on this machine.
+///
+/// @param shared the arguments that every node has, and that a node added later gets
+public record ClusterFile(String space, int partitions, List<String> shared, List<Entry> nodes) {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES).build();
+
+  public ClusterFile {
+    shared = List.copyOf(shared);
+    nodes = List.copyOf(nodes);
+  }
+
+  /// @param pid of the process that `depot up` last started or found
+  /// @param command runs the node in the foreground
+  public record Entry(
+      String id, String url, int raftPort, long pid, String dir, String log, List<String> command) {
+    public Entry {
+      command = List.copyOf(command);
+      if (command.isEmpty()) {
+        throw new IllegalArgumentException("node %s has no command".formatted(id));
+      }
+    }
+
+    List<Integer> ports() {
+      return List.of(URI.create(url).getPort(), raftPort);
+    }
+
+    Entry withPid(long pid) {
+      return new Entry(id, url, raftPort, pid, dir, log, command);
+    }
+  }
+
+  public boolean hasTls() {
+    return hasTls(shared);
+  }
+
+  static boolean hasTls(List<String> arguments) {
+    return arguments.contains("--tls-cert-file");
+  }
+
+  /// A client of all the nodes, with their own secret and CA if they have any.
+  public ClusterConnection connect(Duration patience) throws IOException {
+    Optional<Path> secret = sharedFile("--secret-file");
+    Optional<Path> authorities = sharedFile("--tls-ca-file");
+    return new ClusterConnection(
+        nodes.stream().map(node -> URI.create(node.url())).toList(),
+        secret.isEmpty() ? Optional.empty() : Optional.of(Files.readString(secret.get()).strip()),
+        authorities.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.in(authorities.get())),
+        patience);
+  }
+
+  private Optional<Path> sharedFile(String option) {
+    return shared.stream()
+        .flatMap(
+            word -> word.startsWith(option + "=") ? Stream.of(word.split("=", 2)) : Stream.of(word))
+        .dropWhile(word -> !word.equals(option))
+        .skip(1)
+        .findFirst()
+        .map(Path::of);
+  }
+
+  public static Path file(Path directory) {
+    return directory.resolve("cluster.json");
+  }
+
+  /// @throws IllegalArgumentException if the directory holds no cluster
+  public static ClusterFile read(Path directory) throws IOException {
+    if (!Files.exists(file(directory))) {
+      throw new IllegalArgumentException(
+          "there is no cluster in %s: no cluster.json".formatted(directory));
+    }
+    try {
+      return Optional.ofNullable(
+              JSON.readValue(Files.readAllBytes(file(directory)), ClusterFile.class))
+          .orElseThrow(
+              () -> new IllegalArgumentException(file(directory) + " is malformed: it is null"));
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          "%s is malformed: %s".formatted(file(directory), e.getOriginalMessage()), e);
+    }
+  }
+
+  void write(Path directory) throws IOException {
+    String json = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
+    DurableFiles.replace(file(directory), json.getBytes(StandardCharsets.UTF_8));
+  }
+
+  ClusterFile withNodes(List<Entry> nodes) {
+    return new ClusterFile(space, partitions, shared, nodes);
+  }
+}

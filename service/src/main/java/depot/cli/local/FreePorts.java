@@ -1,0 +1,41 @@
+package depot.cli.local;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/// Finds runs of free ports on loopback.
+public final class FreePorts {
+  /// Below the range from which the system takes the ports of outgoing connections, or one of those
+  /// could take a node's port while the node is down. That range may begin at 16,384.
+  private static final int LOWEST = 3_000;
+
+  private static final int HIGHEST = 16_000;
+  private static final int ATTEMPTS = 200;
+
+  private FreePorts() {}
+
+  /// The first of `count` free ports in a row: `preferred` if that will do and is not 0.
+  public static int freeRun(int preferred, int count, Set<Integer> reserved, RandomGenerator random)
+      throws IOException {
+    for (int attempt = preferred == 0 ? 1 : 0; attempt < ATTEMPTS; attempt++) {
+      int first = attempt == 0 ? preferred : random.nextInt(LOWEST, HIGHEST - count);
+      if (IntStream.range(first, first + count)
+          .allMatch(port -> !reserved.contains(port) && isFree(port))) {
+        return first;
+      }
+    }
+    throw new IOException("found no %s free ports in a row".formatted(count));
+  }
+
+  static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package depot.cli.local;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/// The processes of a local cluster's nodes.
+public final class NodeProcesses {
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(4);
+  private static final Duration TIME_TO_DIE = Duration.ofSeconds(60);
+
+  private NodeProcesses() {}
+
+  /// Starts a node in a session of its own where the system allows, so it outlives the terminal.
+  public static Process start(ClusterFile.Entry node) throws IOException {
+    var command = new ArrayList<>(node.command());
+    Stream.of("/usr/bin/setsid", "/bin/setsid")
+        .filter(path -> Files.isExecutable(Path.of(path)))
+        .findFirst()
+        .ifPresent(command::addFirst);
+    var builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(new File(node.log())));
+    // A local cluster needs no token, whatever this shell holds for another one.
+    builder.environment().keySet().removeIf(name -> name.matches("DEPOT_(SECRET|.*TOKEN)"));
+    Process process = builder.start();
+    process.getOutputStream().close();
+    return process;
+  }
+
+  /// The running process of each node, by its id. They are known by their arguments and not by a
+  /// recorded pid, which misses a node restarted by hand, and may since have gone to a stranger.
+  public static Map<String, ProcessHandle> running(ClusterFile roster) {
+    var idByDirectory = new HashMap<String, String>();
+    roster.nodes().forEach(node -> idByDirectory.put(node.dir(), node.id()));
+    var found = new HashMap<String, ProcessHandle>();
+    ProcessHandle.allProcesses()
+        .forEach(process ->
+            directoryOf(process).map(idByDirectory::get).ifPresent(id -> found.put(id, process)));
+    return found;
+  }
+
+  /// Empty for a process that is not a node, or has ended but not been reaped.
+  private static Optional<String> directoryOf(ProcessHandle process) {
+    ProcessHandle.Info info = process.info();
+    List<String> arguments = List.of(info.arguments().orElse(new String[0]));
+    int at = arguments.indexOf("--dir");
+    boolean node =
+        info.command().orElse("").contains("java")
+            && at > 0
+            && at + 1 < arguments.size()
+            && arguments.get(at - 1).equals("node");
+    return node ? Optional.of(arguments.get(at + 1)) : Optional.empty();
+  }
+
+  /// Asks, then kills: a paused process does not hear the request.
+  static void stop(Collection<ProcessHandle> processes) throws IOException, InterruptedException {
+    processes.forEach(ProcessHandle::destroy);
+    if (!awaitEnd(processes, TIME_TO_STOP)) {
+      kill(processes);
+    }
+  }
+
+  /// Returns once they have ended.
+  public static void kill(Collection<ProcessHandle> processes)
+      throws IOException, InterruptedException {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    if (!awaitEnd(processes, TIME_TO_DIE)) {
+      throw new IOException("of the processes %s, some outlived being killed".formatted(processes));
+    }
+  }
+
+  private static boolean awaitEnd(Collection<ProcessHandle> processes, Duration patience)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (processes.stream().anyMatch(NodeProcesses::lingers)) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      Thread.sleep(20);
+    }
+    return true;
+  }
+
+  /// An orphan that nobody reaps stays "alive", but has let go of its ports once its threads are
+  /// gone.
+  private static boolean lingers(ProcessHandle process) {
+    String[] threads = new File("/proc/%s/task".formatted(process.pid())).list();
+    return process.isAlive()
+        && (threads == null || threads.length > 1 || process.info().command().isPresent());
+  }
+}

@@ -1,0 +1,98 @@
+package depot.cli.plans;
+
+import static java.util.stream.Collectors.toSet;
+
+import depot.cli.common.ParallelTasks;
+import depot.cli.common.PlanSummaryText;
+import depot.cli.common.ShutdownCleanup;
+import depot.cli.common.Terminal;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.client.PlanClient;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.PlaceCursor;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.PlanOutcome;
+import depot.plan.Question;
+import depot.verify.Verifier;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tools.jackson.databind.node.NullNode;
+
+/// The drops of a running cluster.
+public record ClusterPlanSource(ClusterConnection connection, int threads, Terminal terminal)
+    implements PlanSource {
+  /// An interrupted command withdraws its question, which frees the planner for others.
+  @Override
+  public Answer answer(Question question, Consumer<Space> vet) throws IOException {
+    PlanOutcome outcome = ask(question, vet);
+    try {
+      return new Answer(
+          outcome,
+          outcome instanceof PlanOutcome.Issued
+              ? connection.getJson("/v1/density")
+              : NullNode.getInstance());
+    } catch (IOException failure) {
+      terminal.warn("the map will show no drops: " + failure.getMessage());
+      return new Answer(outcome, NullNode.getInstance());
+    }
+  }
+
+  private PlanOutcome ask(Question question, Consumer<Space> vet) throws IOException {
+    Space space = new PartitionClient(connection).shape().space();
+    vet.accept(space);
+    PlanClient.Pending pending = new PlanClient(connection).ask(question);
+    try (var _ = new ShutdownCleanup(pending::withdraw)) {
+      return new PlanOutcome.Issued(
+          pending.await(progress -> terminal.progress(PlanSummaryText.of(space, progress))));
+    }
+  }
+
+  /// Fetches each partition at exactly the version that the plan names.
+  @Override
+  public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
+    var client = new PartitionClient(connection);
+    int partitions = client.shape().partitions();
+    LongConsumer meter =
+        terminal.meter("Verifying", plan.coverage().drops() + plan.dropsLeftOut(), "drops");
+    List<Coverage.Entry> entries =
+        plan.coverage().entries().stream()
+            .filter(entry -> entry.version() > 0 && entry.partition() < partitions)
+            .toList();
+    ParallelTasks.forEach(
+        entries,
+        threads,
+        entry ->
+            client.export(
+                entry.partition(),
+                entry.version(),
+                page -> {
+                  unpack(entry.partition(), page, verifier);
+                  meter.accept(page.drops());
+                }));
+    return IntStream.range(0, partitions).boxed().collect(toSet());
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  private static void unpack(int partition, Segment page, Verifier verifier) {
+    var points = new Points.Builder(page.space());
+    LongStream.Builder counts = LongStream.builder();
+    for (PlaceCursor places = page.places(); places.next(); ) {
+      points.add(places.coordinates(), places.offset());
+      counts.add(places.count());
+    }
+    verifier.accept(partition, points.build(), counts.build().toArray());
+  }
+}

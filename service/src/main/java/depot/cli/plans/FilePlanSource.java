@@ -1,0 +1,134 @@
+package depot.cli.plans;
+
+import depot.cli.common.FileOptions;
+import depot.cli.common.PlanSummaryText;
+import depot.cli.common.Terminal;
+import depot.formats.BadInputException;
+import depot.formats.DropFiles;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Plan;
+import depot.plan.PlanOutcome;
+import depot.plan.PlanPublisher;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.planner.Planner;
+import depot.query.DensityQuery;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.verify.Verifier;
+import depot.web.MapPage;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/// Drops in files: each is a partition, or else a column deals their rows into partitions.
+record FilePlanSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
+    implements PlanSource {
+  @Override
+  public Answer answer(Question question, Consumer<Space> vet) throws IOException {
+    Scope scope = question.scope();
+    var asked = Set.copyOf(scope.only());
+    var piles = new ConcurrentSkipListMap<Integer, SegmentAccumulator>();
+    if (!isDealt()) {
+      scope.requireAmong(files.byPartition().keySet());
+      within(scope)
+          .byPartition()
+          .keySet()
+          .forEach(partition -> piles.put(partition, new SegmentAccumulator()));
+    }
+    Set<Integer> expected = isDealt() ? asked : files.byPartition().keySet();
+    Space space =
+        read(
+            "Reading",
+            scope,
+            (partition, drops) -> {
+              vet.accept(drops.space());
+              question.requireSuits(drops.space(), expected);
+              if (asked.isEmpty() || asked.contains(partition)) {
+                piles.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
+              }
+            });
+    scope.requireAmong(piles.keySet());
+    return plan(question, space, piles);
+  }
+
+  private boolean isDealt() {
+    return files.columns().partition().isPresent();
+  }
+
+  /// The other files need not be read.
+  private DropFiles within(Scope scope) {
+    var wanted = new TreeMap<>(files.byPartition());
+    wanted.keySet().retainAll(Set.copyOf(scope.only()));
+    return wanted.isEmpty() || isDealt() ? files : new DropFiles(wanted, files.columns());
+  }
+
+  private Answer plan(Question question, Space space, Map<Integer, SegmentAccumulator> piles) {
+    try (var pool = new ForkJoinPool(threads)) {
+      List<PartitionSnapshot> holdings =
+          pool.submit(() ->
+                  List.copyOf(piles.entrySet()).parallelStream()
+                      .map(pile -> pile.getValue().finish(pile.getKey()))
+                      .toList())
+              .join();
+      requireDrops(holdings);
+      var drops = new LocalDropSource(space, holdings, pool);
+      PlanOutcome outcome =
+          new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), System.nanoTime())
+              .answer(
+                  question,
+                  Deadline.after(question.seconds(), System::nanoTime),
+                  null,
+                  progress -> terminal.progress(PlanSummaryText.of(space, progress)));
+      return new Answer(
+          outcome,
+          MapPage.toJson(DensityQuery.picture(drops, Deadline.after(0, System::nanoTime))));
+    }
+  }
+
+  @Override
+  public Set<Integer> feed(Plan plan, Verifier verifier) throws IOException {
+    Scope scope = plan.question().scope();
+    var asked = Set.copyOf(scope.only());
+    Set<Integer> seen = ConcurrentHashMap.newKeySet();
+    read(
+        "Verifying",
+        scope,
+        (partition, drops) -> {
+          seen.add(partition);
+          if (asked.isEmpty() || asked.contains(partition)) {
+            verifier.accept(partition, drops);
+          }
+        });
+    return isDealt() ? seen : files.byPartition().keySet();
+  }
+
+  @Override
+  public void close() {}
+
+  private void requireDrops(List<PartitionSnapshot> holdings) {
+    if (holdings.stream().allMatch(holding -> holding.entry().drops() == 0)) {
+      int others = (isDealt() ? files.byPartition().size() : holdings.size()) - 1;
+      throw new BadInputException(
+          files.byPartition().firstEntry().getValue() + ":2",
+          "there are no drops after the header"
+              + (others == 0 ? "" : ", nor in " + PlanSummaryText.count(others, "other file")));
+    }
+  }
+
+  private Space read(String work, Scope scope, BiConsumer<Integer, Points> sink)
+      throws IOException {
+    return reading.read(
+        within(scope), threads, work, terminal, chunk -> chunk.byPartition().forEach(sink));
+  }
+}

@@ -1,0 +1,50 @@
+package depot.cli.plans;
+
+import depot.cli.common.ClusterOptions;
+import depot.cli.common.FileOptions;
+import depot.cli.common.Terminal;
+import depot.geometry.Space;
+import depot.plan.Plan;
+import depot.plan.PlanOutcome;
+import depot.plan.Question;
+import depot.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/// Where a command finds the drops: in files, or in a cluster.
+sealed interface PlanSource extends AutoCloseable permits FilePlanSource, ClusterPlanSource {
+  /// @param threads for the work that this process does
+  static PlanSource of(
+      List<Path> files,
+      FileOptions reading,
+      @Nullable ClusterOptions cluster,
+      int threads,
+      Terminal terminal)
+      throws IOException {
+    if (files.isEmpty() == (cluster == null)) {
+      throw new IllegalArgumentException("give either files of drops or --url");
+    }
+    if (cluster == null) {
+      return new FilePlanSource(reading.files(files), reading, threads, terminal);
+    }
+    reading.requireNone();
+    return new ClusterPlanSource(cluster.connect(), threads, terminal);
+  }
+
+  /// @param density the drops as the map draws them, or a null node if that could not be had
+  record Answer(PlanOutcome outcome, JsonNode density) {}
+
+  /// @param vet sees the drops' space as soon as it is known, and may throw
+  Answer answer(Question question, Consumer<Space> vet) throws IOException;
+
+  /// Shows the verifier every drop that a plan should cover, and returns all the partitions.
+  Set<Integer> feed(Plan plan, Verifier verifier) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,211 @@
+package depot.cluster.archive;
+
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.LeaderTime;
+import depot.cluster.catalog.Topology;
+import depot.cluster.membership.PlanCopies;
+import depot.cluster.rpc.RpcTransport;
+import depot.cluster.tree.FailureDetector;
+import depot.plan.Plan;
+import depot.plan.Question;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// The published plans, from any node: their order is in the catalog, and their bodies are on the
+/// shelves of three machines.
+public final class PlanArchive {
+  /// Outlasts an election in the catalog.
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  /// An earlier plan is only a hint, and is not worth waiting for.
+  private static final Duration TIMEOUT_FOR_A_HINT = Duration.ofMillis(500);
+
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Remembered(String key, PlanBody front) {}
+
+  private final Topology topology;
+  private final PlanChainClient chain;
+  private final PlanBodyClient shelves;
+  private final PlanRepair repair;
+  private final long unnamedLimitBytes;
+
+  /// Nearly every read is of the latest plan.
+  private volatile @Nullable Remembered lastRead;
+
+  /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
+  public PlanArchive(
+      Topology topology,
+      RpcTransport wire,
+      Catalog catalog,
+      FailureDetector suspects,
+      Path directory,
+      long unnamedLimitBytes) {
+    var shelf = new PlanBodyStore(directory);
+    this.topology = topology;
+    this.chain = new PlanChainClient(catalog);
+    this.shelves = new PlanBodyClient(shelf, topology, wire, suspects);
+    this.repair = new PlanRepair(topology, chain, shelf, shelves, System::nanoTime);
+    this.unnamedLimitBytes = unnamedLimitBytes;
+  }
+
+  /// Publishes at most one plan for a request, however many planners work on it.
+  public ArchivePublisher publisherFor(String request, Requester requester) {
+    String ticket = request + "@" + topology.self().id();
+    return new ArchivePublisher(
+        this, chain, shelves, request, requester, ticket, unnamedLimitBytes);
+  }
+
+  /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
+  /// only its id is found.
+  public PlanChainReply latest(@Nullable String name) throws ArchiveUnavailableException {
+    return chain.submit(new PlanChainCommand.Latest(name), TIMEOUT);
+  }
+
+  /// Removes a plan from the chain. Its body is swept as that of an expired plan is.
+  public void delete(long id) throws ArchiveUnavailableException {
+    chain.submit(new PlanChainCommand.Delete(id), TIMEOUT);
+  }
+
+  /// Reserves the name of this node's schedule, in place of any that it had before.
+  ///
+  /// @param name absent if it has no schedule
+  public void reserveName(@Nullable String name) throws ArchiveUnavailableException {
+    chain.submit(new PlanChainCommand.ReserveName(topology.self().id(), name), TIMEOUT);
+  }
+
+  /// Up to `limit` plans with ids below `id`, the newest first.
+  public PlanChainReply before(long id, @Nullable String name, int limit)
+      throws ArchiveUnavailableException {
+    return chain.submit(new PlanChainCommand.Before(id, name, limit), TIMEOUT);
+  }
+
+  /// The plan that answered a request, and the note that goes with the request. Only the notes on
+  /// the most recent requests are kept.
+  ///
+  /// @param note replaces the note, if given
+  public PlanChainReply trace(String request, @Nullable String note)
+      throws ArchiveUnavailableException {
+    return chain.submit(new PlanChainCommand.Trace(request, note), TIMEOUT);
+  }
+
+  /// The same as [#trace] without a new note; or empty if the catalog does not answer in time.
+  public Optional<PlanChainReply> tryTrace(String request, Duration timeout) {
+    try {
+      return Optional.of(chain.submit(new PlanChainCommand.Trace(request, null), timeout));
+    } catch (ArchiveUnavailableException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// Ends a request with a last note, so that no plan is published for it afterwards. Finds the
+  /// plan or the last note that came first, if any did.
+  public PlanChainReply close(String request, String note) throws ArchiveUnavailableException {
+    return chain.submit(new PlanChainCommand.Close(request, note), TIMEOUT);
+  }
+
+  /// Undoes [#close], for a request that is asked again.
+  public void reopen(String request) throws ArchiveUnavailableException {
+    chain.submit(new PlanChainCommand.Reopen(request), TIMEOUT);
+  }
+
+  /// A plan whose certificate has its bound but not its rows.
+  public Plan readWithoutRows(PlanListing listing) throws ArchiveUnavailableException {
+    return front(listing).plan().published(listing.id(), listing.publishedAt());
+  }
+
+  /// A plan's JSON as it was stored, which is before it had an id.
+  public byte[] readJson(PlanListing listing) throws ArchiveUnavailableException {
+    return front(listing).json();
+  }
+
+  public Plan read(PlanListing listing) throws ArchiveUnavailableException {
+    return load(listing, PlanBody.Extent.WHOLE)
+        .plan()
+        .published(listing.id(), listing.publishedAt());
+  }
+
+  /// The plan from which a question should start, if there is one at hand.
+  public Optional<Plan> earlier(Question question) {
+    try {
+      var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
+      List<PlanListing> found = chain.submit(earlier, TIMEOUT_FOR_A_HINT).listings();
+      return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
+    } catch (ArchiveUnavailableException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// Counts every published plan's copies on the disks of those of these nodes that hold it.
+  public PlanCopies countCopies(Set<String> nodes) throws ArchiveUnavailableException {
+    List<PlanListing> plans =
+        chain
+            .submit(
+                new PlanChainCommand.Before(Long.MAX_VALUE, null, Integer.MAX_VALUE), COUNT_TIMEOUT)
+            .listings();
+    List<String> holders =
+        plans.stream()
+            .flatMap(plan -> plan.holders().stream())
+            .distinct()
+            .filter(nodes::contains)
+            .toList();
+    return shelves.locate(holders).summarize(plans);
+  }
+
+  /// Why this node is not ready: it is once it has a sound copy of each plan that is listed on it.
+  public Optional<String> problem() {
+    return repair.problem();
+  }
+
+  /// Takes a plan through the formats of publication, on a chain of its own that is thrown away.
+  public static PlanListing rehearse(Plan plan) throws ArchiveUnavailableException {
+    var ledger = new PlanChain();
+    var chain =
+        new PlanChainClient((_, command, _) -> Optional.of(ledger.apply(command, LeaderTime.NONE)));
+    PlanBody body = PlanBody.of(plan);
+    var header = PlanHeader.of("rehearsal", body.plan(), body);
+    chain.submit(
+        new PlanChainCommand.Attend("", true, List.of(new PublicationQueue.Place("", 0))), TIMEOUT);
+    return chain
+        .submit(
+            new PlanChainCommand.Publish(
+                header, Requester.USER, LeaderTime.NONE, new long[0], List.of(), 0, 0),
+            TIMEOUT)
+        .first()
+        .orElseThrow();
+  }
+
+  /// Scrubs, repairs and sweeps, if a round is due. Call it about once a second, from one thread.
+  public void tendIfDue() throws IOException {
+    repair.runIfDue();
+  }
+
+  /// One such round, now.
+  void tend() throws IOException {
+    repair.run();
+  }
+
+  private PlanBody front(PlanListing listing) throws ArchiveUnavailableException {
+    Remembered remembered = lastRead;
+    if (remembered == null || !remembered.key().equals(listing.header().body())) {
+      remembered = new Remembered(listing.header().body(), load(listing, PlanBody.Extent.FRONT));
+      lastRead = remembered;
+    }
+    return remembered.front();
+  }
+
+  private PlanBody load(PlanListing listing, PlanBody.Extent extent)
+      throws ArchiveUnavailableException {
+    return shelves
+        .load(listing, extent)
+        .orElseThrow(() ->
+            new ArchiveUnavailableException(
+                "none of the nodes that hold plan %s, %s, can serve it"
+                    .formatted(listing.id(), listing.holders())));
+  }
+}

@@ -1,0 +1,149 @@
+package depot.cluster.archive;
+
+import depot.bound.Certificate;
+import depot.formats.PlanJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Plan;
+import depot.search.Siting;
+import depot.store.Digest;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/// A plan as the archive stores and sends it, before it has an id.
+///
+/// ```
+/// front: format u8 | length of the JSON i32 | the plan's JSON
+/// back:  how many coordinates of candidate sites i32 | those f64...
+///        | the certificate's coordinates f64... | its weights i64...
+/// ```
+///
+/// The back can be a hundred times the front, and most readers want only the front. So each has its
+/// own checksum, and the two together are the body's name: a file or a reply proves itself.
+///
+/// @param bytes both parts, or the front alone
+record PlanBody(byte[] bytes) {
+  static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  private static final byte FORMAT = 2;
+  private static final int DIGEST_BYTES = 16;
+  private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
+
+  /// How much of a body is wanted.
+  enum Extent {
+    FRONT,
+    WHOLE
+  }
+
+  static PlanBody of(Plan plan) {
+    byte[] json = PlanJson.write(plan);
+    double[] coordinates = plan.certificate().rows().coordinates();
+    long[] weights = plan.certificate().weights();
+    double[] candidates =
+        plan.question().siting() instanceof Siting.Among among
+            ? among.candidates().coordinates()
+            : new double[0];
+    int doubles = candidates.length + coordinates.length;
+    var bytes =
+        ByteBuffer.allocate(
+            PREFIX_BYTES + json.length + Integer.BYTES + Long.BYTES * (doubles + weights.length));
+    bytes.put(FORMAT).putInt(json.length).put(json).putInt(candidates.length);
+    bytes.asDoubleBuffer().put(candidates).put(coordinates);
+    bytes.position(bytes.position() + Double.BYTES * doubles);
+    bytes.asLongBuffer().put(weights);
+    return new PlanBody(bytes.array());
+  }
+
+  static boolean isKey(String key) {
+    return KEY.matcher(key).matches();
+  }
+
+  static String requireKey(String key) {
+    if (!isKey(key)) {
+      throw new IllegalArgumentException("'%s' is not the key of a body".formatted(key));
+    }
+    return key;
+  }
+
+  /// Where the front ends, by a prefix that may be damaged: never beyond `available`.
+  static int frontLength(byte[] prefix, long available) {
+    long claimed =
+        prefix.length < PREFIX_BYTES ? 0 : PREFIX_BYTES + (long) ByteBuffer.wrap(prefix).getInt(1);
+    return Math.clamp(claimed, 0, (int) Math.min(available, Integer.MAX_VALUE));
+  }
+
+  String key() {
+    return digest(0, frontLength()) + digest(frontLength(), bytes.length);
+  }
+
+  boolean matches(String key, Extent extent) {
+    return switch (extent) {
+      case FRONT -> frontLength() == bytes.length && key.startsWith(digest(0, bytes.length));
+      case WHOLE -> key.equals(key());
+    };
+  }
+
+  /// The plan of a body that has been checked. From the front alone its certificate has no rows,
+  /// and its own sites stand in for any candidates.
+  Plan plan() {
+    return PlanJson.read(json(), this::certificate, this::candidates);
+  }
+
+  /// Its id is 0.
+  byte[] json() {
+    if (frontLength() < PREFIX_BYTES || bytes[0] != FORMAT) {
+      throw new IllegalArgumentException(
+          "%s bytes that are no body in format %s".formatted(bytes.length, FORMAT));
+    }
+    return Arrays.copyOfRange(bytes, PREFIX_BYTES, frontLength());
+  }
+
+  private Points candidates(Points sites) {
+    var back = ByteBuffer.wrap(bytes).position(frontLength());
+    if (!back.hasRemaining()) {
+      return sites;
+    }
+    var coordinates = new double[candidateCoordinates(back)];
+    back.asDoubleBuffer().get(coordinates);
+    return new Points(sites.space(), coordinates);
+  }
+
+  private static int candidateCoordinates(ByteBuffer back) {
+    int count = back.remaining() < Integer.BYTES ? -1 : back.getInt();
+    if (count < 0 || count > back.remaining() / Double.BYTES) {
+      throw new IllegalArgumentException(
+          "%s coordinates in %s bytes".formatted(count, back.remaining()));
+    }
+    return count;
+  }
+
+  private Certificate certificate(Space space, double lowerBound) {
+    var back = ByteBuffer.wrap(bytes).position(frontLength());
+    if (back.hasRemaining()) {
+      int candidateBytes = Double.BYTES * candidateCoordinates(back);
+      back.position(back.position() + candidateBytes);
+    }
+    var weights = new long[back.remaining() / Long.BYTES / (space.axes() + 1)];
+    var coordinates = new double[weights.length * space.axes()];
+    back.asDoubleBuffer().get(coordinates);
+    back.position(back.position() + Double.BYTES * coordinates.length).asLongBuffer().get(weights);
+    var rows = new Points(space, coordinates);
+    rows.objection()
+        .ifPresent(objection -> {
+          throw new IllegalArgumentException("in the certificate, " + objection);
+        });
+    return new Certificate(rows, weights, lowerBound);
+  }
+
+  int frontLength() {
+    return frontLength(bytes, bytes.length);
+  }
+
+  private String digest(int from, int to) {
+    var sha = Digest.sha256();
+    sha.update(bytes, from, to - from);
+    return HexFormat.of().formatHex(sha.digest(), 0, DIGEST_BYTES);
+  }
+}

@@ -1,0 +1,128 @@
+package depot.cluster.archive;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.LeaderTime;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// What can be done to the [PlanChain]. Each may be applied twice without harm. They are stored in
+/// the catalog's log as JSON, so their type names and components are part of a format.
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "command")
+sealed interface PlanChainCommand {
+  /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
+  default int formatLevel() {
+    return FormatLevels.FIRST;
+  }
+
+  /// Appends a plan, unless it is stale or its request is answered or closed; finds the answer.
+  ///
+  /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
+  /// @param cutBegan the chain's time from before the plan's cut was pinned
+  /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
+  /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
+  @JsonTypeName("publish")
+  record Publish(
+      PlanHeader header,
+      Requester requester,
+      LeaderTime cutBegan,
+      long[] versions,
+      List<String> holders,
+      long newestSeen,
+      long unnamedLimitBytes)
+      implements PlanChainCommand {
+    public Publish {
+      Objects.requireNonNull(header, "header");
+      Objects.requireNonNull(requester, "requester");
+      Objects.requireNonNull(cutBegan, "cutBegan");
+      Objects.requireNonNull(versions, "versions");
+      holders = List.copyOf(holders);
+    }
+  }
+
+  /// Finds only what every reply has, such as the time.
+  @JsonTypeName("read-clock")
+  record ReadClock() implements PlanChainCommand {}
+
+  /// Records the name under which a planner's schedule asks, or that it has no schedule.
+  @JsonTypeName("reserve-name")
+  record ReserveName(String planner, @Nullable String name) implements PlanChainCommand {
+    public ReserveName {
+      Objects.requireNonNull(planner, "planner");
+    }
+  }
+
+  /// Removes a plan from the chain.
+  @JsonTypeName("delete-plan")
+  record Delete(long id) implements PlanChainCommand {}
+
+  /// Finds the latest plan, of any name or of the one given: see [PlanChain].
+  @JsonTypeName("latest")
+  record Latest(@Nullable String name) implements PlanChainCommand {}
+
+  /// Finds the newest complete plan on a subject, preferring one of the given name.
+  @JsonTypeName("earlier")
+  record Earlier(String subject, @Nullable String name) implements PlanChainCommand {}
+
+  /// Finds up to `limit` plans with ids below `before`, the newest first.
+  @JsonTypeName("list-before")
+  record Before(long before, @Nullable String name, int limit) implements PlanChainCommand {}
+
+  @JsonTypeName("held-by")
+  record HeldBy(String node) implements PlanChainCommand {
+    public HeldBy {
+      Objects.requireNonNull(node, "node");
+    }
+  }
+
+  /// Changes a plan's holders, if they are still as expected.
+  @JsonTypeName("move-body")
+  record Move(long id, List<String> from, List<String> to) implements PlanChainCommand {
+    public Move {
+      from = List.copyOf(from);
+      to = List.copyOf(to);
+    }
+  }
+
+  /// Finds the plan that answered a request, and the note on it, after replacing that if given one.
+  /// A new note reopens the request.
+  @JsonTypeName("trace-request")
+  record Trace(String request, @Nullable String note) implements PlanChainCommand {
+    public Trace {
+      Objects.requireNonNull(request, "request");
+    }
+  }
+
+  /// Replaces a request's note with its last, and takes no plan for it from now on; unless it is
+  /// closed already. Finds what [Trace] does.
+  @JsonTypeName("close-request")
+  record Close(String request, String note) implements PlanChainCommand {
+    public Close {
+      Objects.requireNonNull(request, "request");
+      Objects.requireNonNull(note, "note");
+    }
+  }
+
+  /// Takes a plan for a request again.
+  @JsonTypeName("reopen-request")
+  record Reopen(String request) implements PlanChainCommand {
+    public Reopen {
+      Objects.requireNonNull(request, "request");
+    }
+  }
+
+  /// Joins the queue for turns, or shows that a ticket is alive; evicts the stalled.
+  @JsonTypeName("join-queue")
+  record Attend(String ticket, boolean join, List<PublicationQueue.Place> stalled)
+      implements PlanChainCommand {
+    public Attend {
+      Objects.requireNonNull(ticket, "ticket");
+      stalled = List.copyOf(stalled);
+    }
+  }
+
+  @JsonTypeName("leave-queue")
+  record Leave(String ticket) implements PlanChainCommand {}
+}

@@ -1,0 +1,75 @@
+package depot.cluster.archive;
+
+import depot.plan.Plan;
+import depot.plan.Question;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// What the catalog keeps of a plan: enough to list it, and to find and check its body.
+///
+/// @param request the request that it answers; no request is answered twice
+/// @param subject equal for plans of which one is a good start for the other
+/// @param complete whether it covers every partition that its question asked for
+/// @param scoped whether that was only some of them
+/// @param body the body's [PlanBody#key]
+public record PlanHeader(
+    String request,
+    @Nullable String name,
+    String subject,
+    Question.Kind kind,
+    boolean complete,
+    boolean scoped,
+    Instant issuedAt,
+    int k,
+    long drops,
+    double radius,
+    double lowerBound,
+    int leastSites,
+    long leftOut,
+    String body,
+    int frontBytes,
+    long bodyBytes) {
+
+  public PlanHeader {
+    Objects.requireNonNull(request, "request");
+    Objects.requireNonNull(subject, "subject");
+    Objects.requireNonNull(issuedAt, "issuedAt");
+    Objects.requireNonNull(kind, "kind");
+    PlanBody.requireKey(body);
+  }
+
+  static PlanHeader of(String request, Plan plan, PlanBody body) {
+    return new PlanHeader(
+        request,
+        plan.question().name(),
+        subjectOf(plan.question()),
+        plan.question().kind(),
+        plan.complete(),
+        !plan.question().scope().hasAllPartitions(),
+        plan.issuedAt(),
+        plan.k(),
+        plan.coverage().drops(),
+        plan.radius(),
+        plan.lowerBound(),
+        plan.leastSites(),
+        plan.dropsLeftOut(),
+        body.key(),
+        body.frontLength(),
+        body.bytes().length);
+  }
+
+  /// Whether it may be served as the latest plan of its name.
+  boolean isWholePlan() {
+    return complete && !scoped && kind != Question.Kind.SCORE;
+  }
+
+  /// A clash would cost only a warm start: the planner compares the questions themselves.
+  static String subjectOf(Question question) {
+    return "%s %s %x"
+        .formatted(
+            question.k(),
+            question.siting(),
+            Objects.hash(question.siting(), question.fixed(), question.scope()));
+  }
+}

@@ -1,0 +1,27 @@
+package depot.cluster.archive;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+
+/// A published plan's place in the chain.
+///
+/// @param publishedAt when the catalog's leader accepted it
+/// @param holders the nodes that have its body, or are about to
+/// @param superseded whether a newer plan has the same name; plans without one share a name
+public record PlanListing(
+    long id, Instant publishedAt, PlanHeader header, List<String> holders, boolean superseded) {
+  public PlanListing {
+    Objects.requireNonNull(header, "header");
+    Objects.requireNonNull(publishedAt, "publishedAt");
+    holders = List.copyOf(holders);
+  }
+
+  PlanListing heldBy(List<String> nodes) {
+    return new PlanListing(id, publishedAt, header, nodes, superseded);
+  }
+
+  PlanListing asSuperseded() {
+    return new PlanListing(id, publishedAt, header, holders, true);
+  }
+}

@@ -1,0 +1,103 @@
+package depot.cluster.catalog;
+
+import com.fasterxml.jackson.annotation.Nulls;
+import depot.store.UnknownFormatException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The bytes of the catalog's records: a format byte, then JSON, plain (1) or gzipped (2).
+public final class CatalogCodec {
+  private static final byte PLAIN = 1;
+  private static final byte GZIPPED = 2;
+  private static final int LARGEST_PLAIN_BYTES = 2048;
+  private static final int LARGEST_JSON_BYTES = 32 << 20;
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+          .build();
+
+  private CatalogCodec() {}
+
+  public static byte[] encode(Object value) {
+    byte[] json = JSON.writeValueAsBytes(value);
+    if (json.length > LARGEST_PLAIN_BYTES) {
+      return gzipped(json);
+    }
+    var bytes = new ByteArrayOutputStream(json.length + 1);
+    bytes.write(PLAIN);
+    bytes.writeBytes(json);
+    return bytes.toByteArray();
+  }
+
+  /// For a file: always gzipped, for the sake of gzip's checksum.
+  public static byte[] encodeChecked(Object value) {
+    return gzipped(JSON.writeValueAsBytes(value));
+  }
+
+  /// Tells damage to what [#encodeChecked] wrote from a format that this program does not know.
+  public static void verifyChecksum(byte[] stored) throws IOException {
+    json(stored);
+  }
+
+  private static byte[] gzipped(byte[] json) {
+    var bytes = new ByteArrayOutputStream();
+    bytes.write(GZIPPED);
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /// Reads a message from a peer. Fields that a newer peer has added are ignored.
+  ///
+  /// @throws IllegalArgumentException if the bytes are not such a value
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    return read(bytes, type, JSON.readerFor(type));
+  }
+
+  /// Reads a log entry or a file. An unknown field is an error, since a replica that ignored it
+  /// would differ from one that did not.
+  ///
+  /// @throws UnknownFormatException if the bytes are not exactly such a value
+  public static <T> T decodeStored(byte[] bytes, Class<T> type) {
+    return read(
+        bytes, type, JSON.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+  }
+
+  private static <T> T read(byte[] bytes, Class<T> type, ObjectReader reader) {
+    try {
+      T value = type.cast(reader.readValue(json(bytes)));
+      if (value == null) {
+        throw new IOException("null");
+      }
+      return value;
+    } catch (IOException | JacksonException e) {
+      throw new UnknownFormatException("not a " + type.getSimpleName(), e);
+    }
+  }
+
+  private static byte[] json(byte[] bytes) throws IOException {
+    int format = bytes.length == 0 ? 0 : bytes[0];
+    if (format == PLAIN) {
+      return Arrays.copyOfRange(bytes, 1, bytes.length);
+    }
+    if (format != GZIPPED) {
+      throw new IOException("unknown format " + format);
+    }
+    try (var gzip = new GZIPInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
+      return gzip.readNBytes(LARGEST_JSON_BYTES);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package depot.cluster.catalog;
+
+import depot.geometry.Space;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/// The whole [ClusterMap], as the catalog keeps it.
+///
+/// Each record bears the epoch of its last change and none is ever deleted, so the difference
+/// between any two epochs is a filter, and nobody keeps a history.
+public final class CatalogMap implements ClusterMap {
+  /// The records that changed after the epoch `since`; all of them if that is 0.
+  ///
+  /// @param identity drawn at random when the cluster was founded
+  public record Update(
+      String identity,
+      ClusterConfig charter,
+      int formatLevel,
+      long since,
+      long epoch,
+      List<NodeRecord> enrolments,
+      List<GroupAssignment> assignments) {}
+
+  private final String identity;
+  private final ClusterConfig charter;
+  private final int formatLevel;
+  private final long epoch;
+  private final SortedMap<String, NodeRecord> enrolments;
+  private final SortedMap<Integer, GroupAssignment> assignments;
+
+  private CatalogMap(
+      Update update,
+      SortedMap<String, NodeRecord> enrolments,
+      SortedMap<Integer, GroupAssignment> assignments) {
+    this.identity = update.identity();
+    this.charter = update.charter();
+    this.formatLevel = update.formatLevel();
+    this.epoch = update.epoch();
+    this.enrolments = new TreeMap<>(enrolments);
+    this.assignments = new TreeMap<>(assignments);
+    update.enrolments().forEach(record -> this.enrolments.put(record.member().id(), record));
+    update.assignments().forEach(record -> this.assignments.put(record.group(), record));
+    for (GroupAssignment record : update.assignments()) {
+      if (record.group() >= charter.partitions()
+          || !this.enrolments.keySet().containsAll(record.hosts())) {
+        throw new IllegalArgumentException(
+            "%s names a group or a node that is not on the map".formatted(record));
+      }
+    }
+  }
+
+  public static CatalogMap of(Update whole) {
+    if (whole.since() != 0) {
+      throw new IllegalArgumentException("not a whole map: it follows epoch " + whole.since());
+    }
+    return new CatalogMap(whole, Collections.emptySortedMap(), Collections.emptySortedMap());
+  }
+
+  /// This map brought up to date; or itself if the update is old, foreign or leaves a gap.
+  public CatalogMap updatedBy(Update update) {
+    boolean follows =
+        update.identity().equals(identity) && update.since() <= epoch && epoch < update.epoch();
+    return follows ? new CatalogMap(update, enrolments, assignments) : this;
+  }
+
+  public Update since(long known) {
+    return new Update(
+        identity,
+        charter,
+        formatLevel,
+        known,
+        epoch,
+        enrolments.values().stream().filter(record -> record.epoch() > known).toList(),
+        assignments.values().stream().filter(record -> record.epoch() > known).toList());
+  }
+
+  /// The next epoch's map, with records that bear that epoch; or this one if there are none.
+  ///
+  /// @throws IllegalArgumentException if a group would have two replicas on one machine
+  CatalogMap with(List<NodeRecord> enrolled, List<GroupAssignment> assigned) {
+    if (enrolled.isEmpty() && assigned.isEmpty()) {
+      return this;
+    }
+    CatalogMap next =
+        updatedBy(new Update(identity, charter, formatLevel, epoch, epoch + 1, enrolled, assigned));
+    assigned.forEach(next::requireApart);
+    enrolled.forEach(record -> assignmentsOf(record.member().id()).forEach(next::requireApart));
+    return next;
+  }
+
+  private void requireApart(GroupAssignment group) {
+    for (List<String> nodes : List.of(group.replicas(), group.target())) {
+      if (nodes.stream().map(node -> enrolled(node).member().machine()).distinct().count()
+          < nodes.size()) {
+        throw new IllegalArgumentException(
+            "two of %s, which hold group %s, would share a machine"
+                .formatted(nodes, group.group()));
+      }
+    }
+  }
+
+  /// Whether a group of these nodes cannot commit on one machine alone. Every list through which a
+  /// group passes as it moves must be such, unless the cluster keeps single copies.
+  public boolean majoritySpansMachines(List<String> nodes) {
+    return charter.replicas() == 1
+        || nodes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> member(node).map(Member::machine).orElse(""), Collectors.counting()))
+            .values()
+            .stream()
+            .allMatch(count -> 2 * count <= nodes.size());
+  }
+
+  /// The next epoch's map, at another format level.
+  CatalogMap atFormatLevel(int level) {
+    return updatedBy(new Update(identity, charter, level, epoch, epoch + 1, List.of(), List.of()));
+  }
+
+  @Override
+  public int formatLevel() {
+    return formatLevel;
+  }
+
+  public String identity() {
+    return identity;
+  }
+
+  public ClusterConfig charter() {
+    return charter;
+  }
+
+  /// Whether every partition has been placed.
+  public boolean formed() {
+    return assignments.size() == charter.partitions() + 1;
+  }
+
+  /// Removed nodes included.
+  public Collection<NodeRecord> enrolments() {
+    return Collections.unmodifiableCollection(enrolments.values());
+  }
+
+  public Optional<NodeRecord> enrolment(String id) {
+    return Optional.ofNullable(enrolments.get(id));
+  }
+
+  /// The catalog's first.
+  public Collection<GroupAssignment> assignments() {
+    return Collections.unmodifiableCollection(assignments.values());
+  }
+
+  public Optional<GroupAssignment> assignment(int group) {
+    return Optional.ofNullable(assignments.get(group));
+  }
+
+  /// The groups that a node should host.
+  public List<GroupAssignment> assignmentsOf(String id) {
+    return assignments.values().stream()
+        .filter(group -> group.replicas().contains(id) || group.target().contains(id))
+        .toList();
+  }
+
+  /// The record of a node that an assignment names.
+  public NodeRecord enrolled(String id) {
+    return Objects.requireNonNull(enrolments.get(id), id);
+  }
+
+  @Override
+  public long epoch() {
+    return epoch;
+  }
+
+  @Override
+  public Space space() {
+    return charter.space();
+  }
+
+  @Override
+  public int partitions() {
+    return charter.partitions();
+  }
+
+  @Override
+  public int copiesToSave() {
+    return charter.replicas() / 2 + 1;
+  }
+
+  @Override
+  public List<Member> members() {
+    return enrolments.values().stream()
+        .filter(record -> record.standing().member())
+        .map(NodeRecord::member)
+        .toList();
+  }
+
+  @Override
+  public List<Member> membersWith(NodeRole role) {
+    return enrolments.values().stream()
+        .filter(record -> record.usable() && record.member().has(role))
+        .map(NodeRecord::member)
+        .toList();
+  }
+
+  @Override
+  public Optional<Member> member(String id) {
+    return enrolment(id).map(NodeRecord::member);
+  }
+
+  @Override
+  public List<Member> replicas(int partition) {
+    return assignment(partition).map(GroupAssignment::hosts).orElse(List.of()).stream()
+        .map(id -> enrolled(id).member())
+        .toList();
+  }
+}

@@ -1,0 +1,28 @@
+package depot.cluster.catalog;
+
+import depot.store.UnknownFormatException;
+
+/// A named part of the catalog's replicated state, such as the chain of plans. Called from one
+/// thread at a time. Deterministic: no clock but the entry's, no randomness, no I/O.
+public interface CatalogTable {
+  /// Parses a command without applying it. Unlike the other methods, it is called from any thread,
+  /// and must not read the state.
+  ///
+  /// @return the [format level][FormatLevels] that introduced the command
+  /// @throws UnknownFormatException if [#apply] could not parse it
+  int validate(byte[] command);
+
+  /// Applies a committed command and returns the reply.
+  ///
+  /// @throws UnknownFormatException if it cannot be parsed; that stops the replica
+  /// @throws IllegalArgumentException if it is refused, before changing anything
+  byte[] apply(byte[] command, LeaderTime time);
+
+  /// The whole state, for a checkpoint.
+  byte[] save();
+
+  /// Replaces the whole state with one that was saved.
+  ///
+  /// @throws UnknownFormatException if it cannot be parsed
+  void restore(byte[] saved);
+}

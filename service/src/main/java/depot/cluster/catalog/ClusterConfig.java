@@ -1,0 +1,27 @@
+package depot.cluster.catalog;
+
+import depot.geometry.Space;
+
+/// What is fixed when a cluster is founded.
+///
+/// @param replicas of each partition: 3, or 1 where the operator gave up the two-machine promise
+/// @param nodesToForm partitions are first placed once this many data nodes have joined
+public record ClusterConfig(Space space, int partitions, int replicas, int nodesToForm) {
+  public static final int MAX_PARTITIONS = 20_000;
+
+  public ClusterConfig {
+    if (partitions < 1 || partitions > MAX_PARTITIONS) {
+      throw new IllegalArgumentException(
+          "a cluster has 1 to %s partitions, not %s".formatted(MAX_PARTITIONS, partitions));
+    }
+    if ((replicas != 1 && replicas != 3) || nodesToForm < replicas) {
+      throw new IllegalArgumentException(
+          "%s data nodes cannot keep %s replicas apart".formatted(nodesToForm, replicas));
+    }
+  }
+
+  /// Whether a node started with the other charter may serve in this cluster.
+  public boolean admits(ClusterConfig other) {
+    return space == other.space && partitions == other.partitions && replicas == other.replicas;
+  }
+}

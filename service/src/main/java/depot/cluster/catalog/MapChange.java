@@ -1,0 +1,190 @@
+package depot.cluster.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/// A command that changes the [CatalogMap]. Applying one twice is the same as applying it once.
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
+public sealed interface MapChange {
+  /// @throws IllegalArgumentException if the change is refused, with the reason
+  CatalogMap applyTo(CatalogMap map);
+
+  /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
+  default int formatLevel() {
+    return FormatLevels.FIRST;
+  }
+
+  /// The first command of a cluster. Once there is a map, it does nothing.
+  @JsonTypeName("found-cluster")
+  record Found(String identity, ClusterConfig charter, List<Member> founders) implements MapChange {
+    public CatalogMap firstMap() {
+      List<String> ids = founders.stream().map(Member::id).toList();
+      List<NodeRecord> enrolled =
+          founders.stream().map(node -> new NodeRecord(node, NodeState.ACTIVE, false, 1)).toList();
+      var catalog = new GroupAssignment(GroupAssignment.CATALOG, ids, ids, true, 1);
+      int level = FormatLevels.newestCommonTo(founders);
+      return CatalogMap.of(
+          new CatalogMap.Update(identity, charter, level, 0, 1, enrolled, List.of(catalog)));
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      return map;
+    }
+  }
+
+  /// A node says that it is here: new, back, or changed.
+  @JsonTypeName("join")
+  record Join(Member member) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      member.formatLevels().require(map.formatLevel(), member.id());
+      NodeState standing =
+          map.enrolment(member.id()).map(NodeRecord::standing).orElse(NodeState.ACTIVE);
+      return enrol(map, member, standing, false);
+    }
+  }
+
+  /// A group's leader asks that a silent node be replaced.
+  ///
+  /// @param seenEpoch of the node's record; a report made before it last joined is void
+  @JsonTypeName("mark-away")
+  record Away(String node, long seenEpoch) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      NodeRecord known = known(map, node);
+      return known.epoch() == seenEpoch ? enrol(map, known.member(), known.standing(), true) : map;
+    }
+  }
+
+  /// The operator's word on a node.
+  @JsonTypeName("set-node-state")
+  record Rule(String node, NodeState standing) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      NodeRecord known = known(map, node);
+      List<GroupAssignment> held = map.assignmentsOf(node);
+      if (standing == NodeState.REMOVED && !held.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s still holds %s replicas: drain it first".formatted(node, held.size()));
+      }
+      if (standing == NodeState.DRAINING && !known.standing().member()) {
+        throw new IllegalArgumentException("%s is already %s".formatted(node, known.standing()));
+      }
+      if (standing == NodeState.DRAINING) {
+        PlacementPolicy.requireRoomWithout(map, node);
+      }
+      return enrol(map, known.member(), standing, known.away() || standing == NodeState.LOST);
+    }
+  }
+
+  /// Places groups, starts moves or calls them off. A step made from an outdated record is skipped.
+  @JsonTypeName("place-groups")
+  record Aim(List<Step> steps) implements MapChange {
+    /// @param seenEpoch of the group's record; 0 if it has none
+    public record Step(int group, long seenEpoch, List<String> target) {}
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      long now = map.epoch() + 1;
+      var aimed = new ArrayList<GroupAssignment>();
+      for (Step step : steps) {
+        step.target().forEach(node -> known(map, node));
+        Optional<GroupAssignment> current = map.assignment(step.group());
+        if (current.isEmpty() && step.group() < map.partitions()) {
+          aimed.add(new GroupAssignment(step.group(), step.target(), step.target(), false, now));
+        } else if (current.isPresent() && current.get().epoch() == step.seenEpoch()) {
+          aimed.add(current.get().aimedAt(step.target(), now));
+        }
+      }
+      return map.with(List.of(), aimed);
+    }
+  }
+
+  /// A leader says that these groups have come to life.
+  @JsonTypeName("groups-founded")
+  record Founded(List<Integer> groups) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      long now = map.epoch() + 1;
+      return map.with(
+          List.of(),
+          groups.stream()
+              .flatMap(group -> map.assignment(group).stream())
+              .filter(held -> !held.founded())
+              .map(held ->
+                  new GroupAssignment(held.group(), held.replicas(), held.target(), true, now))
+              .toList());
+    }
+  }
+
+  /// Changes nothing, and is refused unless the group's record is still the one seen.
+  @JsonTypeName("confirm-placement")
+  record Confirm(int group, long seenEpoch) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      if (map.assignment(group).filter(held -> held.epoch() == seenEpoch).isEmpty()) {
+        throw new IllegalArgumentException(
+            "group %s has changed since epoch %s".formatted(group, seenEpoch));
+      }
+      return map;
+    }
+  }
+
+  /// Changes nothing, and is refused unless the node stands declared lost.
+  @JsonTypeName("confirm-lost")
+  record ConfirmLost(String node) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      if (known(map, node).standing() != NodeState.LOST) {
+        throw new IllegalArgumentException(node + " is not declared lost");
+      }
+      return map;
+    }
+  }
+
+  /// A leader says that its group now consists of the target in the record seen.
+  @JsonTypeName("group-moved")
+  record Moved(int group, long seenEpoch) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      return map.with(
+          List.of(),
+          map.assignment(group).stream()
+              .filter(held -> held.epoch() == seenEpoch && held.moving())
+              .map(held ->
+                  new GroupAssignment(group, held.target(), held.target(), true, map.epoch() + 1))
+              .toList());
+    }
+  }
+
+  /// Lets writers use a higher format level. Members that are away count too: they may come back.
+  @JsonTypeName("raise-format-level")
+  record RaiseFormatLevel(int level) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      if (level <= map.formatLevel()) {
+        return map;
+      }
+      map.members().forEach(node -> node.formatLevels().require(level, node.id()));
+      return map.atFormatLevel(level);
+    }
+  }
+
+  private static NodeRecord known(CatalogMap map, String node) {
+    return map.enrolment(node)
+        .orElseThrow(() -> new IllegalArgumentException("there is no node '%s'".formatted(node)));
+  }
+
+  private static CatalogMap enrol(CatalogMap map, Member member, NodeState standing, boolean away) {
+    boolean same =
+        map.enrolment(member.id())
+            .filter(known -> known.equals(new NodeRecord(member, standing, away, known.epoch())))
+            .isPresent();
+    var record = new NodeRecord(member, standing, away, map.epoch() + 1);
+    return same ? map : map.with(List.of(record), List.of());
+  }
+}

@@ -1,0 +1,12 @@
+package depot.cluster.catalog;
+
+/// The catalog's record of a node.
+///
+/// @param away a group reported it silent, and it has not joined since
+/// @param epoch when this record last changed
+public record NodeRecord(Member member, NodeState standing, boolean away, long epoch) {
+  /// Whether it should hold replicas and be given work.
+  public boolean usable() {
+    return standing == NodeState.ACTIVE && !away;
+  }
+}

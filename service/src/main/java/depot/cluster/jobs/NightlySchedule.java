@@ -1,0 +1,44 @@
+package depot.cluster.jobs;
+
+import depot.plan.Question;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+
+/// A question for each day, at a time of day in a zone.
+public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
+  public NightlySchedule {
+    // The chain remembers that a day has been answered only for as long as it keeps the plan.
+    if (question.name() == null) {
+      throw new IllegalArgumentException(
+          "the nightly question needs a \"name\", so that its plans never expire");
+    }
+  }
+
+  /// @param when such as `02:00 America/Chicago`
+  public static NightlySchedule of(String when, Question question) {
+    String[] parts = when.strip().split("\\s+", 2);
+    try {
+      return new NightlySchedule(
+          LocalTime.parse(parts[0]), ZoneId.of(parts.length == 2 ? parts[1] : ""), question);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          "'%s' is not a time and a zone like '02:00 America/Chicago'".formatted(when), e);
+    }
+  }
+
+  /// A time that the clocks skip comes as much later as they jump; one that they repeat, the first
+  /// time.
+  Instant dueOn(LocalDate day) {
+    return ZonedDateTime.of(day, time, zone).toInstant();
+  }
+
+  /// The last day whose time has come.
+  LocalDate lastDue(Instant now) {
+    LocalDate today = LocalDate.ofInstant(now, zone);
+    return dueOn(today).isAfter(now) ? today.minusDays(1) : today;
+  }
+}

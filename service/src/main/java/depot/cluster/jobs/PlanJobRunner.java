@@ -1,0 +1,97 @@
+package depot.cluster.jobs;
+
+import depot.cluster.archive.ArchivePublisher;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.Requester;
+import depot.cluster.tree.AggregationTree;
+import depot.cut.NetCache;
+import depot.plan.Plan;
+import depot.plan.PlanOutcome;
+import depot.plan.PlanProgress;
+import depot.plan.PlanPublisher;
+import depot.plan.Question;
+import depot.planner.Planner;
+import depot.search.Deadline;
+import depot.search.Siting;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Does the work that a [PlanJobServer] takes: runs a [Planner] on the tree's drops, from the
+/// archive's earlier plan, and has it publish there.
+public final class PlanJobRunner implements PlanJobServer.Work {
+  private static final Logger log = LoggerFactory.getLogger(PlanJobRunner.class);
+
+  /// An ε that any first draft keeps.
+  private static final double NO_REPAIRS = 100;
+
+  private static final long DRY_HEAP_BYTES = 128 << 20;
+
+  private final NetCache nets = new NetCache();
+  private final AggregationTree tree;
+  private final PlanArchive archive;
+  private final InstantSource calendar;
+
+  public PlanJobRunner(AggregationTree tree, PlanArchive archive, InstantSource calendar) {
+    this.tree = tree;
+    this.archive = archive;
+    this.calendar = calendar;
+  }
+
+  /// Makes a first plan for the real drops and takes a turn, but publishes nothing. That leads
+  /// every node through its part, and leaves the scale of the drops in memory.
+  public PlanOutcome runDry(int k, Deadline now) {
+    archive
+        .publisherFor("dry-run", Requester.USER)
+        .awaitTurn(now.fromNow(1))
+        .ifPresent(PlanPublisher.Turn::close);
+    var question = new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
+    var scratch = new NetCache();
+    PlanOutcome outcome =
+        new Planner(tree.drops(), PlanPublisher.ALONE, scratch, DRY_HEAP_BYTES, calendar, 0)
+            .answer(question, now, null, _ -> {});
+    nets.noteScaleOf(scratch);
+    log.info(
+        "A dry run of {} gave {}",
+        question,
+        outcome instanceof PlanOutcome.Issued ? "a plan" : outcome);
+    return outcome;
+  }
+
+  @Override
+  public RequestState answer(
+      String request,
+      Requester requester,
+      Question question,
+      Deadline deadline,
+      long heapBytes,
+      Consumer<PlanProgress> progress) {
+    Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
+    ArchivePublisher publication = archive.publisherFor(request, requester);
+    AggregationTree.Priority priority =
+        requester == Requester.USER
+            ? AggregationTree.Priority.NORMAL
+            : AggregationTree.Priority.SCHEDULED;
+    var planner =
+        new Planner(
+            tree.drops(priority), publication, nets, heapBytes, calendar, request.hashCode());
+    PlanOutcome outcome = planner.answer(question, deadline, earlier, progress);
+    if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
+      log.info("Published plan {} for {}, with factor {}", plan.id(), question, plan.factor());
+    } else if (deadline.cancelled().getAsBoolean()) {
+      log.info("Stopped work on request {}", request);
+    } else {
+      log.warn("Refused {}: {}", question, outcome);
+    }
+    return switch (outcome) {
+      case PlanOutcome.Issued _ ->
+          new RequestState.Published(
+              publication.listing().orElseThrow(), publication.wasDuplicate());
+      case PlanOutcome.Unavailable(String reason, List<Integer> missing) ->
+          new RequestState.Unavailable(reason, missing);
+      case PlanOutcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);
+    };
+  }
+}

@@ -1,0 +1,326 @@
+package depot.cluster.jobs;
+
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanChainReply;
+import depot.cluster.archive.Requester;
+import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.RpcTransport;
+import depot.cluster.tree.FailureDetector;
+import depot.plan.Question;
+import depot.search.Deadline;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Requests for plans, on any node.
+///
+/// A request whose client waits for the plan lasts only as long as some client does.
+///
+/// A request that a client leaves to run is noted in the catalog. Any node that is asked about it
+/// then follows it too, so it outlives both its planner and the node that took it. A large question
+/// is not in the note (see [PlanJob]), so it outlives either of them but not both.
+///
+/// Its followers may have given it to different planners, of which one refuses and one goes on. So
+/// a refusal is told only once the catalog has closed the request to plans.
+public final class PlanRequests {
+  /// A million packed candidates in four dimensions fit, and the wire's limit is a third more.
+  public static final int LARGEST_QUESTION_BYTES = 46 << 20;
+
+  /// The most bytes of large questions that a node follows, or a planner works on, at once.
+  static final int MAX_BULK_BYTES = 128 << 20;
+
+  private static final Logger log = LoggerFactory.getLogger(PlanRequests.class);
+  private static final int MAX_FOLLOWED = 256;
+  private static final RequestState FULL =
+      new RequestState.Busy("this node is following as many requests as it can");
+
+  /// The room is counted in bytes, and even a small request takes this share of it.
+  private static final int MIN_SHARE = MAX_BULK_BYTES / MAX_FOLLOWED;
+
+  /// A request does not wait out an election for what the catalog knows of it.
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
+  /// What another node needs in order to follow a request.
+  ///
+  /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
+  record Note(PlanJob question, long askedAtMillis, RequestState state) {}
+
+  /// A question as it reaches this node.
+  ///
+  /// @param repeatable the id may have been submitted before
+  public record Submission(String id, boolean repeatable, Question question, Requester caller) {}
+
+  /// @param replayed an earlier submission of the same id started the request
+  public record SubmissionResult(RequestState state, boolean replayed) {}
+
+  /// @param requests the highest priority first, and then the oldest
+  /// @param unreachablePlanners their requests, if any, are missing from the list
+  public record Overview(List<OpenRequest> requests, List<String> unreachablePlanners) {}
+
+  /// What the catalog knew of a submission.
+  ///
+  /// @param noted the state in which its id was last seen
+  private record Admission(Requester requester, Optional<RequestState> noted) {
+    /// The end of a request that is not tried again.
+    Optional<SubmissionResult> replay() {
+      return noted
+          .filter(
+              it -> it instanceof RequestState.Published || it instanceof RequestState.Withdrawn)
+          .map(end -> new SubmissionResult(end, true));
+    }
+  }
+
+  private final PlannerClient planners;
+  private final PlanArchive archive;
+  private final LongSupplier nanoClock;
+  private final InstantSource calendar;
+  private final Semaphore room = new Semaphore(MAX_BULK_BYTES);
+  private final Map<String, JobStatus> followed = new ConcurrentHashMap<>();
+
+  public PlanRequests(
+      Topology topology,
+      RpcTransport wire,
+      FailureDetector suspects,
+      PlanArchive archive,
+      LongSupplier nanoClock,
+      InstantSource calendar) {
+    this.planners = new PlannerClient(topology, wire, suspects);
+    this.archive = archive;
+    this.nanoClock = nanoClock;
+    this.calendar = calendar;
+  }
+
+  /// Waits for a final state, or until the client leaves.
+  ///
+  /// @throws NotPermittedException if the caller may not use the question's name
+  public SubmissionResult answer(Submission submission, BooleanSupplier clientHasLeft)
+      throws InterruptedException, ArchiveUnavailableException {
+    Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
+    Admission admission = admit(submission);
+    if (admission.replay().isPresent()) {
+      return admission.replay().get();
+    }
+    if (admission.noted().orElse(null) instanceof RequestState.Refusal) {
+      archive.reopen(submission.id());
+    }
+    PlanJob asked = PlanJob.of(submission.question(), admission.requester());
+    var follower = new PlanJobClient(planners, submission.id(), asked, deadline, clientHasLeft);
+    if (!room.tryAcquire(shareOf(follower))) {
+      return new SubmissionResult(FULL, false);
+    }
+    try {
+      RequestState first = follower.place();
+      RequestState end = follower.follow(new JobStatus(first));
+      boolean duplicate = end instanceof RequestState.Published published && published.duplicate();
+      return new SubmissionResult(
+          first instanceof RequestState.Published ? asListedNow(submission.id()) : end,
+          submission.repeatable() && (duplicate || follower.joined()));
+    } finally {
+      room.release(shareOf(follower));
+    }
+  }
+
+  /// Returns once a planner has taken the request, or none would.
+  ///
+  /// @throws NotPermittedException if the caller may not use the question's name
+  public SubmissionResult start(Submission submission)
+      throws InterruptedException, ArchiveUnavailableException {
+    Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
+    long askedAtMillis = calendar.millis();
+    Admission admission = admit(submission);
+    if (admission.replay().isPresent()) {
+      return admission.replay().get();
+    }
+    PlanJob asked = PlanJob.of(submission.question(), admission.requester());
+    var follower = new PlanJobClient(planners, submission.id(), asked, deadline, null);
+    RequestState state = follower.place();
+    boolean replayed =
+        follower.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
+    if (state instanceof RequestState.Working) {
+      var note = new Note(asked.inBrief(), askedAtMillis, state);
+      archive.trace(submission.id(), JsonMapper.shared().writeValueAsString(note));
+      state = follow(follower, note).read();
+    }
+    return new SubmissionResult(state, replayed);
+  }
+
+  /// How a request stands, after a short wait for its end. Empty if it is unknown.
+  public Optional<RequestState> state(String request)
+      throws InterruptedException, ArchiveUnavailableException {
+    JobStatus bulletin = followed.get(request);
+    if (bulletin == null) {
+      PlanChainReply trace = archive.trace(request, null);
+      Optional<RequestState> noted = stateIn(trace);
+      if (noted.isEmpty()) {
+        return findOpen(request).map(open -> new RequestState.Working(open.planner(), null));
+      }
+      if (!(noted.get() instanceof RequestState.Working)) {
+        return noted;
+      }
+      Note note = noteIn(trace).orElseThrow();
+      bulletin = follow(follower(request, note), note);
+    }
+    return Optional.of(bulletin.readAfter(PlanJobServer.HOLD));
+  }
+
+  /// Asks every planner for its running and queued requests. One that two planners have is listed
+  /// once.
+  public Overview list() {
+    var byId = new HashMap<String, OpenRequest>();
+    var unreachable = new ArrayList<String>();
+    for (var planner : planners.openRequests().entrySet()) {
+      if (planner.getValue().isEmpty()) {
+        unreachable.add(planner.getKey());
+      }
+      for (OpenRequest open : planner.getValue().orElse(List.of())) {
+        byId.merge(open.id(), open, (one, other) -> one.isRunning() ? one : other);
+      }
+    }
+    Comparator<OpenRequest> order =
+        Comparator.comparing(OpenRequest::requester)
+            .thenComparingDouble(OpenRequest::secondsElapsed)
+            .reversed();
+    return new Overview(byId.values().stream().sorted(order).toList(), unreachable);
+  }
+
+  /// Ends a request for good: unless it has a plan already, it gets none. Returns whether the
+  /// request is known.
+  ///
+  /// @throws NotPermittedException if a user tries to end a request under the schedule's name
+  public boolean withdraw(String request, Requester caller) throws ArchiveUnavailableException {
+    PlanChainReply trace = archive.trace(request, null);
+    if (trace.first().isPresent()) {
+      return true;
+    }
+    Note note = noteIn(trace).or(() -> findOpen(request).map(this::noteOn)).orElse(null);
+    if (note == null) {
+      return false;
+    }
+    if (caller == Requester.USER && note.question().requester() != Requester.USER) {
+      throw new NotPermittedException(
+          "request '%s' is under the schedule's name, so only an administrator may cancel it"
+              .formatted(request));
+    }
+    close(request, note, new RequestState.Withdrawn());
+    follower(request, note).withdraw();
+    return true;
+  }
+
+  /// If the catalog does not answer, the request goes ahead: the chain itself refuses a second plan
+  /// for a request, and a user's plan under the schedule's name.
+  private Admission admit(Submission submission) {
+    String name = submission.question().name();
+    Optional<PlanChainReply> known =
+        submission.repeatable() || name != null
+            ? archive.tryTrace(submission.id(), LOOKUP_TIMEOUT)
+            : Optional.empty();
+    Requester caller = submission.caller();
+    boolean reserved =
+        name != null
+            && known.map(it -> it.scheduleNames().contains(name)).orElse(caller != Requester.USER);
+    if (reserved && caller == Requester.USER) {
+      throw new NotPermittedException(
+          "the name '%s' is reserved for the schedule and for administrators; choose another"
+              .formatted(name));
+    }
+    // An administrator's what-if has no more priority than anybody else's.
+    return new Admission(
+        reserved || caller == Requester.SCHEDULE ? caller : Requester.USER,
+        known.flatMap(PlanRequests::stateIn));
+  }
+
+  /// A planner remembers a plan as it was when it was published. It may have been superseded since,
+  /// or deleted.
+  private RequestState asListedNow(String request) throws ArchiveUnavailableException {
+    return archive
+        .trace(request, null)
+        .first()
+        .<RequestState>map(RequestState.Published::new)
+        .orElse(new RequestState.Withdrawn());
+  }
+
+  private Optional<OpenRequest> findOpen(String request) {
+    return list().requests().stream().filter(open -> open.id().equals(request)).findFirst();
+  }
+
+  private Note noteOn(OpenRequest open) {
+    return new Note(
+        new PlanJob(new byte[0], open.seconds(), open.requester()),
+        calendar.millis(),
+        new RequestState.Working(open.planner(), null));
+  }
+
+  private static Optional<Note> noteIn(PlanChainReply trace) {
+    return Optional.ofNullable(trace.note())
+        .map(text -> JsonMapper.shared().readValue(text, Note.class));
+  }
+
+  private static Optional<RequestState> stateIn(PlanChainReply trace) {
+    return trace
+        .first()
+        .<RequestState>map(RequestState.Published::new)
+        .or(() -> noteIn(trace).map(Note::state));
+  }
+
+  private JobStatus follow(PlanJobClient follower, Note note) {
+    if (!room.tryAcquire(shareOf(follower))) {
+      return new JobStatus(note.state());
+    }
+    var bulletin = new JobStatus(note.state());
+    JobStatus rival = followed.putIfAbsent(follower.request(), bulletin);
+    if (rival != null) {
+      room.release(shareOf(follower));
+      return rival;
+    }
+    Thread.startVirtualThread(() -> followToTheEnd(follower, note, bulletin));
+    return bulletin;
+  }
+
+  private void followToTheEnd(PlanJobClient follower, Note note, JobStatus bulletin) {
+    try {
+      RequestState end = follower.follow(bulletin);
+      bulletin.post(
+          end instanceof RequestState.Published ? end : close(follower.request(), note, end));
+    } catch (InterruptedException | ArchiveUnavailableException e) {
+      log.info("The end of request {} is not noted: {}", follower.request(), e.toString());
+    } finally {
+      followed.remove(follower.request());
+      room.release(shareOf(follower));
+    }
+  }
+
+  /// The schedule has one request at a time, and needs no room.
+  private static int shareOf(PlanJobClient follower) {
+    PlanJob question = follower.question();
+    return question.requester() == Requester.SCHEDULE ? 0 : Math.max(MIN_SHARE, question.bulk());
+  }
+
+  /// Returns the request's true end: this refusal, an earlier one, or a plan.
+  private RequestState close(String request, Note note, RequestState refusal)
+      throws ArchiveUnavailableException {
+    var last = new Note(note.question(), note.askedAtMillis(), refusal);
+    return stateIn(archive.close(request, JsonMapper.shared().writeValueAsString(last)))
+        .orElseThrow();
+  }
+
+  private PlanJobClient follower(String request, Note note) {
+    PlanJob question = note.question();
+    Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
+    double secondsElapsed = Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1);
+    Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(secondsElapsed);
+    return new PlanJobClient(planners, request, question, deadline, null);
+  }
+}

@@ -1,0 +1,71 @@
+package depot.cluster.jobs;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import depot.cluster.archive.PlanListing;
+import depot.plan.PlanProgress;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// How a request for a plan stands. All but [Working] are final.
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "state")
+public sealed interface RequestState {
+  /// @param progress absent until there is a first plan to improve on
+  @JsonTypeName("working")
+  record Working(String planner, @Nullable PlanProgress progress) implements RequestState {
+    public Working {
+      Objects.requireNonNull(planner, "planner");
+    }
+  }
+
+  /// @param duplicate the planner's own plan was not taken, since the request had this one already
+  @JsonTypeName("published")
+  record Published(PlanListing plan, boolean duplicate) implements RequestState {
+    public Published(PlanListing plan) {
+      this(plan, false);
+    }
+
+    public Published {
+      Objects.requireNonNull(plan, "plan");
+    }
+  }
+
+  /// The request has ended without a plan.
+  sealed interface Refusal extends RequestState {}
+
+  /// @param missing the partitions that did not answer, if that was the trouble
+  @JsonTypeName("unavailable")
+  record Unavailable(String reason, List<Integer> missing) implements Refusal {
+    public Unavailable {
+      Objects.requireNonNull(reason, "reason");
+      missing = List.copyOf(missing);
+    }
+  }
+
+  @JsonTypeName("unanswerable")
+  record Unanswerable(String reason) implements Refusal {
+    public Unanswerable {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
+
+  /// There is no room for the request now.
+  @JsonTypeName("busy")
+  record Busy(String reason) implements Refusal {
+    public Busy {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
+
+  @JsonTypeName("withdrawn")
+  record Withdrawn() implements Refusal {}
+
+  /// The planner broke: a bug, or too little memory.
+  @JsonTypeName("failed")
+  record Failed(String reason) implements Refusal {
+    public Failed {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
+}

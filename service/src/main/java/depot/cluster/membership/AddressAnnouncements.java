@@ -1,0 +1,91 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Member;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/// Nodes that have a new address which the map does not show yet.
+///
+/// A node records its address through the catalog, which cannot meet if its own members have moved.
+/// So until its record is right, a node also tells the seeds, and hears from them who else has.
+public final class AddressAnnouncements {
+  private static final String METHOD = "node.relocated";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /// @param recorded what the map said instead; the notice lapses once it says anything else
+  record Notice(Member recorded, Member actual) {}
+
+  private final RpcTransport wire;
+  private final MapCache cache;
+  private final LocalReplicas replicas;
+  private final List<RpcEndpoint> seeds;
+  private final Map<String, Notice> notices = new ConcurrentHashMap<>();
+
+  public AddressAnnouncements(
+      RpcTransport wire, MapCache cache, LocalReplicas replicas, List<RpcEndpoint> seeds) {
+    this.wire = wire;
+    this.cache = cache;
+    this.replicas = replicas;
+    this.seeds = seeds;
+    wire.handle(
+        METHOD,
+        notice -> {
+          take(CatalogCodec.decode(notice, Notice.class));
+          return CatalogCodec.encode(notices.values().stream().filter(this::current).toList());
+        });
+  }
+
+  /// Where to reach a member of the map.
+  public RpcEndpoint endpoint(Member recorded) {
+    return actual(recorded).endpoint();
+  }
+
+  Member actual(Member recorded) {
+    Notice notice = notices.get(recorded.id());
+    return notice != null && current(notice) ? notice.actual() : recorded;
+  }
+
+  void announce() {
+    Member self = cache.self();
+    Optional<Member> recorded = cache.map().member(self.id());
+    notices.values().removeIf(notice -> !current(notice));
+    if (recorded.isPresent() && !recorded.get().equals(self)) {
+      byte[] notice = CatalogCodec.encode(new Notice(recorded.get(), self));
+      BoundedFanOut.map(seeds, seed -> tell(seed, notice)).stream()
+          .flatMap(List::stream)
+          .forEach(this::take);
+    }
+  }
+
+  private List<Notice> tell(RpcEndpoint seed, byte[] notice) {
+    try {
+      cache.exchange(seed);
+      return List.of(CatalogCodec.decode(wire.call(seed, METHOD, notice, TIMEOUT), Notice[].class));
+    } catch (RpcException silent) {
+      return List.of();
+    }
+  }
+
+  private void take(Notice notice) {
+    if (current(notice)) {
+      notices.put(notice.actual().id(), notice);
+      replicas.locate(notice.actual());
+    }
+  }
+
+  private boolean current(Notice notice) {
+    return cache
+        .known()
+        .flatMap(map -> map.member(notice.actual().id()))
+        .filter(notice.recorded()::equals)
+        .isPresent();
+  }
+}

@@ -1,0 +1,201 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.cluster.replication.RaftMember;
+import depot.cluster.replication.RaftReply;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// What a node owes the groups that it leads: it reports their silent members, makes their
+/// membership what the map says, and hands them to their preferred leaders.
+///
+/// Each round compares a group with the map afresh, so a step that was cut short by any failure is
+/// simply taken again, by whoever leads then.
+final class LeaderReconciler {
+  private static final Logger log = LoggerFactory.getLogger(LeaderReconciler.class);
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(5);
+
+  /// Writes wait during a handover, so one is brief, and after a failure not soon tried again.
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration REST_AFTER_HANDOVER = Duration.ofSeconds(20);
+  private static final long MAX_LAG_TO_LEAD = 32;
+  private static final int MAX_GROUPS_AT_ONCE = 16;
+
+  private final MapCache cache;
+  private final CatalogClient catalog;
+  private final LocalReplicas replicas;
+  private final NodeReporter reports;
+  private final ReplacementTimer watch;
+  private final LongSupplier nanoClock;
+  private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> handedOverNanos = new ConcurrentHashMap<>();
+
+  /// Newcomers that do not answer. Their groups know nothing of them yet.
+  private final Map<String, Long> missedSinceNanos = new ConcurrentHashMap<>();
+
+  LeaderReconciler(
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      NodeReporter reports,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
+    this.cache = cache;
+    this.catalog = catalog;
+    this.replicas = replicas;
+    this.reports = reports;
+    this.watch = new ReplacementTimer(repairDelay, nanoClock);
+    this.nanoClock = nanoClock;
+  }
+
+  private record Led(GroupAssignment group, Replica replica, ReplicaStatus status) {
+    boolean asMapped() {
+      List<String> members = status.members().stream().map(RaftMember::id).toList();
+      return !group.moving() && Set.copyOf(members).equals(Set.copyOf(group.target()));
+    }
+
+    boolean keepsUp(String node) {
+      return status.followers().stream()
+          .anyMatch(follower ->
+              follower.peer().id().equals(node)
+                  && follower.lagEntries() <= MAX_LAG_TO_LEAD
+                  && follower.silence().compareTo(HANDOVER_TIMEOUT) < 0);
+    }
+  }
+
+  void tend() {
+    CatalogMap map = cache.map();
+    var led = new ArrayList<Led>();
+    for (var entry : replicas.all().entrySet()) {
+      ReplicaStatus status = entry.getValue().status();
+      if (status.phase() == Phase.LEADING) {
+        map.assignment(entry.getKey())
+            .ifPresent(it -> led.add(new Led(it, entry.getValue(), status)));
+      }
+    }
+    for (Led one : led) {
+      String preferred = one.group().target().getFirst();
+      if (!one.asMapped()) {
+        inBackground(one, () -> move(map, one));
+      } else if (one.group().group() != GroupAssignment.CATALOG && mayHandOver(one, preferred)) {
+        inBackground(one, () -> handOver(map, one, preferred));
+      }
+    }
+    List<Integer> unfounded =
+        led.stream()
+            .map(Led::group)
+            .filter(it -> !it.founded())
+            .map(GroupAssignment::group)
+            .toList();
+    if (!unfounded.isEmpty()) {
+      catalog.change(new MapChange.Founded(unfounded), CATALOG_TIMEOUT);
+    }
+    for (MapChange.Away report : watch.review(map, silences(led))) {
+      log.warn("{} stays silent: asking for its replacement", report.node());
+      catalog.change(report, CATALOG_TIMEOUT);
+    }
+  }
+
+  /// A node that answers in any group is alive, however far behind it is in the others.
+  private Map<String, Duration> silences(List<Led> led) {
+    var silences = new HashMap<String, Duration>();
+    BinaryOperator<Duration> shorter = BinaryOperator.minBy(Comparator.naturalOrder());
+    missedSinceNanos
+        .keySet()
+        .retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
+    missedSinceNanos.forEach(
+        (node, since) -> silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since)));
+    led.stream()
+        .flatMap(it -> it.status().followers().stream())
+        .forEach(follower -> silences.merge(follower.peer().id(), follower.silence(), shorter));
+    return silences;
+  }
+
+  private void inBackground(Led led, Runnable step) {
+    int group = led.group().group();
+    if (busy.size() < MAX_GROUPS_AT_ONCE && busy.add(group)) {
+      Thread.ofVirtual()
+          .name("tend-" + LocalReplicas.name(group))
+          .start(() -> {
+            try {
+              step.run();
+            } finally {
+              busy.remove(group);
+            }
+          });
+    }
+  }
+
+  /// The record is confirmed through the catalog's log first: a leader with an old map would
+  /// otherwise undo a newer move.
+  private void move(CatalogMap map, Led led) {
+    GroupAssignment group = led.group();
+    var confirm = new MapChange.Confirm(group.group(), group.epoch());
+    if (!(catalog.change(confirm, CATALOG_TIMEOUT) instanceof CatalogClient.Outcome.Accepted)
+        || !group.joining().stream().allMatch(node -> summon(map.enrolled(node).member()))) {
+      return;
+    }
+    List<RaftMember> target = LocalReplicas.peers(map, group.target());
+    if (led.replica()
+            .changeMembers(
+                target, nodes -> cache.map().majoritySpansMachines(nodes), CHANGE_TIMEOUT)
+            .join()
+        instanceof RaftReply.Done) {
+      log.info("{} now lives on {}", LocalReplicas.name(group.group()), group.target());
+      catalog.change(new MapChange.Moved(group.group(), group.epoch()), CATALOG_TIMEOUT);
+      BoundedFanOut.map(
+          group.hosts(), node -> cache.exchange(map.enrolled(node).member().endpoint()));
+    }
+  }
+
+  /// Gives a newcomer the map that tells it to host the group. Returns whether it answered.
+  private boolean summon(Member newcomer) {
+    boolean answered = cache.exchange(newcomer.endpoint());
+    if (answered) {
+      missedSinceNanos.remove(newcomer.id());
+    } else {
+      missedSinceNanos.putIfAbsent(newcomer.id(), nanoClock.getAsLong());
+    }
+    return answered;
+  }
+
+  private boolean mayHandOver(Led led, String node) {
+    Long last = handedOverNanos.get(led.group().group());
+    return led.keepsUp(node)
+        && (last == null || nanoClock.getAsLong() - last > REST_AFTER_HANDOVER.toNanos());
+  }
+
+  /// The two compare maps first, so that they do not pass the group back and forth.
+  private void handOver(CatalogMap map, Led led, String node) {
+    int group = led.group().group();
+    Member successor = map.enrolled(node).member();
+    boolean fit =
+        cache.exchange(successor.endpoint())
+            && cache.map().assignment(group).filter(led.group()::equals).isPresent()
+            && reports.of(successor, group).filter(it -> it.phase().running()).isPresent();
+    if (fit) {
+      handedOverNanos.put(group, nanoClock.getAsLong());
+      led.replica().transferLeadership(node, HANDOVER_TIMEOUT).join();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogClient.Outcome;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeState;
+import depot.cluster.membership.ClusterStatus.Group;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/// What an operator may decide about a node.
+public final class NodeAdministration {
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
+
+  private final CatalogClient catalog;
+  private final NodeReporter reports;
+  private final LostNodes lostNodes;
+
+  NodeAdministration(CatalogClient catalog, NodeReporter reports, LostNodes lostNodes) {
+    this.catalog = catalog;
+    this.reports = reports;
+    this.lostNodes = lostNodes;
+  }
+
+  /// What declaring a node lost puts at risk, and in which groups.
+  public static String riskOfLosing(String node, ClusterStatus status) {
+    List<Group> held = status.groupsOf(node);
+    List<Group> atRisk =
+        held.stream()
+            .filter(group ->
+                group.replicas().stream().anyMatch(it -> !it.node().equals(node) && !it.caughtUp()))
+            .toList();
+    return ("Replicas that restarted are waiting to hear from %1$s what they must hold, and will stop"
+            + " waiting. A batch or plan that only %1$s and one other node held is lost without notice"
+            + " if that other node's disk has since been emptied, damaged or restored from a copy. If"
+            + " the other disks are intact, nothing is lost. If %1$s can be started again, do that"
+            + " instead. It holds: %2$s. At risk, because another replica is waiting or down: %3$s.")
+        .formatted(node, names(held), names(atRisk));
+  }
+
+  private static String names(List<Group> groups) {
+    return groups.isEmpty()
+        ? "nothing"
+        : groups.stream().map(Group::name).collect(Collectors.joining(", "));
+  }
+
+  /// Why a node may not be removed yet. It may once every promised copy is on another node's disk.
+  public static Optional<String> obstacleToRemoving(String node, ClusterStatus status) {
+    int replicas = status.groupsOf(node).size();
+    if (replicas > 0) {
+      return Optional.of("%s still holds %s replicas".formatted(node, replicas));
+    }
+    long plans = status.plansListedOn(node);
+    if (plans > 0) {
+      return Optional.of("%s still holds %s plans".formatted(node, plans));
+    }
+    return status
+        .missingCopies()
+        .findFirst()
+        .map(missing -> "%s is kept until no copy is missing: %s".formatted(node, missing));
+  }
+
+  public Outcome rule(Member node, NodeState standing) {
+    if (standing == NodeState.LOST) {
+      if (reports.of(node).isPresent()) {
+        return new Outcome.Refused(
+            node.id() + " is answering, so it is not lost: drain it instead");
+      }
+      lostNodes.announce(node.id());
+    }
+    return catalog.change(new MapChange.Rule(node.id(), standing), CATALOG_TIMEOUT);
+  }
+}

@@ -1,0 +1,83 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.NodeRecord;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps the catalog's record of this node true. While it is, the catalog hears nothing.
+final class NodeRegistration {
+  private static final Logger log = LoggerFactory.getLogger(NodeRegistration.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /// When a replica was first and last seen failed, since it last ran.
+  private record Spell(long firstNanos, long lastNanos) {}
+
+  private final MapCache cache;
+  private final CatalogClient catalog;
+  private final LocalReplicas replicas;
+  private final Duration repairDelay;
+  private final LongSupplier nanoClock;
+  private final Map<Integer, Spell> failures = new HashMap<>();
+
+  NodeRegistration(
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
+    this.cache = cache;
+    this.catalog = catalog;
+    this.replicas = replicas;
+    this.repairDelay = repairDelay;
+    this.nanoClock = nanoClock;
+  }
+
+  void check() {
+    Optional<NodeRecord> record = cache.map().enrolment(cache.self().id());
+    if (record.isPresent() && !record.get().standing().member()) {
+      return;
+    }
+    boolean failing = failing();
+    if (record.isPresent() && failing && !record.get().away()) {
+      log.error(
+          "this node's disk has been failing for {} s: asking to be replaced",
+          repairDelay.toSeconds());
+      catalog.change(new MapChange.Away(cache.self().id(), record.get().epoch()), TIMEOUT);
+    } else if (!failing
+        && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
+      if (catalog.change(new MapChange.Join(cache.self()), TIMEOUT)
+          instanceof CatalogClient.Outcome.Accepted) {
+        log.info("joined the cluster at epoch {}", cache.map().epoch());
+      }
+    }
+  }
+
+  /// Whether a replica has failed over a whole repair delay, and not run since. Such a replica
+  /// still answers its leader, so nobody else would notice. One failure may only have been a slow
+  /// peer.
+  private boolean failing() {
+    long now = nanoClock.getAsLong();
+    failures.keySet().retainAll(replicas.all().keySet());
+    replicas
+        .all()
+        .forEach((group, replica) -> {
+          Phase phase = replica.status().phase();
+          if (phase == Phase.FAILED) {
+            failures.merge(group, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
+          } else if (phase.running() || phase == Phase.OUTSIDE) {
+            failures.remove(group);
+          }
+        });
+    return failures.values().stream()
+        .anyMatch(spell -> spell.lastNanos - spell.firstNanos > repairDelay.toNanos());
+  }
+}

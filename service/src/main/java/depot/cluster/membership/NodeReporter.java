@@ -1,0 +1,186 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/// Nodes' reports on themselves. They are sent only when asked for.
+public final class NodeReporter {
+  private static final String ONE_REPLICA = "node.replica";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private static final long FIRST_RECOUNT_MILLIS = 60;
+  private static final long LAST_RECOUNT_MILLIS = 960;
+
+  record OneReplica(Optional<ReplicaStatus> status) {}
+
+  private final RpcTransport wire;
+  private final MapCache cache;
+  private final LocalReplicas replicas;
+  private final PartitionLifecycle tenant;
+  private final Path directory;
+  private final StatusCollector census;
+
+  NodeReporter(
+      RpcTransport wire,
+      MapCache cache,
+      LocalReplicas replicas,
+      PartitionLifecycle tenant,
+      Path directory) {
+    this.wire = wire;
+    this.cache = cache;
+    this.replicas = replicas;
+    this.tenant = tenant;
+    this.directory = directory;
+    this.census = new StatusCollector(wire, this::own);
+    wire.handle(
+        ONE_REPLICA,
+        group ->
+            CatalogCodec.encode(new OneReplica(status(CatalogCodec.decode(group, Integer.class)))));
+  }
+
+  private Optional<ReplicaStatus> status(int group) {
+    return replicas.get(group).map(replica -> replica.status());
+  }
+
+  public NodeReport own() {
+    List<NodeReport.Held> held =
+        replicas.all().entrySet().stream()
+            .map(it ->
+                new NodeReport.Held(it.getKey(), it.getValue().status(), contents(it.getKey())))
+            .toList();
+    return new NodeReport(
+        cache.self().machine(),
+        problem(),
+        directory.toFile().getUsableSpace(),
+        directory.toFile().getTotalSpace(),
+        held);
+  }
+
+  private Optional<PartitionLifecycle.Contents> contents(int group) {
+    return group == GroupAssignment.CATALOG ? Optional.empty() : tenant.contents(group);
+  }
+
+  /// Why this node is not ready: it is once it is a member, all its replicas have caught up, and it
+  /// has a sound copy of each of its plans.
+  public Optional<String> problem() {
+    CatalogMap map = cache.map();
+    String self = cache.self().id();
+    Optional<NodeRecord> enrolment = map.enrolment(self);
+    Optional<String> unsupported = cache.self().formatLevels().objection(map.formatLevel(), self);
+    if (unsupported.isPresent()) {
+      return unsupported;
+    }
+    if (enrolment.isEmpty()) {
+      return Optional.of("waiting for the catalog to admit this node");
+    }
+    if (!enrolment.get().standing().member()) {
+      return Optional.of("this node has been declared " + enrolment.get().standing());
+    }
+    Optional<String> formerMachine = formerMachine();
+    if (formerMachine.isPresent()) {
+      return Optional.of(
+          ("this node has moved from machine %s to %s, and runs no partition until the catalog"
+                  + " accepts that. It will not while that puts two replicas of a group on one"
+                  + " machine: add a machine, or start this node on one of its own")
+              .formatted(formerMachine.get(), cache.self().machine()));
+    }
+    // Otherwise an upgrade could go on, and raise the level, past a node that was just rolled back.
+    if (!enrolment.get().member().formatLevels().equals(cache.self().formatLevels())) {
+      return Optional.of("waiting for the catalog to record this node's format levels");
+    }
+    if (!map.formed()) {
+      return Optional.of(
+          "the cluster is forming: %s of %s data nodes have joined, and they must span %s machines"
+              .formatted(
+                  map.enrolments().stream().filter(it -> it.member().has(NodeRole.DATA)).count(),
+                  map.charter().nodesToForm(),
+                  map.charter().replicas()));
+    }
+    return map.assignmentsOf(self).stream()
+        .filter(group -> group.replicas().contains(self) && group.target().contains(self))
+        .flatMap(group -> problem(group.group()).stream())
+        .findFirst()
+        .or(tenant::planProblem);
+  }
+
+  /// The machine on which the map has this node, if it runs on another.
+  Optional<String> formerMachine() {
+    Member self = cache.self();
+    return cache
+        .map()
+        .member(self.id())
+        .map(Member::machine)
+        .filter(it -> !it.equals(self.machine()));
+  }
+
+  private Optional<String> problem(int group) {
+    String name = LocalReplicas.name(group);
+    Optional<ReplicaStatus> status = status(group);
+    return status.isEmpty()
+        ? Optional.of(name + " has not started")
+        : status
+            .filter(it -> !it.phase().running())
+            .map(it -> "%s is %s: %s".formatted(name, ClusterStatus.word(it.phase()), it.detail()));
+  }
+
+  /// Asks every member, and counts the copies that they really have.
+  public ClusterStatus cluster() {
+    CatalogMap map = cache.map();
+    var copies = new ReplicaCopies(map, census.of(map.members()));
+    // Under traffic a follower is always a little behind, so it gets a moment to reach the point
+    // where its leader was.
+    for (long millis = FIRST_RECOUNT_MILLIS;
+        millis <= LAST_RECOUNT_MILLIS && !copies.behind().isEmpty();
+        millis *= 2) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+      copies.update(census.of(copies.behind()));
+    }
+    return ClusterStatus.of(map, copies, planCopies(copies), wire::url);
+  }
+
+  private Optional<PlanCopies> planCopies(ReplicaCopies copies) {
+    try {
+      return copies.leader(GroupAssignment.CATALOG).isPresent()
+          ? Optional.of(tenant.countPlanCopies(copies.answering()))
+          : Optional.empty();
+    } catch (IOException catalogSilent) {
+      return Optional.empty();
+    }
+  }
+
+  /// Those of the nodes that do not answer.
+  List<Member> silent(List<Member> nodes) {
+    Set<String> answering = census.of(nodes).keySet();
+    return nodes.stream().filter(node -> !answering.contains(node.id())).toList();
+  }
+
+  Optional<NodeReport> of(Member node) {
+    return census.of(node);
+  }
+
+  /// Empty if the node is silent or does not host the group.
+  Optional<ReplicaStatus> of(Member node, int group) {
+    try {
+      byte[] reply = wire.call(node.endpoint(), ONE_REPLICA, CatalogCodec.encode(group), TIMEOUT);
+      return CatalogCodec.decode(reply, OneReplica.class).status();
+    } catch (RpcException silent) {
+      return Optional.empty();
+    }
+  }
+}

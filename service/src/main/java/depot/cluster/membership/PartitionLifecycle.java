@@ -1,0 +1,34 @@
+package depot.cluster.membership;
+
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.StateMachine;
+import depot.load.OpenLoad;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/// What this node stores: the partitions that [ReplicaReconciler] gives it, and its copies of
+/// plans.
+public interface PartitionLifecycle {
+  /// What one replica holds, for an operator.
+  record Contents(long version, long drops, long bytes, List<OpenLoad> openLoads) {}
+
+  /// Takes on a replica.
+  ///
+  /// @param replicate starts the partition's group over a state machine
+  void host(int partition, Function<StateMachine, Replica> replicate);
+
+  /// The replica has been replaced and has stopped: deletes whatever is left of it.
+  void release(int partition) throws IOException;
+
+  /// Never blocks.
+  Optional<Contents> contents(int partition);
+
+  /// Which of its plans this node may lack, if any. It uses no network.
+  Optional<String> planProblem();
+
+  /// Counts the copies of all the cluster's plans, on the disks of these nodes.
+  PlanCopies countPlanCopies(Set<String> nodes) throws IOException;
+}

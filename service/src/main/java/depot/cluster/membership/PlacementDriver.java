@@ -1,0 +1,120 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.MapChange.Aim.Step;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.rpc.RpcEndpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// On the catalog's leader: commits the steps that [PlacementPolicy] asks for, and raises the
+/// format level once every member supports a higher one.
+final class PlacementDriver {
+  private static final Logger log = LoggerFactory.getLogger(PlacementDriver.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_STEPS_IN_A_COMMAND = 1000;
+
+  /// So many of the nodes concerned are told at once. Gossip reaches the rest.
+  private static final int MAX_NODES_TOLD = 32;
+
+  private final MapCache cache;
+  private final CatalogClient catalog;
+  private final LocalReplicas replicas;
+  private final NodeReporter reports;
+  private final ReplacementTimer watch;
+  private final LongSupplier nanoClock;
+  private long settledEpoch;
+
+  /// Before the first placement: the data nodes that have not answered, and since when.
+  private @Nullable List<Member> unheard;
+
+  private long firstAskedNanos;
+
+  PlacementDriver(
+      MapCache cache,
+      CatalogClient catalog,
+      LocalReplicas replicas,
+      NodeReporter reports,
+      Duration repairDelay,
+      LongSupplier nanoClock) {
+    this.cache = cache;
+    this.catalog = catalog;
+    this.replicas = replicas;
+    this.reports = reports;
+    this.watch = new ReplacementTimer(repairDelay, nanoClock);
+    this.nanoClock = nanoClock;
+  }
+
+  void place() {
+    CatalogMap map = cache.map();
+    boolean leading =
+        replicas
+            .get(GroupAssignment.CATALOG)
+            .filter(it -> it.status().phase() == Phase.LEADING)
+            .isPresent();
+    if (!leading || map.epoch() == settledEpoch) {
+      return;
+    }
+    int level = FormatLevels.newestCommonTo(map.members());
+    if (level > map.formatLevel()) {
+      log.info("every member supports format level {}: raising the cluster to it", level);
+      catalog.change(new MapChange.RaiseFormatLevel(level), TIMEOUT);
+      return;
+    }
+    List<Step> steps = PlacementPolicy.next(map);
+    if (steps.isEmpty()) {
+      settledEpoch = map.epoch();
+      return;
+    }
+    if (!map.formed() && !everyNodeIsHeardOrAway(map)) {
+      return;
+    }
+    log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
+    for (int from = 0; from < steps.size(); from += MAX_STEPS_IN_A_COMMAND) {
+      int to = Math.min(from + MAX_STEPS_IN_A_COMMAND, steps.size());
+      catalog.change(new MapChange.Aim(steps.subList(from, to)), TIMEOUT);
+    }
+    steps.stream()
+        .flatMap(step -> step.target().stream())
+        .distinct()
+        .limit(MAX_NODES_TOLD)
+        .forEach(node -> tell(map.enrolled(node).member().endpoint()));
+  }
+
+  /// A partition is founded by all its first members together, and until then no leader is there to
+  /// report one of them silent. So a node that died after it joined is found here, and given none.
+  private boolean everyNodeIsHeardOrAway(CatalogMap map) {
+    List<Member> usable = map.membersWith(NodeRole.DATA);
+    if (unheard == null) {
+      firstAskedNanos = nanoClock.getAsLong();
+    }
+    List<Member> silent =
+        reports.silent(
+            unheard == null ? usable : unheard.stream().filter(usable::contains).toList());
+    unheard = silent.isEmpty() ? null : silent;
+    var silence = Duration.ofNanos(nanoClock.getAsLong() - firstAskedNanos);
+    for (MapChange.Away report :
+        watch.review(map, silent.stream().collect(Collectors.toMap(Member::id, _ -> silence)))) {
+      log.warn("{} stays silent: forming the cluster without it", report.node());
+      catalog.change(report, TIMEOUT);
+    }
+    return silent.isEmpty();
+  }
+
+  private void tell(RpcEndpoint node) {
+    Thread.startVirtualThread(() -> cache.exchange(node));
+  }
+}

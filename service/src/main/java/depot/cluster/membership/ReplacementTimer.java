@@ -1,0 +1,58 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.NodeRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/// Decides when a leader has missed a peer for long enough to ask for its replacement.
+final class ReplacementTimer {
+  /// The last of the delay must pass while this node looks on, and the peer's record stays the
+  /// same. A leader that wakes from a pause finds everyone silent, and a peer that has just joined
+  /// again has not yet had time to answer.
+  static final Duration WITNESSED = Duration.ofSeconds(3);
+
+  private record Suspicion(long recordEpoch, long sinceNanos) {}
+
+  private final Duration repairDelay;
+  private final LongSupplier nanoClock;
+  private Map<String, Suspicion> suspicions = Map.of();
+
+  ReplacementTimer(Duration repairDelay, LongSupplier nanoClock) {
+    this.repairDelay = repairDelay;
+    this.nanoClock = nanoClock;
+  }
+
+  /// The reports that are due, given how long each peer has been silent.
+  List<MapChange.Away> review(CatalogMap map, Map<String, Duration> silences) {
+    long now = nanoClock.getAsLong();
+    var next = new HashMap<String, Suspicion>();
+    var due = new ArrayList<MapChange.Away>();
+    silences.forEach((node, silence) -> {
+      Optional<NodeRecord> record = map.enrolment(node).filter(known -> !known.away());
+      if (record.isEmpty() || silence.compareTo(threshold()) < 0) {
+        return;
+      }
+      long epoch = record.get().epoch();
+      Suspicion old = suspicions.get(node);
+      Suspicion held = old != null && old.recordEpoch() == epoch ? old : new Suspicion(epoch, now);
+      next.put(node, held);
+      if (now - held.sinceNanos() >= WITNESSED.toNanos()) {
+        due.add(new MapChange.Away(node, epoch));
+      }
+    });
+    suspicions = next;
+    return due;
+  }
+
+  /// Never so short that the gap between two heartbeats would count.
+  private Duration threshold() {
+    return Duration.ofMillis(Math.max(repairDelay.minus(WITNESSED).toMillis(), 2000));
+  }
+}

@@ -1,0 +1,160 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.NodeRecord;
+import depot.cluster.replication.RaftMember;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs the replicas that the map gives this node, and stands down those that it has taken away.
+final class ReplicaReconciler {
+  private static final Logger log = LoggerFactory.getLogger(ReplicaReconciler.class);
+
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+
+  private final MapCache cache;
+  private final LocalReplicas replicas;
+  private final CatalogState catalogState;
+  private final CatalogClient catalog;
+  private final AddressAnnouncements relocations;
+  private final PartitionLifecycle tenant;
+  private final NodeReporter reports;
+  private final String self;
+  private final Map<String, NodeRecord> knownPeers = new HashMap<>();
+  private long hostedEpoch;
+
+  ReplicaReconciler(
+      MembershipService.Parts parts, PartitionLifecycle tenant, NodeReporter reports) {
+    this.cache = parts.cache();
+    this.replicas = parts.replicas();
+    this.catalogState = parts.state();
+    this.catalog = parts.catalog();
+    this.relocations = parts.relocations();
+    this.tenant = tenant;
+    this.reports = reports;
+    this.self = cache.self().id();
+  }
+
+  /// A group on this disk runs even if the map has it elsewhere: its log may still count on it.
+  ///
+  /// A node that has changed machines runs nothing until the catalog has accepted that, since its
+  /// groups would otherwise count two copies on one machine.
+  synchronized void hostAll() throws IOException {
+    CatalogMap map = cache.map();
+    if (map.epoch() == hostedEpoch) {
+      return;
+    }
+    List<Integer> stored = replicas.stored();
+    boolean moved = reports.formerMachine().isPresent();
+    for (GroupAssignment group : map.assignments()) {
+      if (group.hosts().contains(self) || stored.contains(group.group())) {
+        group.hosts().forEach(node -> learnOf(map.enrolled(node)));
+        if (replicas.get(group.group()).isEmpty() && (!moved || isCatalogElsewhere(map, group))) {
+          host(group.group(), LocalReplicas.peers(map, whomToAsk(group)));
+        }
+      }
+    }
+    // A node that has left the map's record of a group may still be in the group's own.
+    List.copyOf(knownPeers.keySet()).forEach(node -> learnOf(map.enrolled(node)));
+    hostedEpoch = moved ? 0 : map.epoch();
+  }
+
+  /// The catalog cannot accept a change of machine while its own members wait for that, as they do
+  /// when all have moved. So it runs once each other member says that it is on another machine.
+  private boolean isCatalogElsewhere(CatalogMap map, GroupAssignment group) {
+    return group.group() == GroupAssignment.CATALOG
+        && group.hosts().stream()
+            .map(map::enrolled)
+            .filter(peer -> peer.standing().member() && !peer.member().id().equals(self))
+            .map(peer -> reports.of(relocations.actual(peer.member())).map(NodeReport::machine))
+            .allMatch(
+                machine -> machine.isPresent() && !machine.get().equals(cache.self().machine()));
+  }
+
+  private void learnOf(NodeRecord peer) {
+    if (!peer.equals(knownPeers.put(peer.member().id(), peer))
+        && !peer.member().id().equals(self)) {
+      replicas.locate(peer.member());
+      if (peer.standing().member()) {
+        replicas.noteActive(peer.member().id());
+      }
+    }
+  }
+
+  private void host(int group, List<RaftMember> members) {
+    if (group == GroupAssignment.CATALOG) {
+      replicas.host(group, members, catalogState);
+    } else {
+      tenant.host(group, machine -> replicas.host(group, members, machine));
+    }
+  }
+
+  /// A group is founded by members that all name each other and themselves. Leaving itself out, a
+  /// node ensures that a group whose every disk was emptied stays missing, and does not begin again
+  /// at version 0 as if nothing had been saved.
+  private List<String> whomToAsk(GroupAssignment group) {
+    List<String> others = group.replicas().stream().filter(node -> !node.equals(self)).toList();
+    return group.founded() && !others.isEmpty() ? others : group.replicas();
+  }
+
+  /// Data is deleted only when the group's leader and the catalog's log both have no more use for
+  /// it. The cached map may be old, and the leader deposed.
+  void standDown() throws IOException {
+    CatalogMap map = cache.map();
+    List<GroupAssignment> lost =
+        replicas.all().keySet().stream()
+            .flatMap(group -> map.assignment(group).stream())
+            .filter(group -> !group.hosts().contains(self))
+            .toList();
+    List<Boolean> released =
+        BoundedFanOut.map(lost, group -> releasedByLeader(map, group) && confirmed(group));
+    for (int i = 0; i < lost.size(); i++) {
+      if (released.get(i)) {
+        discard(map, lost.get(i));
+      }
+    }
+  }
+
+  private boolean confirmed(GroupAssignment group) {
+    return catalog.change(new MapChange.Confirm(group.group(), group.epoch()), CATALOG_TIMEOUT)
+        instanceof CatalogClient.Outcome.Accepted;
+  }
+
+  private boolean releasedByLeader(CatalogMap map, GroupAssignment group) {
+    return group.hosts().stream()
+        .map(node -> reports.of(map.enrolled(node).member(), group.group()))
+        .flatMap(Optional::stream)
+        .anyMatch(status ->
+            status.phase() == Phase.LEADING
+                && status.members().stream().noneMatch(peer -> peer.id().equals(self)));
+  }
+
+  private synchronized void discard(CatalogMap map, GroupAssignment group) throws IOException {
+    if (cache.map().assignment(group.group()).filter(it -> it.hosts().contains(self)).isPresent()) {
+      return;
+    }
+    log.info(
+        "{} now lives on {}: standing down", LocalReplicas.name(group.group()), group.replicas());
+    // A newer map may give the group back meanwhile.
+    hostedEpoch = 0;
+    try {
+      replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));
+    } finally {
+      if (group.group() != GroupAssignment.CATALOG) {
+        tenant.release(group.group());
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package depot.cluster.partition;
+
+import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.replication.RaftMember;
+import depot.cluster.replication.RaftReply;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.query.PartitionSnapshot;
+import depot.store.BackupReceipt;
+import depot.store.Digest;
+import depot.store.SnapshotLease;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/// This node's replica of one partition.
+record HostedPartition(
+    PartitionStateMachine machine, Replica replica, LongSupplier roomBytes, WriteQueue door) {
+  /// A follower hears of a commit a little after the leader has answered.
+  private static final Duration CATCH_UP = Duration.ofMillis(200);
+
+  /// With more runs than this, merging has fallen behind and batches must wait for it.
+  private static final int MAX_RUNS = 200;
+
+  Optional<String> leader() {
+    return replica.status().leader().map(RaftMember::id);
+  }
+
+  PartitionReply submit(PartitionCommand command, byte[] encoded, Duration timeout)
+      throws InterruptedException {
+    ReplicaStatus status = replica.status();
+    if (status.phase() != Phase.LEADING) {
+      return PartitionReply.of(Kind.ELSEWHERE, status.leader().map(RaftMember::id).orElse(""));
+    }
+    try {
+      machine.validate(encoded);
+    } catch (IllegalArgumentException malformed) {
+      return PartitionReply.of(Kind.REFUSED, "a malformed command: " + malformed.getMessage());
+    }
+    if (command instanceof PartitionCommand.Save || command instanceof PartitionCommand.Restore) {
+      return save(encoded, timeout);
+    }
+    PartitionReply answer = commit(encoded, timeout);
+    replica.announceCommits();
+    return answer;
+  }
+
+  private PartitionReply save(byte[] encoded, Duration timeout) throws InterruptedException {
+    if (roomBytes.getAsLong() < 0) {
+      return PartitionReply.of(Kind.REFUSED, "the disk of its leader is nearly full");
+    }
+    if (machine.store().filter(store -> store.liveRuns() > MAX_RUNS).isPresent()) {
+      return PartitionReply.of(Kind.BUSY, "its leader must compact first");
+    }
+    long startNanos = System.nanoTime();
+    WriteQueue.Submission inTurn =
+        () -> commit(encoded, timeout.minusNanos(System.nanoTime() - startNanos));
+    return door.pass(encoded.length, timeout.dividedBy(2), inTurn)
+        .orElseGet(() -> answer(new RaftReply.Overloaded()));
+  }
+
+  private PartitionReply commit(byte[] encoded, Duration timeout) throws InterruptedException {
+    try {
+      return answer(replica.submit(encoded, timeout).get());
+    } catch (ExecutionException impossible) {
+      throw new IllegalStateException(impossible.getCause());
+    }
+  }
+
+  private static PartitionReply answer(RaftReply reply) {
+    return switch (reply) {
+      case RaftReply.Done(byte[] value) -> PartitionReply.decode(value);
+      case RaftReply.NotLeader _ ->
+          PartitionReply.of(Kind.UNKNOWN, "its leader has just stepped down");
+      case RaftReply.Overloaded() ->
+          PartitionReply.of(Kind.BUSY, "its leader has too much in flight");
+      case RaftReply.Unavailable(String reason) -> PartitionReply.of(Kind.UNKNOWN, reason);
+    };
+  }
+
+  <R> Optional<R> read(long version, Function<PartitionSnapshot, R> reader) {
+    return use(version, store -> store.read(version).map(lease -> readAndClose(lease, reader)));
+  }
+
+  private <R> Optional<R> use(long version, PartitionStateMachine.Use<R> use) {
+    if (!replica.status().phase().running()) {
+      return Optional.empty();
+    }
+    try {
+      return machine.use(store -> {
+        store.awaitVersion(version, CATCH_UP);
+        return use.of(store);
+      });
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /// Empty if this replica has not reached the version.
+  Optional<List<BackupReceipt>> receipts(long version, Optional<Digest> after) {
+    return use(version, store -> store.receipts(version, after));
+  }
+
+  private static <R> R readAndClose(SnapshotLease lease, Function<PartitionSnapshot, R> reader) {
+    try (lease) {
+      return reader.apply(lease.holding());
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package depot.cluster.partition;
+
+import depot.plan.Coverage;
+import depot.query.PartitionSnapshot;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+
+/// What a plan needs of the partitions. Calls block; interrupt one to abandon it.
+public interface PartitionAccess {
+  /// The partition's version, confirmed through its log, so it includes every batch acknowledged
+  /// before this call. Every replica then keeps that version readable for as long as it is in use,
+  /// and some while after. The coverage has that one entry, and the open loads that it holds a part
+  /// of.
+  ///
+  /// Works from any node, though best on a replica: it finds the leader and outlasts a change of
+  /// leader. Empty if none answered in time.
+  Optional<Coverage> pin(int partition, Duration patience);
+
+  /// Runs a reader over this node's own replica at exactly a version. The holding is valid only
+  /// until the reader returns.
+  ///
+  /// Empty if this node cannot serve the version, and then another replica may: it holds none, is
+  /// still behind after a short wait, has let the version go, or found its copy damaged, in which
+  /// case a repair has begun.
+  <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader);
+}

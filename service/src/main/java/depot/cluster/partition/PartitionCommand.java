@@ -1,0 +1,197 @@
+package depot.cluster.partition;
+
+import depot.cluster.catalog.FormatLevels;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.store.BackupReceipt;
+import depot.store.BatchPart;
+import depot.store.LoadBatch;
+import depot.store.LoadFormat;
+import depot.store.LoadQuery;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/// An entry of a partition's log. Each kind may be applied any number of times. Big-endian:
+///
+/// ```
+/// command = format:1 partition:4 (pin | save | open | close | list | restore)
+/// pin     = 'P'
+/// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
+/// open    = 'O' manifest
+/// close   = 'C' load:text
+/// list    = 'L' state:text id:text sha256:text afterId:text
+/// restore = 'R' load:text loads receipt*
+/// ```
+///
+/// See `DropBinary` for a block, [BackupReceipt] for a receipt, and [LoadFormat] for the rest.
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
+sealed interface PartitionCommand {
+  byte FORMAT = 3;
+  int HEADER_BYTES = 6;
+
+  int partition();
+
+  byte[] encode();
+
+  /// The [format level][FormatLevels] that introduced it. It is not appended below that level.
+  default int formatLevel() {
+    return FormatLevels.FIRST;
+  }
+
+  /// Changes no drop. Its answer is the version at its place in the log, and the loads of which
+  /// that version holds only a part.
+  record Pin(int partition) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(partition, 'P');
+    }
+  }
+
+  /// Saves a batch, or a part of one.
+  ///
+  /// @param request drawn at random for each request of a client. It tells a node's own retry from
+  ///   a replay by the client
+  record Save(
+      int partition, BatchPart part, long request, Optional<LoadBatch> inLoad, ByteBuffer block)
+      implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      byte[] place = inLoad.map(Save::encodePlace).orElseGet(() -> new byte[1]);
+      ByteBuffer bytes =
+          header(partition, 'S', BatchPart.BYTES + Long.BYTES + place.length + block.remaining());
+      part.write(bytes);
+      return bytes.putLong(request).put(place).put(block.duplicate()).array();
+    }
+
+    private static byte[] encodePlace(LoadBatch batch) {
+      byte[] id = LoadFormat.encode(batch.loadId());
+      byte[] sender = LoadFormat.encode(batch.sender());
+      var bytes = ByteBuffer.allocate(1 + id.length + sender.length + 2 * Integer.BYTES);
+      bytes.put((byte) 1).put(id).put(sender);
+      return bytes.putInt(batch.index()).putInt(batch.rows()).array();
+    }
+
+    private static Optional<LoadBatch> readPlace(ByteBuffer bytes) {
+      byte present = bytes.get();
+      if (present == 0) {
+        return Optional.empty();
+      } else if (present != 1) {
+        throw new IllegalArgumentException("a batch with the unknown flag " + present);
+      }
+      String id = LoadFormat.readText(bytes);
+      String sender = LoadFormat.readText(bytes);
+      return Optional.of(new LoadBatch(id, bytes.getInt(), bytes.getInt(), sender));
+    }
+  }
+
+  /// Begins or resumes a load, which is its answer.
+  record OpenLoad(int partition, LoadManifest manifest) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(partition, 'O', LoadFormat.encode(manifest));
+    }
+  }
+
+  /// Ends a load as it stands, which is its answer.
+  record CloseLoad(int partition, String id) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(partition, 'C', LoadFormat.encode(id));
+    }
+  }
+
+  /// Changes nothing. Its answer is a page of loads.
+  record ListLoads(int partition, LoadQuery query) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(
+          partition,
+          'L',
+          Stream.of(query.state(), query.id(), query.sha256(), query.afterId())
+              .map(LoadFormat::encode)
+              .toArray(byte[][]::new));
+    }
+  }
+
+  /// Takes in loads and receipts of the backup whose drops the load `restoreId` has saved.
+  record Restore(int partition, String restoreId, List<Load> loads, List<BackupReceipt> receipts)
+      implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(
+          partition,
+          'R',
+          LoadFormat.encode(restoreId),
+          LoadFormat.encode(loads),
+          BackupReceipt.encode(receipts));
+    }
+  }
+
+  /// Reads a command without copying its drops.
+  ///
+  /// @throws IllegalArgumentException if the bytes are not one
+  static PartitionCommand decode(byte[] command) {
+    var bytes = ByteBuffer.wrap(command);
+    try {
+      byte format = bytes.get();
+      int partition = bytes.getInt();
+      byte kind = bytes.get();
+      if (format != FORMAT) {
+        throw new IllegalArgumentException(
+            "a command of format %s and kind %s".formatted(format, kind));
+      }
+      PartitionCommand decoded = decodeBody(partition, kind, bytes);
+      if (!(decoded instanceof Save) && bytes.hasRemaining()) {
+        throw new IllegalArgumentException(
+            "%s unknown bytes after a command of kind %s".formatted(bytes.remaining(), kind));
+      }
+      return decoded;
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("a command of only %s bytes".formatted(command.length), e);
+    }
+  }
+
+  private static PartitionCommand decodeBody(int partition, byte kind, ByteBuffer bytes) {
+    return switch (kind) {
+      case 'P' -> new Pin(partition);
+      case 'S' ->
+          new Save(partition, BatchPart.read(bytes), bytes.getLong(), Save.readPlace(bytes), bytes);
+      case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
+      case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
+      case 'L' ->
+          new ListLoads(
+              partition,
+              new LoadQuery(
+                  LoadFormat.readText(bytes),
+                  LoadFormat.readText(bytes),
+                  LoadFormat.readText(bytes),
+                  LoadFormat.readText(bytes)));
+      case 'R' ->
+          new Restore(
+              partition,
+              LoadFormat.readText(bytes),
+              LoadFormat.readLoads(bytes),
+              BackupReceipt.decode(bytes));
+      default ->
+          throw new IllegalArgumentException(
+              "a command of format %s and kind %s".formatted(FORMAT, kind));
+    };
+  }
+
+  private static byte[] command(int partition, char kind, byte[]... fields) {
+    ByteBuffer bytes =
+        header(partition, kind, Stream.of(fields).mapToInt(field -> field.length).sum());
+    Stream.of(fields).forEach(bytes::put);
+    return bytes.array();
+  }
+
+  private static ByteBuffer header(int partition, char kind, int moreBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + moreBytes)
+        .put(FORMAT)
+        .putInt(partition)
+        .put((byte) kind);
+  }
+}

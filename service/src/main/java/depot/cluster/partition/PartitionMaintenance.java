@@ -1,0 +1,74 @@
+package depot.cluster.partition;
+
+import depot.store.PartitionStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The background work on a node's replicas: compaction.
+final class PartitionMaintenance implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionMaintenance.class);
+
+  /// Two, so that one long merge does not hold up every other partition's short ones.
+  private static final int MERGE_THREADS = 2;
+
+  private static final Duration MERGE_REST = Duration.ofSeconds(1);
+
+  private final Collection<HostedPartition> replicas;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean closed;
+
+  /// @param replicas a live view, safe for threads
+  PartitionMaintenance(Collection<HostedPartition> replicas, CompactionThrottle plans) {
+    this.replicas = replicas;
+    for (int i = 0; i < MERGE_THREADS; i++) {
+      threads.add(Thread.ofPlatform().name("merge-" + i).daemon().start(() -> merge(plans)));
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    threads.forEach(LockSupport::unpark);
+  }
+
+  /// Rests after a round in which no replica had a merge due.
+  private void merge(CompactionThrottle plans) {
+    while (!closed) {
+      boolean worked = false;
+      for (HostedPartition hosted : replicas) {
+        worked |= attempt(hosted, plans);
+      }
+      if (!worked) {
+        LockSupport.parkNanos(MERGE_REST.toNanos());
+      }
+    }
+  }
+
+  private boolean attempt(HostedPartition hosted, CompactionThrottle plans) {
+    try {
+      return hosted.replica().status().phase().running()
+          && hosted.machine().use(store -> compact(hosted, store, plans)).orElse(false);
+    } catch (IOException | RuntimeException failure) {
+      if (!closed) {
+        LOG.warn("a merge failed, and will be tried again", failure);
+      }
+      return false;
+    }
+  }
+
+  private static Optional<Boolean> compact(
+      HostedPartition hosted, PartitionStore store, CompactionThrottle plans) throws IOException {
+    boolean merged = store.compact(hosted.roomBytes(), plans.giveWay());
+    if (!merged && store.wantsCheckpoint()) {
+      hosted.replica().requestCheckpoint();
+    }
+    return Optional.of(merged);
+  }
+}

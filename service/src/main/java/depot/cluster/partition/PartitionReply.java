@@ -1,0 +1,106 @@
+package depot.cluster.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.load.Load;
+import depot.store.LoadFormat;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/// How a command to a partition ended.
+///
+/// @param drops those of the batch that was saved, or of the whole partition for a pin
+/// @param digest of the version, for a pin
+/// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
+///   [Kind#ELSEWHERE], and otherwise the reason; empty if unknown
+/// @param replayed whether an earlier request saved the batch
+/// @param loads those that the command asked for
+public record PartitionReply(
+    Kind kind,
+    long version,
+    long drops,
+    long digest,
+    String text,
+    boolean replayed,
+    List<Load> loads) {
+  private static final int FIXED_BYTES = 2 + 3 * Long.BYTES;
+
+  /// New kinds go last: the order is the encoding.
+  public enum Kind {
+    DONE,
+    /// The batch at this version has the same id and other content.
+    CONFLICT,
+    /// The batch still lacks some of its parts.
+    INCOMPLETE,
+    /// The node that was asked does not lead the partition, and did nothing.
+    ELSEWHERE,
+    /// The leader has too much to do, and did nothing.
+    BUSY,
+    /// The leader takes no such command: its disk is nearly full, the partition is being restored,
+    /// or the command is malformed.
+    REFUSED,
+    /// Nothing is known. The command may yet take effect.
+    UNKNOWN,
+    /// The partition's loads do not allow the command, and sending it again will not help.
+    REJECTED
+  }
+
+  public PartitionReply(Kind kind, long version, long drops, long digest, String text) {
+    this(kind, version, drops, digest, text, false, List.of());
+  }
+
+  static PartitionReply of(List<Load> loads) {
+    return new PartitionReply(Kind.DONE, 0, 0, 0, "", false, loads);
+  }
+
+  static PartitionReply of(Kind kind, String text) {
+    return new PartitionReply(kind, 0, 0, 0, text);
+  }
+
+  static PartitionReply decode(byte[] answer) {
+    var bytes = ByteBuffer.wrap(answer);
+    if (answer.length < FIXED_BYTES || Byte.toUnsignedInt(answer[0]) >= Kind.values().length) {
+      throw new IllegalArgumentException("%s bytes that are no answer".formatted(answer.length));
+    }
+    try {
+      Kind kind = Kind.values()[bytes.get()];
+      long version = bytes.getLong();
+      long drops = bytes.getLong();
+      long digest = bytes.getLong();
+      boolean replayed = bytes.get() != 0;
+      List<Load> loads = LoadFormat.readLoads(bytes);
+      String text = new String(answer, bytes.position(), bytes.remaining(), UTF_8);
+      return new PartitionReply(kind, version, drops, digest, text, replayed, loads);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("an answer of only %s bytes".formatted(answer.length), e);
+    }
+  }
+
+  /// For the kinds whose text names a node.
+  public Optional<String> leader() {
+    return Optional.of(text).filter(id -> !id.isEmpty());
+  }
+
+  PartitionReply from(String leader) {
+    return text.isEmpty()
+        ? new PartitionReply(kind, version, drops, digest, leader, replayed, loads)
+        : this;
+  }
+
+  byte[] encode() {
+    byte[] encodedLoads = LoadFormat.encode(loads);
+    byte[] words = text.getBytes(UTF_8);
+    var bytes = ByteBuffer.allocate(FIXED_BYTES + encodedLoads.length + words.length);
+    return bytes
+        .put((byte) kind.ordinal())
+        .putLong(version)
+        .putLong(drops)
+        .putLong(digest)
+        .put((byte) (replayed ? 1 : 0))
+        .put(encodedLoads)
+        .put(words)
+        .array();
+  }
+}

@@ -1,0 +1,231 @@
+package depot.cluster.partition;
+
+import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.replication.StateMachine;
+import depot.formats.DropBinary;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.DamagedSegmentException;
+import depot.load.Load;
+import depot.plan.Coverage;
+import depot.store.DurableFiles;
+import depot.store.PartitionStore;
+import depot.store.RefusedException;
+import depot.store.SaveResult;
+import depot.store.StoreSettings;
+import depot.store.UnknownFormatException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// A partition's replicated state: its log, applied to a [PartitionStore].
+final class PartitionStateMachine implements StateMachine, AutoCloseable {
+  /// Work on a store, which may find it damaged.
+  interface Use<R> {
+    Optional<R> of(PartitionStore store) throws IOException, InterruptedException;
+  }
+
+  private final int partition;
+  private final Space space;
+  private final Path scratch;
+  private final StoreSettings tuning;
+  private final InstantSource clock;
+  private final Consumer<String> onDamage;
+
+  /// The request that made each recent version. It is no part of the state: if it is lost, a node's
+  /// own retry is reported as a replay.
+  private final long[] recentRequests = new long[1024];
+
+  private volatile @Nullable PartitionStore store;
+
+  /// Whether the store has proved damaged. It is not used again, and so is reported only once.
+  private volatile boolean damaged;
+
+  /// The names of the files in the latest checkpoint, which replication scrubs.
+  private volatile Set<String> checkpointed = Set.of();
+
+  /// Has no state until it is restored.
+  ///
+  /// @param onDamage must have this replica restored from a peer
+  PartitionStateMachine(
+      int partition,
+      Space space,
+      Path scratch,
+      StoreSettings tuning,
+      InstantSource clock,
+      Consumer<String> onDamage) {
+    this.partition = partition;
+    this.space = space;
+    this.scratch = scratch;
+    this.tuning = tuning;
+    this.clock = clock;
+    this.onDamage = onDamage;
+  }
+
+  @Override
+  public void restore(Path checkpoint) throws IOException {
+    close();
+    try {
+      damaged = false;
+      checkpointed = names(checkpoint);
+      store = new PartitionStore(partition, space, checkpoint, scratch, tuning, clock);
+    } catch (UnknownFormatException unknown) {
+      throw unknown;
+    } catch (DamagedSegmentException | IllegalArgumentException damage) {
+      throw new IOException(
+          "%s is unusable: %s".formatted(checkpoint, damage.getMessage()), damage);
+    }
+  }
+
+  /// Parses a command before it is appended, from any thread. One that passes cannot stop a replica
+  /// that runs this program.
+  ///
+  /// @throws IllegalArgumentException if it cannot be parsed
+  void validate(byte[] command) {
+    var _ = parse(command);
+  }
+
+  @Override
+  public byte[] apply(byte[] command) throws IOException {
+    Use<PartitionReply> step;
+    try {
+      step = parse(command);
+    } catch (IllegalArgumentException unknown) {
+      throw new UnknownFormatException("not a command of partition " + partition, unknown);
+    }
+    try {
+      return use(step).orElseThrow(this::unusable).encode();
+    } catch (RefusedException refusal) {
+      Kind kind = refusal.isTemporary() ? Kind.REFUSED : Kind.REJECTED;
+      return PartitionReply.of(kind, String.valueOf(refusal.getMessage())).encode();
+    }
+  }
+
+  @Override
+  public void checkpoint(Path directory) throws IOException {
+    store().orElseThrow(this::unusable).checkpoint(directory);
+    checkpointed = names(directory);
+  }
+
+  private static Set<String> names(Path directory) throws IOException {
+    return DurableFiles.list(directory).stream()
+        .map(DurableFiles::name)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    try {
+      PartitionStore.verify(file);
+    } catch (DamagedSegmentException | InternalError damage) {
+      throw new IOException("%s is damaged: %s".formatted(file, damage.getMessage()), damage);
+    }
+  }
+
+  @Override
+  public void scrub(IntConsumer pace) throws IOException {
+    var _ =
+        use(current -> {
+          current.scrub(checkpointed, pace);
+          return Optional.empty();
+        });
+  }
+
+  /// Empty if there is no store just now, if it proves damaged, or if the thread is interrupted.
+  <R> Optional<R> use(Use<R> use) throws IOException {
+    PartitionStore current = store;
+    try {
+      return current == null || damaged ? Optional.empty() : use.of(current);
+    } catch (DamagedSegmentException | InternalError damage) {
+      // The error is how the JVM reports a mapped file that is cut short or cannot be read.
+      if (current == store) {
+        damaged = true;
+        onDamage.accept("partition %s: %s".formatted(partition, damage.getMessage()));
+      }
+      return Optional.empty();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    } catch (UncheckedIOException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  Optional<PartitionStore> store() {
+    return Optional.ofNullable(store);
+  }
+
+  @Override
+  public void close() throws IOException {
+    PartitionStore old = store;
+    store = null;
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  private Use<PartitionReply> parse(byte[] bytes) {
+    PartitionCommand command = PartitionCommand.decode(bytes);
+    if (command.partition() != partition) {
+      throw new IllegalArgumentException(
+          "it is for partition %s, not %s".formatted(command.partition(), partition));
+    }
+    return switch (command) {
+      case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
+      case PartitionCommand.Save save -> {
+        var block = DropBinary.open(space, save.block());
+        Points drops = block.drops(0, block.size());
+        yield current -> Optional.of(save(current, save, drops));
+      }
+      case PartitionCommand.OpenLoad(int _, var manifest) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest))));
+      case PartitionCommand.CloseLoad(int _, String id) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id))));
+      case PartitionCommand.ListLoads(int _, var query) ->
+          current -> Optional.of(PartitionReply.of(current.loads(query)));
+      case PartitionCommand.Restore(int _, String restoreId, var loads, var receipts) ->
+          current -> {
+            current.restore(restoreId, receipts, loads);
+            return Optional.of(PartitionReply.of(List.of()));
+          };
+    };
+  }
+
+  private static PartitionReply pin(PartitionStore current) {
+    Coverage.Entry pinned = current.pin();
+    List<Load> begun = current.openLoads().stream().filter(load -> load.savedRows() > 0).toList();
+    return new PartitionReply(
+        Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
+  }
+
+  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Points block)
+      throws IOException {
+    long before = current.version();
+    return switch (current.save(save.part(), save.inLoad(), block)) {
+      case SaveResult.Saved(long version, int drops) -> {
+        int slot = (int) (version % recentRequests.length);
+        if (version > before) {
+          recentRequests[slot] = save.request();
+        }
+        boolean replayed = recentRequests[slot] != save.request();
+        yield new PartitionReply(Kind.DONE, version, drops, 0, "", replayed, List.of());
+      }
+      case SaveResult.Conflict(long version) ->
+          new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
+      case SaveResult.Incomplete() ->
+          PartitionReply.of(Kind.INCOMPLETE, "some of its parts were crowded out");
+    };
+  }
+
+  private IOException unusable() {
+    return new IOException("partition %s must be restored first".formatted(partition));
+  }
+}

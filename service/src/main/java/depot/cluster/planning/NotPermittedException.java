@@ -1,8 +1,0 @@
-package depot.cluster.planning;
-
-/// Only an administrator may do what the caller asked for.
-public final class NotPermittedException extends RuntimeException {
-  NotPermittedException(String message) {
-    super(message, null, false, false);
-  }
-}

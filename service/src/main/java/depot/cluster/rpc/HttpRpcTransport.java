@@ -1,0 +1,224 @@
+package depot.cluster.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.client.tls.TlsErrorMessages;
+import depot.cluster.rpc.RpcException.Kind;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+
+/// The wire as `POST /wire/{node}/{method}` on the port of the API. The server hands such requests
+/// to [#handler].
+public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
+  public static final String PATH = "/wire/{node}/{method}";
+
+  /// The caller's cluster as `NAME/IDENTITY`, so that one cluster never acts on another's calls.
+  /// The identity is empty until the caller has one.
+  public static final String CLUSTER_HEADER = "Depot-Cluster";
+
+  /// The status for a node, cluster or method that is not here.
+  public static final int MISDIRECTED = 421;
+
+  /// The statuses for a caller without TLS, the secret or a certificate.
+  private static final Set<Integer> SHUT_OUT = Set.of(400, 401, 403);
+
+  static {
+    // A node may meet thousands of others. Idle connections close before the server's 30 s.
+    System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "256");
+    System.getProperties().putIfAbsent("jdk.httpclient.keepalive.timeout", "20");
+  }
+
+  /// The default would load the TLS stack and every trusted certificate, for nothing.
+  private static final class NoTls extends SSLContext {
+    NoTls() {
+      super(null, null, "none");
+    }
+  }
+
+  private final String cluster;
+  private final String self;
+  private final String scheme;
+  private final RejectedPeerLog misfits = new RejectedPeerLog();
+  private final Optional<String> secret;
+  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpClient client;
+  private volatile String identity = "";
+
+  public HttpRpcTransport(
+      String cluster, String self, Optional<String> secret, Optional<SSLContext> tls) {
+    this.scheme = tls.isPresent() ? "https://" : "http://";
+    this.cluster = cluster;
+    this.self = self;
+    this.secret = secret;
+    this.client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(Duration.ofSeconds(3))
+            .sslContext(tls.orElseGet(NoTls::new))
+            .sslParameters(new SSLParameters())
+            .executor(threads)
+            .build();
+  }
+
+  @Override
+  public String url(RpcEndpoint node) {
+    return scheme + node.address();
+  }
+
+  @Override
+  public void handle(String method, Handler handler) {
+    if (handlers.putIfAbsent(method, handler) != null) {
+      throw new IllegalStateException("the method " + method + " already has a handler");
+    }
+  }
+
+  /// From now on every call, in either direction, must bear this identity, except [#HELLO].
+  public void setIdentity(UUID clusterIdentity) {
+    identity = clusterIdentity.toString();
+  }
+
+  /// The handler for a call that arrived.
+  ///
+  /// @throws WireException of kind [Kind#UNREACHABLE] if the call was meant for another node or
+  ///   cluster, and [Kind#FAILED] if the caller runs an incompatible version
+  public Handler handler(String node, Optional<String> callersCluster, String method)
+      throws RpcException {
+    String[] caller = callersCluster.orElse("").split("/", 2);
+    if (caller.length < 2) {
+      throw refuse(
+          Kind.FAILED,
+          "the caller states no cluster identity: its version of depot is too old for this cluster");
+    }
+    boolean addressed =
+        caller[0].equals(cluster) && (node.equals(self) || node.equals(RpcEndpoint.ANY_NODE));
+    Handler handler = handlers.get(method);
+    if (!addressed || handler == null) {
+      throw new RpcException(
+          Kind.UNREACHABLE,
+          "%s of node %s in the caller's cluster is not served here".formatted(method, node));
+    }
+    if (!method.equals(HELLO) && !caller[1].equals(identity)) {
+      throw refuse(
+          Kind.UNREACHABLE,
+          "%s belongs to cluster %s, and the caller to another of the same name, %.36s"
+              .formatted(self, identity, caller[1]));
+    }
+    return handler;
+  }
+
+  private RpcException refuse(Kind kind, String reason) {
+    misfits.note("a caller", reason);
+    return new RpcException(kind, reason);
+  }
+
+  @Override
+  public byte[] call(RpcEndpoint node, String method, byte[] request, Duration timeout)
+      throws RpcException {
+    String call = "%s on %s at %s".formatted(method, node.node(), url(node));
+    if (request.length > LARGEST_MESSAGE_BYTES) {
+      throw new RpcException(Kind.FAILED, "%s: %s bytes".formatted(call, request.length));
+    }
+    if (node.node().equals(self)) {
+      Handler handler = handlers.get(method);
+      if (handler == null) {
+        throw new RpcException(Kind.UNREACHABLE, call + ": not served yet");
+      }
+      return await(call, threads.submit(() -> handler.answer(request)), timeout, Kind.FAILED);
+    }
+    // The request's own timeout would not cover a reply that stalls half way.
+    Future<HttpResponse<byte[]>> sent = threads.submit(() -> send(node, method, request));
+    return bodyOf(call, await(call, sent, timeout, Kind.NO_REPLY));
+  }
+
+  private HttpResponse<byte[]> send(RpcEndpoint node, String method, byte[] body)
+      throws IOException, InterruptedException {
+    URI uri = URI.create("%s/wire/%s/%s".formatted(url(node), node.node(), method));
+    var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
+    secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
+    request.header(CLUSTER_HEADER, cluster + "/" + identity);
+    try {
+      HttpResponse<byte[]> response =
+          client.send(
+              request.build(),
+              BodyHandlers.limiting(BodyHandlers.ofByteArray(), LARGEST_MESSAGE_BYTES));
+      if (SHUT_OUT.contains(response.statusCode())) {
+        misfits.note(node, "it answers " + reason(response));
+      }
+      return response;
+    } catch (IOException e) {
+      TlsErrorMessages.explain(e).ifPresent(trouble -> misfits.note(node, trouble));
+      throw e;
+    }
+  }
+
+  private static String reason(HttpResponse<byte[]> response) {
+    return new String(response.body(), 0, Math.min(response.body().length, 500), UTF_8);
+  }
+
+  private static byte[] bodyOf(String call, HttpResponse<byte[]> response) throws RpcException {
+    if (response.statusCode() == 200) {
+      return response.body();
+    }
+    Kind kind =
+        switch (response.statusCode()) {
+          case MISDIRECTED -> Kind.UNREACHABLE;
+          case 429 -> Kind.OVERLOADED;
+          default -> Kind.FAILED;
+        };
+    throw new RpcException(
+        kind, "%s: %s %s".formatted(call, response.statusCode(), reason(response)));
+  }
+
+  /// A local handler is left to finish, as a remote one would be: an interrupt would close any file
+  /// channel that it is using. A request in flight is abandoned.
+  private static <T> T await(String call, Future<T> reply, Duration timeout, Kind ifThrown)
+      throws RpcException {
+    boolean remote = ifThrown == Kind.NO_REPLY;
+    try {
+      return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new RpcException(
+          Kind.NO_REPLY, "%s: no reply in %s ms".formatted(call, timeout.toMillis()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RpcException(Kind.NO_REPLY, call + ": abandoned");
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause();
+      boolean neverSent =
+          remote
+              && (cause instanceof ConnectException
+                  || cause instanceof HttpConnectTimeoutException);
+      throw new RpcException(neverSent ? Kind.UNREACHABLE : ifThrown, call + ": " + cause);
+    } finally {
+      reply.cancel(remote);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+}

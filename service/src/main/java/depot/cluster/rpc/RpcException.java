@@ -1,0 +1,29 @@
+package depot.cluster.rpc;
+
+import java.io.IOException;
+
+/// A call that brought no reply.
+public final class RpcException extends IOException {
+  /// Why not.
+  public enum Kind {
+    /// Nothing listens there, or not the node and method that were meant. The handler did not run.
+    UNREACHABLE,
+    /// The node has no room for the request now. The handler did not run.
+    OVERLOADED,
+    /// Time ran out, the connection broke or the caller was interrupted. The handler may have run.
+    NO_REPLY,
+    /// The handler threw, or the node refused the caller's credentials.
+    FAILED
+  }
+
+  private final Kind kind;
+
+  public RpcException(Kind kind, String message) {
+    super(message);
+    this.kind = kind;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+}

@@ -1,0 +1,44 @@
+package depot.cluster.tls;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/// Writes files that are whole or absent, and never for a moment more open than their mode.
+public enum PrivateFiles {
+  SECRET("rw-------"),
+  PUBLIC("rw-r--r--");
+
+  private final String mode;
+
+  PrivateFiles(String mode) {
+    this.mode = mode;
+  }
+
+  /// @throws java.nio.file.FileAlreadyExistsException rather than overwrite, even in a race
+  public void create(Path file, String text) throws IOException {
+    Path draft = draft(file, text);
+    try {
+      Files.createLink(file, draft);
+    } finally {
+      Files.delete(draft);
+    }
+  }
+
+  void replace(Path file, String text) throws IOException {
+    Files.move(draft(file, text), file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Path draft(Path file, String text) throws IOException {
+    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    var permissions = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+    Path draft = Files.createTempFile(directory, ".", ".draft", permissions);
+    return Files.writeString(draft, text, ISO_8859_1, WRITE, SYNC);
+  }
+}

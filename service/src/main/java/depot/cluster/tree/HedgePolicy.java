@@ -1,0 +1,33 @@
+package depot.cluster.tree;
+
+/// Judges how long a call to a live node may take before it is hedged, by how the others fared.
+///
+/// While none has ended, none lags: the errand is heavy or the cluster is overloaded, and to repeat
+/// the work would make either worse.
+final class HedgePolicy {
+  private static final double FIRST_CALL_SLACK_SECONDS = 0.5;
+  private static final double LATER_CALL_SLACK_SECONDS = 3;
+  private static final double FACTOR = 3;
+
+  private double anyDoneSeconds = Double.POSITIVE_INFINITY;
+  private double halfDoneSeconds = Double.POSITIVE_INFINITY;
+
+  /// @param alone there is only one call, so there will never be another to compare it with
+  void note(double seconds, int tasksDone, int tasks, boolean alone) {
+    if (tasksDone > 0 || alone) {
+      anyDoneSeconds = Math.min(anyDoneSeconds, seconds);
+    }
+    if (2 * tasksDone >= tasks) {
+      halfDoneSeconds = Math.min(halfDoneSeconds, seconds);
+    }
+  }
+
+  /// A hedge gets more slack, since a partition that is slow on two replicas is probably large. An
+  /// inner node gets twice a leaf's time, in which to hedge for itself.
+  double allowanceSeconds(TreeBranch branch, boolean firstCall) {
+    double typical = Double.isFinite(halfDoneSeconds) ? halfDoneSeconds : 2 * anyDoneSeconds;
+    boolean prompt = firstCall && Double.isFinite(halfDoneSeconds);
+    double slack = prompt ? FIRST_CALL_SLACK_SECONDS : LATER_CALL_SLACK_SECONDS;
+    return (branch.leaf() ? 1 : 2) * (slack + FACTOR * typical);
+  }
+}

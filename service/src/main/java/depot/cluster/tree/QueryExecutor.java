@@ -1,0 +1,233 @@
+package depot.cluster.tree;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Runs this node's surveys in a fixed number of slots, by weighted fair queueing between their
+/// owners: a free slot goes to the owner that has had the least time.
+///
+/// Scheduling is cooperative. A survey calls its yield point as it reads, and there it gives up its
+/// slot at the end of a time slice, or stops if it has been cancelled. An interrupt would not do,
+/// since it closes any file that its thread is using.
+///
+/// This also tells a survey that is slow from one that hangs. However heavy the survey, slow the
+/// disk or busy the machine, a thread that gets anywhere uses some processor time.
+final class QueryExecutor {
+  private static final int MAX_WAITING_SURVEYS = 1_024;
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long HUNG_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /// Most surveys end before anybody needs to look.
+  private static final long LOOK_GAP_NANOS = Duration.ofMillis(250).toNanos();
+
+  /// An owner's unfinished surveys. Paused ones wait ahead of new ones, so an owner never has more
+  /// threads than there are slots.
+  private static final class OwnerQueue {
+    final QueryOwner owner;
+    final Deque<Job> waiting = new ArrayDeque<>();
+    int unfinished;
+
+    /// Time in slots, divided by the owner's weight.
+    long virtualNanos;
+
+    OwnerQueue(QueryOwner owner, long virtualNanos) {
+      this.owner = owner;
+      this.virtualNanos = virtualNanos;
+    }
+  }
+
+  private final Executor threads;
+  private final int slots;
+  private final LongSupplier nanoClock;
+  private final Map<QueryOwner, OwnerQueue> queues = new LinkedHashMap<>();
+  private final Set<Job> running = ConcurrentHashMap.newKeySet();
+  private final AtomicLong slicesBegun = new AtomicLong();
+  private long chargedNanos;
+
+  /// Whether owners compete for slots. While they do not, a yield point reads no clock.
+  private volatile boolean contended;
+
+  /// @param threads as many platform threads as are asked for: a survey on a virtual one would keep
+  ///   pings from their answer
+  QueryExecutor(Executor threads, int slots, LongSupplier nanoClock) {
+    this.threads = threads;
+    this.slots = slots;
+    this.nanoClock = nanoClock;
+  }
+
+  /// @param survey is given its yield point, which may throw [CancellationException]
+  /// @throws RejectedExecutionException if too many are waiting
+  synchronized Job start(QueryOwner owner, Consumer<Runnable> survey) {
+    if (queues.values().stream().mapToInt(queue -> queue.waiting.size()).sum()
+        >= MAX_WAITING_SURVEYS) {
+      throw new RejectedExecutionException(MAX_WAITING_SURVEYS + " surveys are waiting");
+    }
+    chargeRunning();
+    long virtualNanos = virtualTime();
+    var job =
+        new Job(queues.computeIfAbsent(owner, _ -> new OwnerQueue(owner, virtualNanos)), survey);
+    job.queue.unfinished++;
+    job.queue.waiting.addLast(job);
+    fillSlots();
+    return job;
+  }
+
+  /// Where a new owner starts: level with the next in line, so that neither has credit to spend.
+  private long virtualTime() {
+    return nextInLine()
+        .map(queue -> queue.virtualNanos)
+        .orElseGet(
+            () -> queues.values().stream().mapToLong(queue -> queue.virtualNanos).max().orElse(0));
+  }
+
+  private Optional<OwnerQueue> nextInLine() {
+    return queues.values().stream()
+        .filter(queue -> !queue.waiting.isEmpty())
+        .min(Comparator.comparingLong(queue -> queue.virtualNanos));
+  }
+
+  private void chargeRunning() {
+    long now = nanoClock.getAsLong();
+    for (Job job : running) {
+      job.queue.virtualNanos += (now - chargedNanos) / job.queue.owner.priority().weight();
+    }
+    chargedNanos = now;
+  }
+
+  private void fillSlots() {
+    Optional<OwnerQueue> next = nextInLine();
+    for (; next.isPresent() && running.size() < slots; next = nextInLine()) {
+      Job job = next.get().waiting.removeFirst();
+      running.add(job);
+      slicesBegun.incrementAndGet();
+      job.sliceEndNanos = chargedNanos + TIME_SLICE_NANOS;
+      job.resume();
+    }
+    contended = next.isPresent() && queues.size() > 1;
+  }
+
+  private synchronized void requeue(Job job) {
+    chargeRunning();
+    running.remove(job);
+    if (job.cancelled) {
+      job.resume();
+    } else {
+      job.queue.waiting.addFirst(job);
+    }
+    fillSlots();
+  }
+
+  /// A paused survey is woken without a slot, since all that it does is to stop.
+  private synchronized void withdraw(Job job) {
+    job.cancelled = true;
+    if (job.queue.waiting.remove(job)) {
+      if (job.begun) {
+        job.resume();
+      } else {
+        finish(job);
+      }
+    }
+  }
+
+  private synchronized void finish(Job job) {
+    chargeRunning();
+    running.remove(job);
+    if (--job.queue.unfinished == 0) {
+      queues.remove(job.queue.owner);
+    }
+    fillSlots();
+  }
+
+  /// One survey of one partition.
+  final class Job {
+    private final OwnerQueue queue;
+    private final Consumer<Runnable> survey;
+    private final Semaphore resumed = new Semaphore(0);
+    private boolean begun;
+    private volatile long sliceEndNanos;
+    private volatile boolean cancelled;
+    private volatile @Nullable Thread thread;
+    private long lookedNanos = nanoClock.getAsLong();
+    private long progress;
+    private long stillNanos;
+
+    private Job(OwnerQueue queue, Consumer<Runnable> survey) {
+      this.queue = queue;
+      this.survey = survey;
+    }
+
+    /// The survey stops at its next yield point, or never begins.
+    void cancel() {
+      withdraw(this);
+    }
+
+    /// For one thread that keeps asking. A long gap between looks counts little: the whole process
+    /// may have been paused.
+    boolean hangs() {
+      long gapNanos = nanoClock.getAsLong() - lookedNanos;
+      if (gapNanos >= LOOK_GAP_NANOS) {
+        long before = progress;
+        lookedNanos += gapNanos;
+        progress = progress();
+        stillNanos = progress == before ? stillNanos + Math.min(gapNanos, 2 * LOOK_GAP_NANOS) : 0;
+      }
+      return stillNanos >= HUNG_NANOS;
+    }
+
+    private void resume() {
+      if (begun) {
+        resumed.release();
+      } else {
+        begun = true;
+        threads.execute(this::run);
+      }
+    }
+
+    private void run() {
+      thread = Thread.currentThread();
+      try {
+        survey.accept(this::yieldPoint);
+      } finally {
+        finish(this);
+      }
+    }
+
+    private void yieldPoint() {
+      if (contended && !cancelled && nanoClock.getAsLong() - sliceEndNanos >= 0) {
+        requeue(this);
+        resumed.acquireUninterruptibly();
+      }
+      if (cancelled) {
+        throw new CancellationException("the survey was cancelled");
+      }
+    }
+
+    /// A job in the queue gets on as long as those ahead of it do.
+    private long progress() {
+      return running.contains(this)
+          ? processorNanos()
+          : slicesBegun.get() + running.stream().mapToLong(Job::processorNanos).sum();
+    }
+
+    private long processorNanos() {
+      Thread own = thread;
+      return own == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(own.threadId());
+    }
+  }
+}

@@ -1,6 +1,0 @@
-package depot.cluster.tree;
-
-/// The plan on whose behalf surveys run. Each node shares its cores fairly between owners.
-///
-/// @param id the same for all of one plan's surveys. Two plans with one id would share one share
-record SurveyOwner(long id, Tree.Priority priority) {}

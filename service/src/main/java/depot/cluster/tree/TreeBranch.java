@@ -1,0 +1,46 @@
+package depot.cluster.tree;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// The tasks that go to one child: its own if it is a leaf, or else those of a whole subtree.
+record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
+  /// Gives each task to its first node, and groups the nodes under at most `fanIn` children.
+  ///
+  /// A node's group follows from its name and the depth alone. So the same pairs of nodes talk in
+  /// plan after plan, over links that are awake, and a lost node disturbs only its own group.
+  static List<TreeBranch> split(Collection<PartitionTask> tasks, int fanIn, int depth) {
+    SortedMap<String, List<PartitionTask>> byNode = new TreeMap<>();
+    for (PartitionTask task : tasks) {
+      byNode.computeIfAbsent(task.nodes().getFirst(), _ -> new ArrayList<>()).add(task);
+    }
+    SortedMap<Integer, List<PartitionTask>> groups = new TreeMap<>();
+    byNode.forEach((node, own) -> {
+      int group = byNode.size() <= fanIn ? groups.size() : groupOf(node, fanIn, depth);
+      groups.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(own);
+    });
+    return groups.values().stream().map(TreeBranch::headedByFirstNode).toList();
+  }
+
+  /// A leaf answers for itself alone: whoever called it turns to the other replicas.
+  static TreeBranch leaf(String node, List<PartitionTask> tasks) {
+    return new TreeBranch(node, tasks.stream().map(task -> task.on(List.of(node))).toList(), true);
+  }
+
+  private static TreeBranch headedByFirstNode(List<PartitionTask> tasks) {
+    String head = tasks.getFirst().nodes().getFirst();
+    boolean alone = tasks.getLast().nodes().getFirst().equals(head);
+    return alone ? leaf(head, tasks) : new TreeBranch(head, tasks, false);
+  }
+
+  /// Names differ in a digit or two, so the hash is stirred as in SplitMix64.
+  private static int groupOf(String node, int fanIn, int depth) {
+    long bits = node.hashCode() + (depth + 1) * 0x9E3779B97F4A7C15L;
+    bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return Math.floorMod(bits ^ (bits >>> 31), fanIn);
+  }
+}

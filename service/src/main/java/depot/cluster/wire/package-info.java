@@ -1,2 +1,0 @@
-/// Calls between nodes: bytes to a named method, and bytes back.
-package depot.cluster.wire;

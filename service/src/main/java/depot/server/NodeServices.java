@@ -1,0 +1,105 @@
+package depot.server;
+
+import depot.cluster.archive.PlanChain;
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.CatalogTable;
+import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.NightlySchedule;
+import depot.cluster.jobs.NightlyScheduler;
+import depot.cluster.membership.PartitionLifecycle;
+import depot.cluster.membership.PlanCopies;
+import depot.cluster.partition.DropExporter;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.replication.Replica;
+import depot.cluster.replication.StateMachine;
+import depot.cluster.rpc.RpcTransport;
+import depot.server.api.ApiDescription;
+import depot.server.api.LoadRoutes;
+import depot.server.api.PartitionRoutes;
+import depot.server.http.Router;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/// What a node is for: partitions and plans. Made once the node has a map, though perhaps before
+/// the partitions have been placed.
+final class NodeServices implements PartitionLifecycle, AutoCloseable {
+  /// What the catalog keeps beside the map.
+  static final Map<String, Supplier<CatalogTable>> LEDGERS = Map.of(PlanChain.NAME, PlanChain::new);
+
+  private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
+
+  private final PartitionHost partitions;
+  private final PartitionRoutes partitionRoutes;
+  private final LoadRoutes loadRoutes;
+  private final PlanningServices planning;
+  private final JitWarmUp warmUp;
+
+  NodeServices(Topology topology, RpcTransport wire, Catalog catalog, Path directory)
+      throws IOException {
+    partitions =
+        new PartitionHost(topology, wire, directory.resolve("partitions"), InstantSource.system());
+    partitionRoutes =
+        new PartitionRoutes(
+            topology, partitions, new DropExporter(topology, wire, partitions), wire::url);
+    loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
+    planning =
+        new PlanningServices(
+            topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+    warmUp = new JitWarmUp(topology, partitions, planning.clerk());
+  }
+
+  void addTo(Router router, int maxSeconds) {
+    partitionRoutes.addTo(router);
+    loadRoutes.addTo(router);
+    planning.addTo(router, maxSeconds);
+    ApiDescription.addTo(router);
+  }
+
+  /// For a planner, whether or not it has a schedule.
+  Optional<NightlyScheduler> keep(Optional<NightlySchedule> schedule) {
+    planning.reserveName(schedule);
+    return schedule.map(planning::keep);
+  }
+
+  @Override
+  public Optional<String> planProblem() {
+    return planning.archive().problem();
+  }
+
+  @Override
+  public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
+    return planning.archive().countCopies(nodes);
+  }
+
+  @Override
+  public void host(int partition, Function<StateMachine, Replica> replicate) {
+    partitions.host(partition, replicate);
+  }
+
+  @Override
+  public void release(int partition) throws IOException {
+    partitions.release(partition);
+  }
+
+  @Override
+  public Optional<Contents> contents(int partition) {
+    return partitions
+        .statistics(partition)
+        .map(it ->
+            new Contents(
+                it.version(), it.drops(), it.liveBytes() + it.retainedBytes(), it.openLoads()));
+  }
+
+  @Override
+  public void close() {
+    warmUp.close();
+    planning.close();
+    partitions.close();
+  }
+}

@@ -1,0 +1,171 @@
+package depot.server;
+
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.Requester;
+import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.NightlySchedule;
+import depot.cluster.jobs.NightlyScheduler;
+import depot.cluster.jobs.PlanJobRunner;
+import depot.cluster.jobs.PlanJobServer;
+import depot.cluster.jobs.PlanRequests;
+import depot.cluster.jobs.PlannerCapacity;
+import depot.cluster.membership.PeriodicTask;
+import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.RpcTransport;
+import depot.cluster.tree.AggregationTree;
+import depot.cluster.tree.FailureDetector;
+import depot.query.DropSource;
+import depot.server.api.MapRoutes;
+import depot.server.api.PlanRoutes;
+import depot.server.api.RequestRoutes;
+import depot.server.http.Router;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Assembles a node's part in plans: the tree, the archive, the planner if it is one, and the API.
+final class PlanningServices implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(PlanningServices.class);
+
+  /// Well inside the time for which the wire keeps an idle connection.
+  private static final long WAKING_GAP_SECONDS = 10;
+
+  private final ScheduledExecutorService tending =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofVirtual().name("waking-the-tree").factory());
+  private final ScheduledExecutorService nights =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("nightly").factory());
+  private final AggregationTree tree;
+  private final PlanArchive archive;
+  private final PeriodicTask planRepair;
+  private final PlanJobRunner clerk;
+  private final PlanRequests requests;
+  private @Nullable PlanJobServer desk;
+
+  PlanningServices(
+      Topology topology,
+      RpcTransport wire,
+      Catalog catalog,
+      PartitionAccess partitions,
+      Path directory,
+      long archiveLimitBytes)
+      throws IOException {
+    Runtime runtime = Runtime.getRuntime();
+    var suspects = new FailureDetector(topology, wire, System::nanoTime);
+    var surveyThreads =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("survey-", 0).factory());
+    tree =
+        new AggregationTree(
+            topology,
+            wire,
+            suspects,
+            partitions,
+            surveyThreads,
+            runtime.availableProcessors(),
+            AggregationTree.FAN_IN,
+            System::nanoTime);
+    archive = new PlanArchive(topology, wire, catalog, suspects, directory, archiveLimitBytes);
+    clerk = new PlanJobRunner(tree, archive, InstantSource.system());
+    requests =
+        new PlanRequests(
+            topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
+    if (topology.self().has(NodeRole.PLANNER)) {
+      var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
+      desk = new PlanJobServer(topology.self().id(), capacity, clerk, System::nanoTime);
+      desk.serve(wire);
+    }
+    var _ =
+        tending.scheduleWithFixedDelay(
+            () -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
+    planRepair = new PeriodicTask("repairing-plans", Duration.ofSeconds(1), archive::tendIfDue);
+  }
+
+  DropSource drops() {
+    return tree.drops();
+  }
+
+  PlanJobRunner clerk() {
+    return clerk;
+  }
+
+  void addTo(Router router, int maxSeconds) {
+    var plans = new PlanRoutes(archive);
+    plans.addTo(router);
+    new MapRoutes(tree::drops, System::nanoTime).addTo(router);
+    new RequestRoutes(requests, plans, tree.drops(), maxSeconds, UUID::randomUUID).addTo(router);
+  }
+
+  /// Tells the catalog, in the background, the name of this planner's schedule or that it has none.
+  /// That comes before the schedule's first request.
+  void reserveName(Optional<NightlySchedule> schedule) {
+    String name = schedule.map(it -> it.question().name()).orElse(null);
+    nights.execute(() -> {
+      while (!Thread.currentThread().isInterrupted()) {
+        try {
+          archive.reserveName(name);
+          return;
+        } catch (ArchiveUnavailableException e) {
+          log.debug("The schedule's name is not recorded yet: {}", e.getMessage());
+        }
+      }
+    });
+  }
+
+  /// @throws IllegalArgumentException if its question does not suit the cluster
+  NightlyScheduler keep(NightlySchedule schedule) {
+    schedule.question().requireSuits(drops().space(), drops().partitions());
+    var nightly =
+        new NightlyScheduler(
+            schedule,
+            request -> archive.trace(request, null).first(),
+            (request, question) ->
+                requests
+                    .answer(
+                        new PlanRequests.Submission(request, true, question, Requester.SCHEDULE),
+                        () -> false)
+                    .state(),
+            InstantSource.system());
+    var _ = nights.scheduleWithFixedDelay(() -> look(nightly), 0, 1, TimeUnit.SECONDS);
+    return nightly;
+  }
+
+  private static void look(NightlyScheduler nightly) {
+    try {
+      nightly.look();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  PlanArchive archive() {
+    return archive;
+  }
+
+  @Override
+  public void close() {
+    if (desk != null) {
+      desk.close();
+    }
+    nights.shutdownNow();
+    tending.shutdown();
+    planRepair.close();
+  }
+
+  private void wakeTree(Topology topology) {
+    if (desk != null && topology.isFirstPlanner()) {
+      tree.wake();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package depot.server.api;
+
+import depot.cluster.partition.Batch;
+import depot.formats.BadInputException;
+import depot.formats.BadRowException;
+import depot.formats.DropBinary;
+import depot.formats.DropCsv;
+import depot.formats.DropJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.server.http.ProblemException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Turns the body of a request into a batch, or refuses the whole of it.
+final class BatchBodyParser {
+  static final int LARGEST_BYTES = 32 << 20;
+  static final int MAX_DROPS = 1_000_000;
+
+  private static final String CSV = "text/csv";
+  private static final String JSON = "application/json";
+
+  private BatchBodyParser() {}
+
+  /// @throws ProblemException 400, 413 or 415
+  static Batch parse(Space space, String id, String contentType, byte[] body) {
+    var batch = new Batch.Builder(space);
+    Consumer<Points> sink =
+        drops -> {
+          if (batch.drops() + drops.size() > MAX_DROPS) {
+            throw new ProblemException(413, "a batch holds at most %s drops".formatted(MAX_DROPS));
+          }
+          batch.add(drops);
+        };
+    try {
+      switch (mediaType(contentType, body)) {
+        case CSV -> DropCsv.read("batch", body, space, sink);
+        case JSON -> DropJson.read(space, body, sink);
+        case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
+        default ->
+            throw new ProblemException(
+                415,
+                "a batch is %s, %s or %s, not %s"
+                    .formatted(CSV, JSON, DropBinary.MEDIA_TYPE, contentType));
+      }
+    } catch (BadRowException bad) {
+      throw refusal(bad.getMessage()).with("row", bad.row());
+    } catch (BadInputException bad) {
+      throw refusalOfCsv(bad);
+    } catch (IllegalArgumentException bad) {
+      throw refusal(bad.getMessage());
+    }
+    if (batch.drops() == 0) {
+      throw refusal("the batch has no drops");
+    }
+    return batch.build(id);
+  }
+
+  /// Tools such as curl send no type, or one that says nothing; the first bytes then decide.
+  private static String mediaType(String contentType, byte[] body) {
+    String type = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+    return switch (type) {
+      case "", "text/plain", "application/octet-stream", "application/x-www-form-urlencoded" -> {
+        if (body.length > 3 && body[3] == 1) {
+          yield DropBinary.MEDIA_TYPE;
+        }
+        yield body.length > 0 && (body[0] == '{' || body[0] == '[') ? JSON : CSV;
+      }
+      default -> type;
+    };
+  }
+
+  private static void readBlock(Space space, byte[] body, int step, Consumer<Points> sink) {
+    var block = DropBinary.open(space, ByteBuffer.wrap(body));
+    for (int from = 0; from < block.size(); from += step) {
+      sink.accept(block.drops(from, Math.min(from + step, block.size())));
+    }
+  }
+
+  /// Rows count from the one after the header, as they do in the other forms.
+  private static ProblemException refusalOfCsv(BadInputException bad) {
+    long line = bad.line();
+    return line < 2
+        ? refusal(bad.reason())
+        : refusal("row %s (line %s): %s".formatted(line - 1, line, bad.reason()))
+            .with("row", line - 1)
+            .with("line", line);
+  }
+
+  private static ProblemException refusal(@Nullable String reason) {
+    return new ProblemException(400, reason + "; nothing was saved");
+  }
+}

@@ -1,0 +1,126 @@
+package depot.server.api;
+
+import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.NightlyScheduler;
+import depot.cluster.membership.NodeReport;
+import depot.cluster.membership.NodeReporter;
+import depot.cluster.tls.NodeTls;
+import depot.server.http.HttpReply;
+import depot.server.http.ProblemException;
+import depot.server.http.Router;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/// `/healthz`, `/readyz` and `/metrics`: this node alone, answered without the network.
+public final class ProbeRoutes {
+  private final PrometheusRegistry metrics;
+  private final Supplier<Optional<String>> problem;
+
+  /// @param problem why the node is not ready
+  public ProbeRoutes(PrometheusRegistry metrics, Supplier<Optional<String>> problem) {
+    this.metrics = metrics;
+    this.problem = problem;
+    Runtime runtime = Runtime.getRuntime();
+    gauge("depot_ready", "1 if /readyz succeeds", () -> problem.get().isEmpty() ? 1 : 0);
+    gauge(
+        "depot_heap_used_bytes",
+        "Heap in use",
+        () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
+    gauge("depot_heap_limit_bytes", "The most heap allowed", () -> (double) runtime.maxMemory());
+  }
+
+  public void addTo(Router router) {
+    router
+        .get("/healthz", _ -> HttpReply.json(200, Map.of("status", "alive")))
+        .get("/readyz", _ -> readiness())
+        .get("/metrics", _ -> scrape());
+  }
+
+  /// Adds the metrics of a node that has found its cluster.
+  public void measure(Topology topology, NodeReporter reports) {
+    gauge("depot_map_epoch", "The epoch of this node's map", () -> (double) topology.map().epoch());
+    gauge(
+        "depot_groups",
+        "The partitions and the catalog, each of which should have a leader",
+        () -> topology.map().partitions() + 1);
+    gauge(
+        "depot_disk_free_bytes",
+        "Room on this node's disk",
+        () -> (double) reports.own().diskFreeBytes());
+    gauge(
+        "depot_follower_lag_entries",
+        "The greatest lag of a follower in the groups led here",
+        () -> (double) greatestLag(reports.own()));
+    GaugeWithCallback.builder()
+        .name("depot_replicas")
+        .help("Replicas on this node")
+        .labelNames("phase")
+        .callback(sample ->
+            reports.own().replicas().stream()
+                .collect(
+                    Collectors.groupingBy(it -> it.status().phase().name(), Collectors.counting()))
+                .forEach((phase, count) ->
+                    sample.call(count.doubleValue(), phase.toLowerCase(Locale.ROOT))))
+        .register(metrics);
+  }
+
+  public void measure(NightlyScheduler nightly) {
+    gauge(
+        "depot_nightly_overdue_seconds",
+        "Since an unanswered nightly question fell due",
+        nightly::overdueSeconds);
+  }
+
+  public void measure(NodeTls tls) {
+    gauge(
+        "depot_tls_expiry_timestamp_seconds",
+        "When the certificate in use expires",
+        () -> (double) tls.expiry().getEpochSecond());
+    gauge(
+        "depot_tls_ca_expiry_timestamp_seconds",
+        "When its CA, or an intermediate, expires",
+        () -> (double) tls.issuersExpiry().getEpochSecond());
+    gauge(
+        "depot_tls_files_ok",
+        "0 if the TLS files on disk are unfit or have expired",
+        () -> tls.problem().isEmpty() ? 1 : 0);
+  }
+
+  private static long greatestLag(NodeReport report) {
+    return report.replicas().stream()
+        .flatMap(held -> held.status().followers().stream())
+        .mapToLong(follower -> follower.lagEntries())
+        .max()
+        .orElse(0);
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(sample -> sample.call(value.getAsDouble()))
+        .register(metrics);
+  }
+
+  private HttpReply readiness() {
+    return problem
+        .get()
+        .map(reason -> new ProblemException(503, reason).reply())
+        .orElseGet(() -> HttpReply.json(200, Map.of("status", "ready")));
+  }
+
+  private HttpReply scrape() throws IOException {
+    var text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, metrics.scrape());
+    return HttpReply.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+}

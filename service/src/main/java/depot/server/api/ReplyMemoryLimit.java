@@ -1,0 +1,34 @@
+package depot.server.api;
+
+import depot.server.http.HttpReply;
+import depot.server.http.ProblemException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/// Bounds the heap that large replies take, from when they are made until a slow client has them.
+final class ReplyMemoryLimit {
+  private static final int CAPACITY_BYTES = 256 << 20;
+  private static final long TIMEOUT_SECONDS = 5;
+
+  /// Not fair, so that a plan need not queue behind certificates.
+  private final Semaphore free = new Semaphore(CAPACITY_BYTES);
+
+  /// @param peakBytes about the most that making the reply takes
+  /// @throws ProblemException 429 if there is no room
+  HttpReply spend(long peakBytes, Callable<HttpReply> maker) throws Exception {
+    int share = Math.clamp(peakBytes, 0, CAPACITY_BYTES * 3 / 4);
+    if (!free.tryAcquire(share, TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new ProblemException(429, "this node is busy sending other plans");
+    }
+    int kept = 0;
+    try {
+      HttpReply reply = maker.call();
+      int untilSent = Math.min(share, reply.body().length);
+      kept = untilSent;
+      return reply.whenSent(() -> free.release(untilSent));
+    } finally {
+      free.release(share - kept);
+    }
+  }
+}

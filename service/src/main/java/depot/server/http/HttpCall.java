@@ -1,0 +1,29 @@
+package depot.server.http;
+
+import java.util.Optional;
+
+/// One HTTP request, already authenticated.
+public interface HttpCall {
+  /// The decoded part of the path that matched `{name}` in the route's pattern.
+  String path(String name);
+
+  Optional<String> query(String name);
+
+  Optional<String> header(String name);
+
+  /// Whether the caller gave the admin token or the cluster secret, or the cluster has no secret.
+  boolean isAdministrator();
+
+  /// Reads the whole body, once, against the node's budget for bodies in memory.
+  ///
+  /// @throws ProblemException 413 if it is longer than the limit, 408 if it comes too slowly, 429
+  ///   if the node has no room for it now
+  byte[] body(int limitBytes);
+
+  /// Whether the client has closed its connection. Never blocks, and may be called from any thread.
+  /// False until [#body] has been read.
+  boolean clientHasLeft();
+
+  /// Gives the body's share of the budget back early, before a long wait.
+  void forgetBody();
+}

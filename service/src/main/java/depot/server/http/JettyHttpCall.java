@@ -1,0 +1,219 @@
+package depot.server.http;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
+
+/// A request from Jetty, whose body is read in bounded time and memory.
+final class JettyHttpCall implements HttpCall, AutoCloseable {
+  /// A body that takes longer to arrive leaves memory for a temporary file.
+  private static final long MAX_ARRIVAL_IN_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int PROBE_BYTES = 256;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /// A body gets this long, and a second more for each [#SLOWEST_BYTES_A_SECOND] that has come.
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long SLOWEST_BYTES_A_SECOND = 32 << 10;
+  private static final long LARGEST_DISCARDED_BYTES = 256 << 20;
+
+  private final Request request;
+  private final Map<String, String> pathValues;
+  private final Caller caller;
+  private final BodyMemoryLimit budget;
+  private final long startNanos = System.nanoTime();
+  private @Nullable BodyBuffer body;
+  private boolean started;
+  private boolean ended;
+  private boolean broken;
+
+  // The state of clientHasLeft, guarded by this.
+  private boolean mayProbe;
+  private long probedNanos = startNanos;
+  private boolean clientLeft;
+  private boolean pipelined;
+
+  JettyHttpCall(
+      Request request, Map<String, String> pathValues, Caller caller, BodyMemoryLimit budget) {
+    this.request = request;
+    this.pathValues = pathValues;
+    this.caller = caller;
+    this.budget = budget;
+  }
+
+  @Override
+  public String path(String name) {
+    return Objects.requireNonNull(pathValues.get(name), name);
+  }
+
+  @Override
+  public Optional<String> query(String name) {
+    try {
+      return Optional.ofNullable(Request.extractQueryParameters(request).getValue(name));
+    } catch (IllegalArgumentException | IllegalStateException | HttpException.RuntimeException e) {
+      throw new ProblemException(400, "the query is malformed: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public Optional<String> header(String name) {
+    return Optional.ofNullable(request.getHeaders().get(name));
+  }
+
+  @Override
+  public boolean isAdministrator() {
+    return caller.has(Permission.ADMIN);
+  }
+
+  @Override
+  public byte[] body(int limitBytes) {
+    if (request.getLength() > limitBytes) {
+      throw tooLong(limitBytes);
+    }
+    int maxBytes = request.getLength() >= 0 ? (int) request.getLength() : limitBytes;
+    var buffer = new BodyBuffer(budget, maxBytes);
+    body = buffer;
+    try {
+      read(
+          GRACE_NANOS,
+          bytes -> {
+            if (bytes.remaining() > limitBytes - buffer.length()) {
+              throw tooLong(limitBytes);
+            }
+            buffer.append(bytes);
+            if (!ended && System.nanoTime() - startNanos > MAX_ARRIVAL_IN_MEMORY_NANOS) {
+              buffer.releaseMemory();
+            }
+          });
+      allowProbes(true);
+      return buffer.finish(System.nanoTime() - startNanos);
+    } catch (IOException e) {
+      throw new ProblemException(503, "this node cannot keep the body in a temporary file: " + e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ProblemException(503, "this node is stopping");
+    }
+  }
+
+  /// Jetty does not read from a connection while its request is being answered, so this does. A
+  /// byte that it finds belongs to a pipelined request, which the client must then send again.
+  @Override
+  public synchronized boolean clientHasLeft() {
+    if (mayProbe && !clientLeft && System.nanoTime() - probedNanos >= MIN_PROBE_GAP_NANOS) {
+      probedNanos = System.nanoTime();
+      try {
+        int count = endPointOf(request).fill(BufferUtil.allocate(PROBE_BYTES));
+        clientLeft = count < 0;
+        pipelined |= count > 0;
+      } catch (IOException reset) {
+        clientLeft = true;
+      }
+    }
+    return clientLeft;
+  }
+
+  private synchronized void allowProbes(boolean allowed) {
+    mayProbe = allowed;
+  }
+
+  private synchronized boolean isReusable() {
+    return ended && !pipelined && !clientLeft;
+  }
+
+  static EndPoint endPointOf(Request request) {
+    return request.getConnectionMetaData().getConnection().getEndPoint();
+  }
+
+  /// Reads and drops what the route left, since many clients look at no reply until they have sent
+  /// everything. Returns whether the connection can be used again.
+  boolean discardRest() {
+    boolean neverSent = !started && header("Expect").isPresent();
+    if (!ended && !broken && !neverSent && request.getLength() <= LARGEST_DISCARDED_BYTES) {
+      try {
+        read(GRACE_NANOS / 10, _ -> {});
+      } catch (ProblemException | IOException e) {
+        return false;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+    return isReusable();
+  }
+
+  /// Is given each piece of a body, and an empty one now and then while none comes.
+  private interface Sink {
+    void accept(ByteBuffer bytes) throws IOException, InterruptedException;
+  }
+
+  private void read(long graceNanos, Sink sink) throws IOException, InterruptedException {
+    started = true;
+    long start = System.nanoTime();
+    long received = 0;
+    while (!ended && received <= LARGEST_DISCARDED_BYTES) {
+      long earnedNanos = TimeUnit.SECONDS.toNanos(received) / SLOWEST_BYTES_A_SECOND;
+      Content.Chunk chunk = next(start + graceNanos + earnedNanos, received, sink);
+      try {
+        ended = chunk.isLast();
+        received += chunk.remaining();
+        sink.accept(chunk.getByteBuffer());
+      } finally {
+        chunk.release();
+      }
+    }
+  }
+
+  private Content.Chunk next(long deadlineNanos, long received, Sink sink)
+      throws IOException, InterruptedException {
+    broken = true;
+    Content.Chunk chunk;
+    while ((chunk = request.read()) == null) {
+      var more = new CountDownLatch(1);
+      request.demand(more::countDown);
+      while (!more.await(
+          Math.min(POLL_NANOS, deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
+        if (deadlineNanos - System.nanoTime() <= 0) {
+          throw new ProblemException(
+              408, "the body came too slowly: %s bytes so far".formatted(received));
+        }
+        sink.accept(BufferUtil.EMPTY_BUFFER);
+      }
+    }
+    if (Content.Chunk.isFailure(chunk)) {
+      // Not a 400, which tells a client not to send it again: this node's own stop may be the
+      // cause.
+      throw new ProblemException(408, "the body broke off after %s bytes".formatted(received));
+    }
+    broken = false;
+    return chunk;
+  }
+
+  private static ProblemException tooLong(int limitBytes) {
+    return new ProblemException(413, "the body is longer than %s bytes".formatted(limitBytes));
+  }
+
+  @Override
+  public void close() {
+    allowProbes(false);
+    forgetBody();
+  }
+
+  @Override
+  public void forgetBody() {
+    if (body != null) {
+      body.close();
+    }
+  }
+}

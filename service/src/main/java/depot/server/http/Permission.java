@@ -1,0 +1,65 @@
+package depot.server.http;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/// What a token is for.
+public enum Permission {
+  /// To save batches.
+  INGEST,
+  /// To read plans and see the map.
+  READ,
+  /// To ask for plans and withdraw requests, and to read plans.
+  PLAN,
+  /// To read the drops themselves, and the plans that they verify.
+  EXPORT,
+  /// To drain, remove, activate and give up nodes, and to ask for plans under any name.
+  ADMIN;
+
+  static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
+
+  /// These describe the cluster, and show neither a drop nor a site.
+  private static final Set<String> COMMON =
+      Set.of("/v1/partitions", "/v1/loads", "/v1/status", "/metrics", "/openapi.json");
+
+  /// The duties whose tokens open a route, the usual one first. Only the secret opens the calls
+  /// between nodes, and a change that is not listed here needs an administrator.
+  static List<Permission> opening(String method, String pattern) {
+    boolean reads = reads(method);
+    if (pattern.startsWith("/wire/")) {
+      return List.of();
+    }
+    if (pattern.startsWith("/v1/admin/")) {
+      return List.of(ADMIN);
+    }
+    if (pattern.equals(Router.NO_PATTERN) || (reads && COMMON.contains(pattern))) {
+      return List.of(values());
+    }
+    if (pattern.equals(DROPS_PATTERN)) {
+      return List.of(reads ? EXPORT : ADMIN);
+    }
+    if (pattern.startsWith("/v1/partitions/{p}/")) {
+      return reads ? List.of(INGEST, EXPORT) : List.of(INGEST);
+    }
+    if (reads) {
+      return List.of(READ, PLAN, EXPORT, ADMIN);
+    }
+    boolean asks = pattern.equals("/v1/plans") || pattern.startsWith("/v1/requests/");
+    return asks ? List.of(PLAN, ADMIN) : List.of(ADMIN);
+  }
+
+  static boolean reads(String method) {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
+  /// Where a node looks for this token if it is given no file.
+  public String variable() {
+    return "DEPOT_" + name() + "_TOKEN";
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

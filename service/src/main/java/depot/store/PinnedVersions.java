@@ -1,0 +1,58 @@
+package depot.store;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// The versions that must stay readable, and when each was last used.
+///
+/// All the versions inside one run's span need the same files, so one pin stands for them all. The
+/// number of pins thus follows the flushes, however often planners ask.
+final class PinnedVersions {
+  private final NavigableMap<Long, Long> usedAtMillis = new TreeMap<>();
+  private final int most;
+  private long latestMillis;
+
+  PinnedVersions(int most, SortedMap<Long, Long> usedAtMillis) {
+    this.most = most;
+    this.usedAtMillis.putAll(usedAtMillis);
+    this.latestMillis = usedAtMillis.values().stream().reduce(0L, Math::max);
+  }
+
+  /// Pins a version, or renews its pin.
+  ///
+  /// @param reach the last version up to this one at which a run ends
+  void use(long version, long reach, long nowMillis) {
+    Long sibling = usedAtMillis.floorKey(version);
+    long pin = sibling != null && sibling > reach ? sibling : version;
+    if (!usedAtMillis.containsKey(pin) && usedAtMillis.size() >= most) {
+      usedAtMillis.remove(stalest().getKey());
+    }
+    // A clock that has jumped back must not make the newest pin look the stalest.
+    latestMillis = Math.max(latestMillis + 1, nowMillis);
+    usedAtMillis.put(pin, latestMillis);
+  }
+
+  boolean anyInside(VersionRange span) {
+    return !usedAtMillis.subMap(span.from(), false, span.to(), false).isEmpty();
+  }
+
+  /// Drops the stalest pin if it was last used before this time.
+  boolean dropOneUnusedSince(long millis) {
+    if (usedAtMillis.isEmpty() || stalest().getValue() >= millis) {
+      return false;
+    }
+    usedAtMillis.remove(stalest().getKey());
+    return true;
+  }
+
+  SortedMap<Long, Long> usedAtMillis() {
+    return Collections.unmodifiableSortedMap(usedAtMillis);
+  }
+
+  private Map.Entry<Long, Long> stalest() {
+    return Collections.min(usedAtMillis.entrySet(), Map.Entry.comparingByValue());
+  }
+}

@@ -1,0 +1,37 @@
+package depot.store;
+
+import depot.index.DamagedSegmentException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/// A CRC-32C in the last four bytes of a record. The record's position is added in, so that a good
+/// record in the wrong place fails too.
+final class RecordChecksum {
+  static final int BYTES = Integer.BYTES;
+
+  private RecordChecksum() {}
+
+  /// Seals a newly allocated buffer that is full but for the seal.
+  @SuppressWarnings("ByteBufferBackingArray")
+  static byte[] close(ByteBuffer record, long position) {
+    byte[] bytes = record.array();
+    record.putInt(checksum(bytes, position));
+    return bytes;
+  }
+
+  /// The record without its seal.
+  static ByteBuffer open(byte[] record, long position, String name) {
+    var bytes = ByteBuffer.wrap(record);
+    if (record.length < BYTES
+        || bytes.getInt(record.length - BYTES) != checksum(record, position)) {
+      throw new DamagedSegmentException("%s at %s fails its checksum".formatted(name, position));
+    }
+    return bytes.limit(record.length - BYTES);
+  }
+
+  private static int checksum(byte[] record, long position) {
+    var crc = new CRC32C();
+    crc.update(record, 0, record.length - BYTES);
+    return (int) (crc.getValue() + position);
+  }
+}

@@ -1,0 +1,109 @@
+package depot.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/// Every run of a partition: the *live* ones, which lie end to end from version 0, and those that
+/// have since been merged but that a pinned version still needs.
+///
+/// Merges join whole neighbours, so any two spans are nested or apart. Taking the longest run that
+/// fits, again and again, therefore reaches every version that any choice of runs could.
+final class RunSet {
+  /// The runs that hold exactly the batches up to `reach`, and the run, if any, whose arrivals go
+  /// on from there to the version that was asked for.
+  record Cover(List<SortedRun> whole, long reach, Optional<SortedRun> partly) {
+    List<SortedRun> runs() {
+      var runs = new ArrayList<>(whole);
+      partly.ifPresent(runs::add);
+      return runs;
+    }
+  }
+
+  private final NavigableMap<VersionRange, SortedRun> bySpan = new TreeMap<>();
+  private volatile List<SortedRun> live = List.of();
+
+  void add(SortedRun run) {
+    if (run.span().batches() == 0 || bySpan.putIfAbsent(run.span(), run) != null) {
+      throw new IllegalArgumentException("an empty or second run of versions " + run.span());
+    }
+    live = List.copyOf(cover(Long.MAX_VALUE).whole());
+  }
+
+  List<SortedRun> all() {
+    return List.copyOf(bySpan.values());
+  }
+
+  /// Oldest first.
+  List<SortedRun> live() {
+    return live;
+  }
+
+  long lastVersion() {
+    return live.isEmpty() ? 0 : live.getLast().span().to();
+  }
+
+  long liveDrops() {
+    return live.stream().mapToLong(run -> run.segment().drops()).sum();
+  }
+
+  long liveBytes() {
+    return sizeBytes(live);
+  }
+
+  /// The disk that is spent on old versions alone.
+  long retainedBytes() {
+    return sizeBytes(bySpan.values()) - liveBytes();
+  }
+
+  Optional<BatchReceipt> find(Digest id) {
+    for (SortedRun run : live.reversed()) {
+      Optional<BatchReceipt> receipt = run.receipts().find(id);
+      if (receipt.isPresent()) {
+        return receipt;
+      }
+    }
+    return Optional.empty();
+  }
+
+  Cover cover(long version) {
+    var whole = new ArrayList<SortedRun>();
+    long reach = 0;
+    while (reach < version) {
+      var rest = new VersionRange(reach, version);
+      Map.Entry<VersionRange, SortedRun> longest = bySpan.floorEntry(rest);
+      if (longest == null || longest.getKey().from() != reach) {
+        Optional<SortedRun> partly =
+            Optional.ofNullable(bySpan.higherEntry(rest))
+                .map(Map.Entry::getValue)
+                .filter(run -> run.span().from() == rest.from() && run.hasArrivals());
+        return new Cover(whole, reach, partly);
+      }
+      whole.add(longest.getValue());
+      reach = longest.getKey().to();
+    }
+    return new Cover(whole, reach, Optional.empty());
+  }
+
+  /// Deletes the runs that are neither live nor needed for one of these versions.
+  void keepOnly(Collection<Long> versions) throws IOException {
+    var needed = new HashSet<>(live);
+    versions.forEach(version -> needed.addAll(cover(version).runs()));
+    for (SortedRun run : all()) {
+      if (!needed.contains(run)) {
+        bySpan.remove(run.span());
+        run.delete();
+      }
+    }
+  }
+
+  static long sizeBytes(Collection<SortedRun> runs) {
+    return runs.stream().mapToLong(SortedRun::sizeBytes).sum();
+  }
+}

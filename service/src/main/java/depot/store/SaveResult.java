@@ -1,0 +1,15 @@
+package depot.store;
+
+/// What became of a batch, or of a part of one.
+public sealed interface SaveResult {
+  /// The batch is in the partition, whether since now or since long ago.
+  ///
+  /// @param drops those of the batch alone
+  record Saved(long version, int drops) implements SaveResult {}
+
+  /// The batch that made this version has the same id and other content.
+  record Conflict(long version) implements SaveResult {}
+
+  /// The part is kept, but counts for nothing until the others come.
+  record Incomplete() implements SaveResult {}
+}

@@ -1,0 +1,142 @@
+package depot.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.DamagedSegmentException;
+import depot.index.Segment;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
+
+/// An immutable mapped file with the drops and the receipts of consecutive batches; see
+/// [RunFooter]. It stays mapped until its last holder lets go, even once the file is deleted.
+final class SortedRun {
+  private static final int CHECK_BYTES = 64 << 10;
+
+  private final Path path;
+  private final Arena arena;
+  private final MemorySegment bytes;
+  private final RunFooter footer;
+  private final Segment segment;
+  private final AtomicInteger holders = new AtomicInteger(1);
+
+  private SortedRun(Path path, Arena arena, MemorySegment bytes) {
+    this.path = path;
+    this.arena = arena;
+    this.bytes = bytes;
+    this.footer = RunFooter.read(bytes);
+    this.segment = Segment.open(bytes.asSlice(0, footer.segmentBytes()));
+  }
+
+  /// The caller becomes the first holder.
+  @SuppressWarnings("MustBeClosedChecker") // The last holder closes the arena.
+  static SortedRun open(Path path) throws IOException {
+    Arena arena = Arena.ofShared();
+    try (var file = FileChannel.open(path)) {
+      return new SortedRun(
+          path, arena, file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena));
+    } catch (IOException | RuntimeException | InternalError failure) {
+      arena.close();
+      throw failure;
+    }
+  }
+
+  VersionRange span() {
+    return footer.span();
+  }
+
+  String fileName() {
+    return path.getFileName().toString();
+  }
+
+  long sizeBytes() {
+    return bytes.byteSize();
+  }
+
+  Segment segment() {
+    return segment;
+  }
+
+  ReceiptTable receipts() {
+    return new ReceiptTable(bytes.asSlice(footer.segmentBytes(), footer.receiptsBytes()));
+  }
+
+  /// Whether it can tell its batches apart, and so serve the versions inside its span.
+  boolean hasArrivals() {
+    return footer.arrivalsBytes() > 0;
+  }
+
+  /// The drops of this run's batches up to a version inside its span.
+  Points arrivalsUpTo(long version) {
+    check(_ -> {});
+    long start = footer.bodyBytes() - footer.arrivalsBytes();
+    var arrivals = ByteBuffer.wrap(bytes.asSlice(start, footer.arrivalsBytes()).toArray(JAVA_BYTE));
+    int drops = arrivals.asIntBuffer().get((int) (version - span().from()) - 1);
+    var values = arrivals.position((int) span().batches() * Integer.BYTES).asDoubleBuffer();
+    Space space = segment.space();
+    if (drops < 0 || drops > values.remaining() / space.axes()) {
+      throw new DamagedSegmentException("%s has no room for %s arrivals".formatted(path, drops));
+    }
+    var coordinates = new double[drops * space.axes()];
+    values.get(coordinates);
+    var points = new Points(space, coordinates);
+    points
+        .objection()
+        .ifPresent(objection -> {
+          throw new DamagedSegmentException(path + ": " + objection);
+        });
+    return points;
+  }
+
+  /// Reads the whole file against its checksums, telling `pace` the size of each piece.
+  void check(IntConsumer pace) {
+    var checksum = new CRC32C();
+    var piece = new byte[CHECK_BYTES];
+    for (long done = 0; done < footer.bodyBytes(); done += CHECK_BYTES) {
+      int length = (int) Math.min(CHECK_BYTES, footer.bodyBytes() - done);
+      MemorySegment.copy(bytes, JAVA_BYTE, done, piece, 0, length);
+      checksum.update(piece, 0, length);
+      pace.accept(length);
+    }
+    if ((int) checksum.getValue() != RunFooter.read(bytes).bodyChecksum()) {
+      throw new DamagedSegmentException(path + " fails its checksum");
+    }
+  }
+
+  /// A deleted file stays readable while it is mapped, but no checkpoint could link it.
+  void requireFile() {
+    if (!Files.exists(path)) {
+      throw new DamagedSegmentException(path + " is missing");
+    }
+  }
+
+  void linkInto(Path directory) throws IOException {
+    Files.createLink(directory.resolve(fileName()), path);
+  }
+
+  /// Adds a holder, unless the last has already let go.
+  boolean hold() {
+    return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      arena.close();
+    }
+  }
+
+  /// For the first holder, in place of [#release].
+  void delete() throws IOException {
+    release();
+    Files.deleteIfExists(path);
+  }
+}

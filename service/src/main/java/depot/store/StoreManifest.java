@@ -1,0 +1,123 @@
+package depot.store;
+
+import depot.index.DamagedSegmentException;
+import depot.load.Load;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// What a checkpoint holds. Big-endian:
+///
+/// ```
+/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads seal:4
+/// runs     = count:4 (length:1 file name)*
+/// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
+/// pins     = count:4 (version:8 usedAtMillis:8)*
+/// loads    = see LoadFormat
+/// ```
+record StoreManifest(
+    int partition,
+    long version,
+    long drops,
+    long digest,
+    List<String> runs,
+    List<BatchPart> parts,
+    SortedMap<Long, Long> pins,
+    List<Load> loads) {
+  static final String FILE_NAME = "manifest";
+
+  private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
+  private static final byte FORMAT = 3;
+  private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
+
+  StoreManifest {
+    for (String run : runs) {
+      if (!run.matches("\\d+-\\d+\\.[a-z]+")) {
+        throw new IllegalArgumentException("'%s' is not the name of a run".formatted(run));
+      }
+    }
+  }
+
+  /// An empty checkpoint stands for a partition with no batches.
+  static StoreManifest read(int partition, Path checkpoint) throws IOException {
+    try (var files = Files.list(checkpoint)) {
+      if (files.findAny().isEmpty()) {
+        return new StoreManifest(
+            partition, 0, 0, 0, List.of(), List.of(), new TreeMap<>(), List.of());
+      }
+    }
+    StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
+    if (manifest.partition != partition) {
+      throw new DamagedSegmentException(
+          "%s is of partition %s, not %s".formatted(checkpoint, manifest.partition, partition));
+    }
+    return manifest;
+  }
+
+  static StoreManifest decode(byte[] sealed) {
+    ByteBuffer bytes = RecordChecksum.open(sealed, 0, "the manifest");
+    if (bytes.remaining() <= Integer.BYTES || bytes.getInt() != MAGIC) {
+      throw new DamagedSegmentException("the manifest does not begin with DMAN");
+    }
+    byte format = bytes.get();
+    if (format != FORMAT) {
+      throw new UnknownFormatException("a manifest of format %s, not %s".formatted(format, FORMAT));
+    }
+    try {
+      return decodeBody(bytes);
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new DamagedSegmentException("the manifest makes no sense: " + e);
+    }
+  }
+
+  private static StoreManifest decodeBody(ByteBuffer bytes) {
+    int partition = bytes.getInt();
+    long version = bytes.getLong();
+    long drops = bytes.getLong();
+    long digest = bytes.getLong();
+    var runs = new ArrayList<String>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      var name = new byte[Byte.toUnsignedInt(bytes.get())];
+      bytes.get(name);
+      runs.add(new String(name, StandardCharsets.US_ASCII));
+    }
+    var parts = new ArrayList<BatchPart>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      parts.add(BatchPart.read(bytes));
+    }
+    var pins = new TreeMap<Long, Long>();
+    for (int left = bytes.getInt(); left > 0; left--) {
+      pins.put(bytes.getLong(), bytes.getLong());
+    }
+    return new StoreManifest(
+        partition, version, drops, digest, runs, parts, pins, LoadFormat.readLoads(bytes));
+  }
+
+  byte[] encode() {
+    byte[] encodedLoads = LoadFormat.encode(loads);
+    int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
+    var bytes =
+        ByteBuffer.allocate(
+            FIXED_BYTES
+                + runsBytes
+                + parts.size() * BatchPart.BYTES
+                + pins.size() * 2 * Long.BYTES
+                + encodedLoads.length);
+    bytes.putInt(MAGIC).put(FORMAT).putInt(partition).putLong(version).putLong(drops);
+    bytes.putLong(digest).putInt(runs.size());
+    runs.forEach(
+        name -> bytes.put((byte) name.length()).put(name.getBytes(StandardCharsets.US_ASCII)));
+    bytes.putInt(parts.size());
+    parts.forEach(part -> part.write(bytes));
+    bytes.putInt(pins.size());
+    pins.forEach((pinned, usedAtMillis) -> bytes.putLong(pinned).putLong(usedAtMillis));
+    return RecordChecksum.close(bytes.put(encodedLoads), 0);
+  }
+}

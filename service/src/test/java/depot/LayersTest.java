@@ -1,0 +1,246 @@
+package depot;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import depot.bound.Certificate;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.plan.SuspectSite;
+import depot.search.Deadline;
+import depot.search.Siting;
+import depot.search.schedule.Scheduler;
+import depot.search.schedule.WorkClock;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/// Dependencies point down the list of layers, never up.
+class LayersTest {
+  private static final List<String> LAYERS =
+      List.of(
+          "cli",
+          "server",
+          "web",
+          "cluster",
+          "store",
+          "client",
+          "formats",
+          "verify",
+          "planner",
+          "cut",
+          "query",
+          "plan",
+          "solver",
+          "bound",
+          "search",
+          "audit",
+          "coreset",
+          "index",
+          "load",
+          "workload",
+          "geometry");
+
+  private static final JavaClasses SHIPPED =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("depot");
+
+  @Test
+  void noLayerKnowsOneAboveIt() {
+    classes().should().resideInAnyPackage(layers(LAYERS)).check(SHIPPED);
+    for (int layer = 1; layer < LAYERS.size(); layer++) {
+      forbid(LAYERS.subList(layer, layer + 1), layers(LAYERS.subList(0, layer)));
+    }
+  }
+
+  @Test
+  void theLayersWithinALayerDependOneWay() {
+    oneWay("cli", "plans", "drops", "nodes", "local", "common");
+    oneWay("server", "api", "http");
+    oneWay(
+        "cluster",
+        "jobs",
+        "archive",
+        "tree",
+        "partition",
+        "membership",
+        "catalog",
+        "rpc",
+        "replication",
+        "tls");
+    oneWay("solver", "repair", "anneal", "cover", "state", "index", "greedy");
+    oneWay("bound", "volume", "exact", "lp", "tiling");
+    oneWay("search", "workingset", "schedule");
+  }
+
+  @Test
+  void theMathematicsDoesNoInputOrOutput() {
+    forbid(
+        List.of(
+            "planner",
+            "cut",
+            "query",
+            "plan",
+            "solver",
+            "bound",
+            "search",
+            "audit",
+            "coreset",
+            "index",
+            "geometry"),
+        "java.io..",
+        "java.nio.file..",
+        "java.nio.channels..",
+        "java.net..");
+  }
+
+  @Test
+  void theSearchesKnowNeitherEachOtherNorTheIndex() {
+    forbid(List.of("solver"), layers(List.of("bound")));
+    forbid(List.of("solver", "bound"), layers(List.of("audit", "coreset", "index")));
+  }
+
+  @Test
+  void onlyTheSchedulerReadsTheClockOrStartsThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search.workingset")))
+        .should()
+        .dependOnClassesThat(
+            belongToAnyOf(
+                    Deadline.class,
+                    WorkClock.class,
+                    Thread.class,
+                    Executors.class,
+                    ForkJoinPool.class)
+                .or(resideInAPackage("java.time..")))
+        .orShould()
+        .callMethod(Scheduler.class, "shareOfTimeLeft", double.class)
+        .check(SHIPPED);
+    noClasses()
+        .that()
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search")))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(SHIPPED);
+  }
+
+  /// These methods of [Math] may differ in the last bit between machines; those of [StrictMath] do
+  /// not.
+  @Test
+  void theSearchesComputeTheSameOnEveryMachine() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(layers(List.of("solver", "bound", "search", "planner", "cut")))
+        .should()
+        .callMethodWhere(
+            target(owner(equivalentTo(Math.class)))
+                .and(target(nameMatching("pow|exp|log|log10|cbrt|sin|cos|tan|random"))))
+        .check(SHIPPED);
+  }
+
+  @Test
+  void theStoreKnowsNoNetworkAndTheClusterNoSolver() {
+    forbid(List.of("store"), "java.net..", "depot.client..", "depot.formats..");
+    forbid(List.of("cluster"), "depot.solver..");
+  }
+
+  @Test
+  void noFormatUsesTheNameOfAClass() {
+    for (JavaClass type : SHIPPED) {
+      if (type.isAnnotatedWith(JsonTypeInfo.class)) {
+        assertThat(type.getAnnotationOfType(JsonTypeInfo.class).use())
+            .as(type.getName())
+            .isEqualTo(JsonTypeInfo.Id.NAME);
+        assertThat(type.getAllSubclasses())
+            .allMatch(leaf -> leaf.isInterface() || leaf.isAnnotatedWith(JsonTypeName.class));
+      }
+    }
+  }
+
+  @Test
+  void ratisStaysBehindReplication() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("depot.cluster.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(SHIPPED);
+  }
+
+  @Test
+  void theVerifierSharesOnlyTheRecordsThatItChecks() {
+    var records =
+        belongToAnyOf(
+            Plan.class,
+            SuspectSite.class,
+            Coverage.class,
+            Question.class,
+            Scope.class,
+            Polygon.class,
+            Siting.class,
+            Certificate.class,
+            Points.class,
+            Space.class);
+    noClasses()
+        .that()
+        .resideInAPackage("depot.verify..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("depot..")
+                .and(not(resideInAPackage("depot.verify..")))
+                .and(not(records)))
+        .orShould()
+        .callMethod(Points.class, "distance", int.class, Points.class, int.class)
+        .orShould()
+        .callMethod(Space.class, "distance", double[].class, int.class, double[].class, int.class)
+        .check(SHIPPED);
+  }
+
+  /// No inner layer knows one before it.
+  private static void oneWay(String outer, String... inner) {
+    List<String> names = Stream.of(inner).map(name -> outer + "." + name).toList();
+    for (int layer = 1; layer < names.size(); layer++) {
+      forbid(names.subList(layer, layer + 1), layers(names.subList(0, layer)));
+    }
+  }
+
+  private static void forbid(List<String> layers, String... packages) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(layers(layers))
+        .should()
+        .dependOnClassesThat(resideInAnyPackage(packages))
+        .check(SHIPPED);
+  }
+
+  private static String[] layers(List<String> names) {
+    return names.stream().map(name -> "depot." + name + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,148 @@
+package depot.cli.drops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.cli.Run;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
+import depot.client.PartitionClient;
+import depot.client.RowHasher;
+import depot.cluster.TestCluster;
+import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
+import depot.load.OpenLoad;
+import depot.plan.Coverage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class BackupManifestIT {
+  /// More than one page, and than one batch.
+  private static final Points MANY =
+      Points.of(Space.GEO, new SplittableRandom(1).doubles(140_000, -90, 90).toArray());
+
+  private static final Points REPEATED = Points.of(Space.GEO, 1e-7, -179.5, 40.7128, -74.006);
+
+  @TempDir private Path directory;
+
+  @Test
+  void aNewClusterGetsExactlyTheDropsOfTheOld() throws IOException {
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 3, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      var client = new PartitionClient(connection);
+      client.save(0, "many", MANY);
+      client.save(2, "once", REPEATED);
+      client.save(2, "twice", REPEATED);
+      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+      Run.depot("ingest", BackupManifest.fileOf(backup, 2), "--url", old.url())
+          .complains("depot restore");
+      Run.depot("backup", "--url", old.url(), "--out", backup).complains("not empty");
+      Run.depot("restore", backup, "--url", old.url()).complains("has drops already");
+      Run.depot("restore", backup, "--url", old.url(), "--resume").complains("nothing to resume");
+      assertThat(old.status().partitions())
+          .map(group -> group.version().orElseThrow())
+          .containsExactly(1L, 0L, 2L);
+    }
+    assertThat(BackupManifest.read(backup).partitions())
+        .extracting(BackupManifest.Part::version)
+        .containsExactly(1L, 0L, 2L);
+
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 3, "--single-copy")) {
+      Path last = BackupManifest.fileOf(backup, 2);
+      String intact = Files.readString(last);
+      Files.writeString(last, intact.replace("40.7", "41.7"));
+      Run.depot("restore", backup, "--url", fresh.url()).complains("2.csv has changed");
+      Files.writeString(last, intact);
+      Run.depot("restore", directory, "--url", fresh.url())
+          .complains("backup.json", "no such file");
+
+      Run.depot("restore", backup, "--url", fresh.url()).exits(0);
+      Run.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
+
+      Path again = directory.resolve("again");
+      Run.depot("backup", "--url", fresh.url(), "--out", again).exits(0);
+      assertThat(rows(again, 0)).isEqualTo(rows(MANY));
+      assertThat(rows(again, 1)).isEmpty();
+      assertThat(rows(again, 2)).isEqualTo(rows(REPEATED.concat(REPEATED)));
+    }
+  }
+
+  @Test
+  void whateverIsSentAgainAfterARestoreCountsOnce() throws IOException {
+    Path file = Files.write(directory.resolve("0.csv"), DropCsv.write(MANY));
+    var hasher = new RowHasher();
+    hasher.add(REPEATED);
+    var halfSaved = new LoadManifest("half", 2, 1, hasher.finish(), false);
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "batch", REPEATED);
+      Run.depot("ingest", file, "--url", old.url()).exits(0);
+      var loads = new LoadClient(connection);
+      loads.open(0, halfSaved);
+      loads.save(0, "half", 1, REPEATED.select(1));
+      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+
+    // The second round restores a backup of a cluster that was itself restored.
+    for (int round = 0; round < 2; round++) {
+      try (var fresh = TestCluster.up(directory.resolve("new" + round), 1, 1, "--single-copy");
+          ClusterConnection connection = fresh.connect()) {
+        Run.depot("restore", backup, "--url", fresh.url()).exits(0);
+        backup = directory.resolve("backup" + round);
+        Run.depot("backup", "--url", fresh.url(), "--out", backup).exits(0);
+        assertThat(plan(fresh).openLoads()).containsExactly(new OpenLoad(0, "half", 2, 1));
+
+        var client = new PartitionClient(connection);
+        assertThat(client.save(0, "batch", REPEATED).drops()).isEqualTo(2);
+        assertThatThrownBy(() -> client.save(0, "batch", MANY)).hasMessageContaining("HTTP 409");
+        assertThat(Run.depot("ingest", file, "--url", fresh.url()).exits(0).out())
+            .contains("No row was new");
+        Path half = Files.write(directory.resolve("half.csv"), DropCsv.write(REPEATED));
+        assertThat(
+                Run.depot("ingest", half, "--partition=0", "--load=half", "--url", fresh.url())
+                    .exits(0)
+                    .out())
+            .contains("Saved 1 new row");
+        assertThat(plan(fresh))
+            .returns(MANY.size() + 4L, Coverage::drops)
+            .returns(List.of(), Coverage::openLoads);
+      }
+    }
+  }
+
+  private Coverage plan(TestCluster cluster) throws IOException {
+    Path out = directory.resolve("plan");
+    Run.depot("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out).exits(0);
+    Run.depot("verify", out, "--url", cluster.url()).exits(0);
+    return PlanFiles.read(out).coverage();
+  }
+
+  private static List<String> rows(Path backup, int partition) throws IOException {
+    return Files.readAllLines(BackupManifest.fileOf(backup, partition)).stream()
+        .skip(1)
+        .sorted()
+        .toList();
+  }
+
+  private static List<String> rows(Points drops) {
+    return IntStream.range(0, drops.size())
+        .mapToObj(drop -> Arrays.toString(drops.at(drop)).replaceAll("[\\[\\] ]", ""))
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,360 @@
+package depot.cluster.archive;
+
+import static depot.cluster.archive.SamplePlans.MISSING;
+import static depot.cluster.archive.SamplePlans.at;
+import static depot.cluster.archive.SamplePlans.issuedBy;
+import static depot.cluster.archive.SamplePlans.leavingOutADrop;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import depot.cluster.tree.FailureDetector;
+import depot.plan.Plan;
+import depot.plan.PlanPublisher;
+import depot.search.Deadline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlanArchiveTest {
+  private static final long LIMIT_BYTES = 3L * PlanBody.of(at(null, 1, 1)).bytes().length + 60;
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(5, 2);
+  private final FakeCatalog catalog = new FakeCatalog();
+  private final List<PlanArchive> archives = new ArrayList<>();
+
+  @BeforeEach
+  void start() throws IOException {
+    for (Member member : network.members()) {
+      var topology = network.topologyOf(member.id());
+      var wire = network.wireOf(member.id());
+      var suspects = new FailureDetector(topology, wire, System::nanoTime);
+      Path shelf = directory.resolve(member.id());
+      archives.add(new PlanArchive(topology, wire, catalog, suspects, shelf, LIMIT_BYTES));
+    }
+  }
+
+  /// The third copy of a body is made in the background, and would race the directory's removal.
+  @AfterEach
+  void awaitCopies() {
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
+  void anyNodeReadsBackExactlyWhatWasPublished() throws IOException {
+    Plan plan = publish(at("nightly", 3, 4)).orElseThrow();
+    PlanListing listing = archives.get(4).latest("nightly").first().orElseThrow();
+
+    assertThat(archives.get(4).read(listing)).usingRecursiveComparison().isEqualTo(plan);
+    assertThat(archives.get(4).readWithoutRows(listing).lowerBound()).isEqualTo(2);
+    assertThat(archives.get(1).earlier(plan.question()).map(Plan::id)).hasValue(1L);
+  }
+
+  @Test
+  void noVersionFallsBelowThatOfAnyEarlierPlanEvenAPartialOne() throws IOException {
+    assertThat(publish(at(null, 3, 4))).isPresent();
+    assertThat(publish(at(null, 5, MISSING))).isPresent();
+
+    assertThat(publish(at(null, 4, 9))).isEmpty();
+    assertThat(publish(at(null, MISSING, 3))).isEmpty();
+    assertThat(archives.get(2).latest(null).first().map(PlanListing::id)).hasValue(1L);
+    assertThat(publish(at(null, 5, 4)).map(Plan::id)).hasValue(3L);
+  }
+
+  @Test
+  void aPlannerThatStallsAfterItsCutBeganIsRefusedUntilItPinsAgain() throws IOException {
+    PlanPublisher publisher = publisher(0, "frozen", Requester.USER);
+    try (PlanPublisher.Turn turn = turn(publisher)) {
+      Plan stale = issuedBy(publisher, at(null, 1, 1));
+      catalog.advance(PlanChain.MAX_CUT_AGE);
+      assertThat(turn.publish(stale)).isEmpty();
+      assertThat(archives.get(1).latest(null).first()).isEmpty();
+
+      Plan fresh = issuedBy(publisher, at(null, 2, 1));
+      assertThatThrownBy(() -> turn.publish(stale)).isInstanceOf(IllegalStateException.class);
+      assertThat(turn.publish(fresh)).isPresent();
+    }
+  }
+
+  @Test
+  void theLeadersMonotonicClockAloneMeasuresTheDelay() {
+    for (Duration jump : List.of(Duration.ofDays(400), Duration.ofDays(-400))) {
+      Runnable delay =
+          () -> {
+            catalog.advance(Duration.ofMillis(4_900));
+            catalog.jumpTimeOfDay(jump);
+          };
+      Plan plan = publishAfter(delay).orElseThrow();
+      assertThat(Duration.between(plan.issuedAt(), plan.publishedAt()).toMillis()).isEqualTo(4_900);
+    }
+  }
+
+  @Test
+  void aTimeFromAnEarlierLeaderIsRefused() {
+    assertThat(publishAfter(() -> catalog.changeTerm(1))).isEmpty();
+    assertThat(publishAfter(() -> {})).isPresent();
+  }
+
+  /// The leader stalls between stamping the plan's entry and appending it, and meanwhile the log
+  /// takes a read, which does not find the plan.
+  @Test
+  void anEntryThatWasStampedInTimeButAppendedLateIsRefused() {
+    Duration stall = Duration.ofSeconds(40);
+    assertThat(
+            publishAfter(() -> {
+              catalog.advance(stall);
+              archives.get(1).tryTrace("a read", Duration.ZERO);
+              catalog.advance(stall.negated());
+            }))
+        .isEmpty();
+    catalog.advance(stall);
+    assertThat(
+            publishAfter(() -> {
+              catalog.changeTerm(1);
+              archives.get(1).tryTrace("a read", Duration.ZERO);
+              catalog.changeTerm(-1);
+            }))
+        .isEmpty();
+  }
+
+  @Test
+  void aPlanThatLeavesDropsOutIsTheLatestOfAllOnlyIfTheScheduleMadeIt() throws IOException {
+    publish(at(null, 1, 1));
+    publish(Requester.USER, leavingOutADrop(null));
+    publish(Requester.ADMINISTRATOR, leavingOutADrop("nightly"));
+    assertThat(latest().id()).isEqualTo(1);
+    assertThat(archives.get(1).latest("nightly").latestId()).isEqualTo(3);
+
+    publish(Requester.SCHEDULE, leavingOutADrop("nightly"));
+    assertThat(latest().id()).isEqualTo(4);
+  }
+
+  @Test
+  void aDeletedLatestPlanIsNeverReplacedByAnOlderOneNorIsItsIdUsedAgain() throws IOException {
+    publish(at("nightly", 1, 1));
+    publish(at("nightly", 2, 2));
+    archives.get(1).delete(2);
+
+    for (PlanChainReply latest :
+        List.of(archives.get(2).latest(null), archives.get(2).latest("nightly"))) {
+      assertThat(latest.latestId()).isEqualTo(2);
+      assertThat(latest.first()).isEmpty();
+    }
+    publish(at(null, 2, 2));
+    assertThat(latest().id()).isEqualTo(3);
+  }
+
+  @Test
+  void theChainTakesNoPlanOfAUserUnderANameThatAScheduleHas() throws IOException {
+    archives.get(1).reserveName("nightly");
+    archives.get(2).reserveName(null);
+    assertThat(publish(Requester.USER, at("nightly", 1, 1))).isEmpty();
+    assertThat(publish(Requester.USER, at("other", 1, 1))).isPresent();
+    assertThat(publish(Requester.ADMINISTRATOR, at("nightly", 1, 1))).isPresent();
+
+    archives.get(1).reserveName(null);
+    assertThat(publish(Requester.USER, at("nightly", 1, 1))).isPresent();
+  }
+
+  @Test
+  void twoPlannersOnOneRequestPublishOnePlan() {
+    Plan first = publish(0, "request", at(null, 1, 1)).orElseThrow();
+    Plan second = publish(1, "request", at(null, 2, 2)).orElseThrow();
+
+    assertThat(second).usingRecursiveComparison().isEqualTo(first);
+  }
+
+  @Test
+  void aClosedRequestGetsNoPlanUntilItIsAskedAgain() throws IOException {
+    PlanArchive archive = archives.get(4);
+    archive.close("a", "refused");
+    assertThat(archive.close("a", "refused otherwise").note()).isEqualTo("refused");
+    assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
+
+    archive.reopen("a");
+    assertThat(publish(0, "a", at(null, 1, 1))).isPresent();
+    assertThat(archive.close("a", "too late").first()).isPresent();
+
+    archive.close("b", "refused");
+    archive.trace("b", "started again");
+    assertThat(publish(0, "b", at(null, 1, 1))).isPresent();
+  }
+
+  @Test
+  void aPlanIsListedOnlyOnceItIsOnTwoMachines() throws IOException {
+    network.dead.addAll(List.of("n1", "n2", "n3", "n4"));
+    assertThat(publish(at(null, 1, 1))).isEmpty();
+    assertThat(archives.getFirst().latest(null).first()).isEmpty();
+
+    network.dead.removeAll(List.of("n1", "n4"));
+    network.paused.add("n1");
+    assertThat(publish(at(null, 1, 1))).isPresent();
+    assertThat(copies(latest())).containsExactly("n0", "n4");
+  }
+
+  @Test
+  void unnamedPlansExpireButNamedOnesAndTheLatestStay() throws IOException {
+    publish(at("nightly", 1, 1));
+    publish(at("nightly", 1, 1));
+    publish(at(null, 1, 1));
+    for (int partial = 0; partial < 5; partial++) {
+      publish(at(null, 1, MISSING));
+    }
+
+    assertThat(archives.get(3).before(Long.MAX_VALUE, null, 100).listings())
+        .extracting(listing -> listing.id() + (listing.superseded() ? " superseded" : ""))
+        .containsExactly("8", "7 superseded", "6 superseded", "3 superseded", "2", "1 superseded");
+  }
+
+  @Test
+  void expiredBodiesAreSweptAndTooLateAPlanIsRefused() throws IOException {
+    PlanPublisher publisher = publisher(1, "overtaken", Requester.USER);
+    PlanPublisher.Turn overtaken = turn(publisher);
+    overtaken.close();
+    for (int plan = 0; plan < 50; plan++) {
+      publish(at(null, 1, 1));
+      archives.getFirst().tend();
+    }
+
+    try (Stream<Path> files = Files.list(directory.resolve("n0"))) {
+      assertThat(files.count()).isBetween(3L, 4L + PlanChain.MAX_LAG);
+    }
+    assertThat(overtaken.publish(issuedBy(publisher, at(null, 1, 1)))).isEmpty();
+  }
+
+  @Test
+  void aDamagedCopyIsNeverServedAndALostOneIsReplaced() throws IOException {
+    Plan plan = publish(at(null, 1, 1)).orElseThrow();
+    await().until(() -> copies(latest()).size() == 3);
+    Path file = directory.resolve("n0").resolve(latest().header().body());
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(file, bytes);
+    network.dead.addAll(List.of("n1", "n2"));
+    assertThatThrownBy(() -> archives.getFirst().read(latest()))
+        .isInstanceOf(ArchiveUnavailableException.class);
+
+    network.dead.remove("n2");
+    assertThat(archives.getFirst().read(latest())).usingRecursiveComparison().isEqualTo(plan);
+    archives.get(2).tend();
+    assertThat(latest().holders()).hasSize(3).contains("n0", "n2").doesNotContain("n1");
+    assertThat(copies(latest())).containsAll(latest().holders());
+  }
+
+  @Test
+  void drainingEveryHolderAtOnceMovesThePlanBeforeAnyMayGo() throws IOException {
+    publish(at("nightly", 1, 1));
+    await().until(() -> copies(latest()).size() == 3);
+    network.draining.addAll(List.of("n0", "n1", "n2"));
+    var everyNode = Set.of("n0", "n1", "n2", "n3", "n4");
+    assertThat(archives.get(4).countCopies(everyNode).listedByNode()).containsKey("n1");
+
+    for (PlanArchive archive : archives) {
+      archive.tend();
+    }
+    // Only two other machines are left, so the third copy stays where it is, and keeps its node.
+    assertThat(archives.get(4).countCopies(everyNode).listedByNode())
+        .hasSize(3)
+        .containsKeys("n3", "n4");
+    assertThat(latest().holders()).contains("n3", "n4").isSubsetOf(copies(latest()));
+  }
+
+  /// Each planner takes its cut during its turn, so none is ever overtaken and has to try again.
+  @Test
+  void concurrentPlannersAllPublishInOrder() throws Exception {
+    var version = new AtomicLong();
+    var versionById = new TreeMap<Long, Long>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Plan>> plans = new ArrayList<>();
+      for (int planner = 0; planner < 12; planner++) {
+        int node = planner % 3;
+        plans.add(threads.submit(() -> publishNewest(node, version)));
+      }
+      for (var plan : plans) {
+        versionById.put(plan.get().id(), plan.get().coverage().entries().getFirst().version());
+      }
+    }
+    assertThat(List.copyOf(versionById.values())).hasSize(12).isSorted();
+  }
+
+  @Test
+  void theTicketsOfADeadPlannerExpire() throws IOException {
+    for (int ticket = 0; ticket < 5; ticket++) {
+      new PlanChainClient(catalog)
+          .submit(new PlanChainCommand.Attend("dead " + ticket, true, List.of()), Duration.ZERO);
+    }
+    assertThat(publish(at(null, 1, 1))).isPresent();
+  }
+
+  private Plan publishNewest(int node, AtomicLong version) {
+    PlanPublisher publisher = publisher(node, UUID.randomUUID().toString(), Requester.USER);
+    try (PlanPublisher.Turn turn = turn(publisher)) {
+      return turn.publish(issuedBy(publisher, at(null, version.incrementAndGet(), 1)))
+          .orElseThrow();
+    }
+  }
+
+  private Optional<Plan> publish(Plan plan) {
+    return publish(0, UUID.randomUUID().toString(), plan);
+  }
+
+  private Optional<Plan> publish(int node, String request, Plan plan) {
+    return publish(publisher(node, request, Requester.USER), plan, () -> {});
+  }
+
+  private Optional<Plan> publish(Requester requester, Plan plan) {
+    return publish(publisher(0, UUID.randomUUID().toString(), requester), plan, () -> {});
+  }
+
+  private Optional<Plan> publishAfter(Runnable delay) {
+    return publish(
+        publisher(0, UUID.randomUUID().toString(), Requester.USER), at(null, 1, 1), delay);
+  }
+
+  private static Optional<Plan> publish(
+      PlanPublisher publisher, Plan plan, Runnable afterCutBegan) {
+    try (PlanPublisher.Turn turn = turn(publisher)) {
+      Plan issued = issuedBy(publisher, plan);
+      afterCutBegan.run();
+      return turn.publish(issued);
+    }
+  }
+
+  private PlanPublisher publisher(int node, String request, Requester requester) {
+    return archives.get(node).publisherFor(request, requester);
+  }
+
+  private static PlanPublisher.Turn turn(PlanPublisher publisher) {
+    return publisher.awaitTurn(Deadline.after(60, System::nanoTime)).orElseThrow();
+  }
+
+  private PlanListing latest() throws IOException {
+    return archives.getFirst().latest(null).first().orElseThrow();
+  }
+
+  private List<String> copies(PlanListing listing) {
+    return network.members().stream()
+        .map(Member::id)
+        .filter(node -> Files.exists(directory.resolve(node).resolve(listing.header().body())))
+        .toList();
+  }
+}

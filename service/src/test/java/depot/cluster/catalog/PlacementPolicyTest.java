@@ -1,0 +1,209 @@
+package depot.cluster.catalog;
+
+import static depot.cluster.catalog.Maps.away;
+import static depot.cluster.catalog.Maps.formed;
+import static depot.cluster.catalog.Maps.node;
+import static depot.cluster.catalog.Maps.nodes;
+import static depot.cluster.catalog.Maps.settled;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementPolicyTest {
+  @ParameterizedTest
+  @CsvSource({"3,3,1", "5,5,7", "12,12,600", "16,16,96", "200,200,600", "3000,1000,1000"})
+  void theFirstPlacementIsEvenAndNeedsNoMove(int nodes, int machines, int partitions) {
+    CatalogMap map =
+        formed(IntStream.range(0, nodes).mapToObj(i -> node(i, i % machines)).toList(), partitions);
+
+    assertApart(map);
+    assertThat(spread(map, new ReplicaCounts(map)::held)).isLessThanOrEqualTo(1);
+    assertThat(spread(map, new ReplicaCounts(map)::led)).isLessThanOrEqualTo(1);
+    assertThat(PlacementPolicy.next(map)).allMatch(step -> step.group() == GroupAssignment.CATALOG);
+  }
+
+  @Test
+  void nothingIsPlacedUntilEnoughNodesHaveJoined() {
+    CatalogMap map = Maps.founding(nodes(4), 6).firstMap();
+
+    assertThat(PlacementPolicy.next(map)).isEmpty();
+    assertThat(PlacementPolicy.next(new MapChange.Join(node(3, 3)).applyTo(map))).hasSize(6);
+  }
+
+  @Test
+  void aHomeLeadsItsPartitionsWhetherItCameFirstOrLate() {
+    var first = new ArrayList<>(nodes(5));
+    first.add(node(5, 5, 2, 3));
+    CatalogMap map = settled(new MapChange.Join(node(6, 0, 4, 5)).applyTo(formed(first, 8)));
+
+    assertThat(IntStream.range(2, 6).mapToObj(p -> map.replicas(p).getFirst().id()))
+        .containsExactly("n5", "n5", "n6", "n6");
+    assertApart(map);
+  }
+
+  @Test
+  void aNodeThatIsAwayIsReplacedEverywhereButNotAllAtOnce() {
+    CatalogMap map =
+        settled(
+            away(formed(nodes(6), 120), "n1"),
+            round -> {
+              for (Member node : round.members()) {
+                assertThat(
+                        round.assignments().stream().filter(it -> it.joining().contains(node.id())))
+                    .hasSizeLessThanOrEqualTo(ReplicaMovePlanner.REPAIRS_INTO_A_NODE);
+              }
+            });
+
+    assertThat(map.assignmentsOf("n1")).isEmpty();
+    assertThat(spread(map, new ReplicaCounts(map)::held)).isLessThanOrEqualTo(1);
+    assertApart(map);
+  }
+
+  @Test
+  void aRepairAvoidsTheMachineOfTheNodeThatFellSilent() {
+    CatalogMap map = settled(formed(nodes(6), 4));
+    map = new MapChange.Join(node(6, 1)).applyTo(map);
+
+    List<MapChange.Aim.Step> repairs = PlacementPolicy.next(away(map, "n1"));
+
+    assertThat(repairs).isNotEmpty().noneMatch(step -> step.target().contains("n6"));
+  }
+
+  @Test
+  void theMachinesLeadEqualShares() {
+    CatalogMap map = formed(IntStream.range(0, 300).mapToObj(i -> node(i, i % 100)).toList(), 100);
+
+    assertThat(IntStream.range(0, 100).mapToObj(p -> map.replicas(p).getFirst().machine()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNewNodeTakesItsShareAndLittleElseMoves() {
+    CatalogMap before = formed(nodes(5), 60);
+    var moves = new ArrayList<GroupAssignment>();
+    CatalogMap after =
+        settled(
+            new MapChange.Join(node(5, 5)).applyTo(before),
+            round ->
+                round.assignments().stream()
+                    .skip(1)
+                    .filter(GroupAssignment::moving)
+                    .forEach(moves::add));
+
+    assertThat(new ReplicaCounts(after).held("n5")).isEqualTo(30);
+    assertThat(moves).hasSize(30);
+    assertThat(spread(after, new ReplicaCounts(after)::led)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aMoveIsCalledOffWhenItsNewcomerGoesAway() {
+    CatalogMap map = away(formed(nodes(5), 1), "n0");
+    map = new MapChange.Aim(PlacementPolicy.next(map)).applyTo(map);
+    String newcomer = map.assignment(GroupAssignment.CATALOG).orElseThrow().joining().getFirst();
+    map = away(map, newcomer);
+    map = new MapChange.Aim(PlacementPolicy.next(map)).applyTo(map);
+
+    assertThat(map.assignment(GroupAssignment.CATALOG).orElseThrow().hosts())
+        .doesNotContain(newcomer);
+  }
+
+  @Test
+  void theCatalogHasFiveMembersWhileThereAreFiveMachines() {
+    assertThat(settled(formed(nodes(4), 4)).replicas(GroupAssignment.CATALOG)).hasSize(3);
+    CatalogMap five = settled(formed(nodes(5), 4));
+    assertThat(five.replicas(GroupAssignment.CATALOG)).hasSize(5);
+
+    CatalogMap drained = settled(new MapChange.Rule("n1", NodeState.DRAINING).applyTo(five));
+    assertThat(drained.assignmentsOf("n1")).isEmpty();
+    CatalogMap three = settled(away(settled(away(drained, "n2")), "n3"));
+    assertThat(three.replicas(GroupAssignment.CATALOG))
+        .extracting(Member::id)
+        .containsOnly("n0", "n3", "n4");
+  }
+
+  @Test
+  void aGroupWithoutAMajorityIsLeftAsItIs() {
+    CatalogMap map = formed(nodes(8), 1);
+    List<String> replicas = map.assignment(0).orElseThrow().replicas();
+    map = settled(away(away(map, replicas.get(0)), replicas.get(1)));
+
+    assertThat(map.assignment(0).orElseThrow().hosts()).isEqualTo(replicas);
+  }
+
+  @Test
+  void aNodeIsNeitherDrainedWithoutRoomNorRemovedWithReplicas() {
+    CatalogMap three = formed(nodes(3), 2);
+
+    assertThatThrownBy(() -> new MapChange.Rule("n0", NodeState.DRAINING).applyTo(three))
+        .hasMessageContaining("add a node first");
+    assertThatThrownBy(() -> new MapChange.Rule("n0", NodeState.REMOVED).applyTo(three))
+        .hasMessageContaining("drain it first");
+  }
+
+  @Test
+  void anyHistoryOfComingAndGoingSettlesWithReplicasApart() {
+    for (int seed = 0; seed < 50; seed++) {
+      var random = new Random(seed);
+      CatalogMap map = formed(nodes(5), 1 + random.nextInt(20));
+      for (int event = 0; event < 15; event++) {
+        Member node = node(random.nextInt(12), random.nextInt(8), random.nextInt(20));
+        boolean leaves = random.nextBoolean() && map.enrolment(node.id()).isPresent();
+        map = settled(leaves ? away(map, node.id()) : joined(map, node));
+      }
+      for (Member node : nodes(12)) {
+        map = joined(map, node);
+      }
+      map = settled(map);
+      assertApart(map);
+      assertThat(spread(map, new ReplicaCounts(map)::held))
+          .as("seed %s", seed)
+          .isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void aNodeMayNotMoveOntoAMachineThatHoldsAnotherReplicaOfItsGroups() {
+    CatalogMap map = formed(nodes(3), 2);
+
+    assertThatThrownBy(() -> new MapChange.Join(node(2, 0)).applyTo(map))
+        .hasMessageContaining("would share a machine");
+    assertApart(new MapChange.Join(node(2, 7)).applyTo(map));
+  }
+
+  /// A node that is refused stays silent, is replaced where it can be, and asks again.
+  private static CatalogMap joined(CatalogMap start, Member node) {
+    CatalogMap map = start;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try {
+        return new MapChange.Join(node).applyTo(map);
+      } catch (IllegalArgumentException refused) {
+        map = settled(away(map, node.id()));
+      }
+    }
+    return new MapChange.Join(map.enrolled(node.id()).member()).applyTo(map);
+  }
+
+  private static void assertApart(CatalogMap map) {
+    for (GroupAssignment group : map.assignments()) {
+      assertThat(map.replicas(group.group()))
+          .extracting(Member::machine)
+          .hasSizeBetween(3, group.group() == GroupAssignment.CATALOG ? 5 : 3)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  private static int spread(CatalogMap map, ToIntFunction<String> load) {
+    IntSummaryStatistics loads =
+        map.membersWith(NodeRole.DATA).stream().map(Member::id).mapToInt(load).summaryStatistics();
+    return loads.getMax() - loads.getMin();
+  }
+}

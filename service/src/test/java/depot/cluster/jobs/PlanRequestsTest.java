@@ -1,0 +1,429 @@
+package depot.cluster.jobs;
+
+import static depot.cluster.archive.Requester.ADMINISTRATOR;
+import static depot.cluster.archive.Requester.SCHEDULE;
+import static depot.cluster.archive.Requester.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.SamplePlans;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.tree.FailureDetector;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.PlanProgress;
+import depot.plan.PlanPublisher;
+import depot.plan.Question;
+import depot.search.Deadline;
+import depot.search.Siting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Three planners whose work ends when the test says so.
+class PlanRequestsTest {
+  private static final Question LONG = Question.of(5, 600);
+  private static final PlanProgress PROGRESS = new PlanProgress(1, 3, 2);
+  private static final RequestState PUBLISHED = new RequestState.Published(SamplePlans.listed(7));
+
+  private record Job(int threads, Deadline deadline, CompletableFuture<RequestState> outcome) {}
+
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(5, 1);
+  private final List<PlanArchive> archives = new ArrayList<>();
+  private final List<PlanJobServer> desks = new ArrayList<>();
+  private final List<PlanRequests> nodes = new ArrayList<>();
+  private final Map<String, Job> jobs = new ConcurrentHashMap<>();
+  private volatile boolean ended;
+  private volatile long skippedNanos;
+  private volatile long skippedNanosOnPlanners;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    var catalog = new FakeCatalog();
+    for (Member member : network.members()) {
+      var topology = network.topologyOf(member.id());
+      var wire = network.wireOf(member.id());
+      var suspects = new FailureDetector(topology, wire, System::nanoTime);
+      var archive =
+          new PlanArchive(topology, wire, catalog, suspects, directory.resolve(member.id()), 0);
+      archives.add(archive);
+      nodes.add(
+          new PlanRequests(
+              topology,
+              wire,
+              suspects,
+              archive,
+              () -> System.nanoTime() + skippedNanos,
+              InstantSource.system()));
+      if (member.has(NodeRole.PLANNER)) {
+        desks.add(
+            new PlanJobServer(
+                member.id(),
+                new PlannerCapacity(16, 0),
+                workOn(member.id()),
+                () -> System.nanoTime() + skippedNanosOnPlanners));
+        desks.getLast().serve(wire);
+      }
+    }
+  }
+
+  @AfterEach
+  void endAllWork() {
+    ended = true;
+    jobs.values().forEach(job -> job.outcome().complete(PUBLISHED));
+  }
+
+  @Test
+  void aPlannerThatPausesOrDiesIsReplacedAndTheClockRunsOn() throws Exception {
+    var answer = new FutureTask<>(() -> answer(4, "a", () -> false));
+    Thread.startVirtualThread(answer);
+    job("a on n0");
+    skippedNanos = 100_000_000_000L;
+    network.paused.add("n0");
+    // A successor gets back 3.5 of the 100 seconds, and no more.
+    assertThat(job("a on n1").deadline().secondsLeft()).isLessThan(503.5);
+    network.dead.add("n1");
+    job("a on n2").outcome().complete(PUBLISHED);
+
+    assertThat(answer.get()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aPlannerThatShutsDownIsReplacedThoughItsPlanFails() throws Exception {
+    start(3, "a", LONG);
+    Job doomed = job("a on n0");
+    desks.getFirst().close();
+    doomed.outcome().complete(new RequestState.Failed("its pools are gone"));
+
+    awaitState(3, new RequestState.Working("n1", PROGRESS));
+  }
+
+  @Test
+  void anyNodeShowsProgressAndThenTheRefusal() throws Exception {
+    start(3, "a", LONG);
+    awaitState(4, new RequestState.Working("n0", PROGRESS));
+    job("a on n0").outcome().complete(new RequestState.Unavailable("gone", List.of(2)));
+
+    awaitState(1, new RequestState.Unavailable("gone", List.of(2)));
+    assertThat(jobs).containsOnlyKeys("a on n0");
+    assertThat(nodes.get(1).state("b")).isEmpty();
+  }
+
+  @Test
+  void aPlannerThatWasGivenUpPublishesNothingOnceItsSuccessorHasRefused() throws Exception {
+    start(3, "a", LONG);
+    job("a on n0");
+    network.paused.add("n0");
+    job("a on n1").outcome().complete(new RequestState.Unavailable("gone", List.of(2)));
+    awaitState(3, new RequestState.Unavailable("gone", List.of(2)));
+    network.paused.remove("n0");
+
+    assertNoPlanIsTaken();
+  }
+
+  @Test
+  void aPlannerThatMissedAWithdrawalPublishesNothing() throws Exception {
+    start(3, "a", LONG);
+    job("a on n0");
+    network.dead.addAll(List.of("n0", "n1", "n2"));
+    nodes.get(4).withdraw("a", USER);
+    network.dead.clear();
+
+    assertNoPlanIsTaken();
+  }
+
+  private void assertNoPlanIsTaken() {
+    PlanPublisher publisher = archives.getFirst().publisherFor("a", USER);
+    try (PlanPublisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
+      assertThat(turn.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(null, 1)))).isEmpty();
+    }
+    // The third copy of the body is made in the background, and would race the directory's removal.
+    network.members().forEach(member -> network.dead.add(member.id()));
+    await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
+  void aRequestThatWasToldToTryAgainIsTriedAgain() throws Exception {
+    for (RequestState end :
+        List.of(
+            new RequestState.Busy("no seat"),
+            new RequestState.Unanswerable("no drops yet"),
+            new RequestState.Unavailable("gone", List.of(2)),
+            PUBLISHED)) {
+      var answer = new FutureTask<>(() -> answer(4, "a", () -> false));
+      Thread.startVirtualThread(answer);
+      job("a on n0");
+      Objects.requireNonNull(jobs.remove("a on n0")).outcome().complete(end);
+      assertThat(answer.get()).isEqualTo(end);
+    }
+    // The planner remembers a plan that this test's chain does not list, as after a deletion.
+    assertThat(answer(4, "a", () -> false)).isEqualTo(new RequestState.Withdrawn());
+    assertThat(jobs).isEmpty();
+  }
+
+  /// As when the catalog did not answer the lookup, and another planner had published the plan.
+  @Test
+  void aReplayThatOnlyTheChainRecognisesIsMarkedToo() throws Exception {
+    var submission = new PlanRequests.Submission("a", true, LONG, USER);
+    var result = new FutureTask<>(() -> nodes.get(4).answer(submission, () -> false));
+    Thread.startVirtualThread(result);
+    job("a on n0").outcome().complete(new RequestState.Published(SamplePlans.listed(7), true));
+
+    assertThat(result.get().replayed()).isTrue();
+  }
+
+  @Test
+  void aLargeQuestionOutlivesItsPlannerThoughOnlyOneNodeHasIt() throws Exception {
+    var among = new Siting.Among(new Points(Space.GEO, new double[20_000]));
+    start(3, "a", new Question(5, 60, 1, 0.1, among, false, false, false, 0, null));
+    awaitState(4, new RequestState.Working("n0", PROGRESS));
+    network.dead.add("n0");
+    job("a on n1");
+
+    awaitState(4, new RequestState.Working("n1", PROGRESS));
+  }
+
+  @Test
+  void aWithdrawnRequestStopsItsPlanner() throws Exception {
+    start(3, "a", LONG);
+    Job job = job("a on n0");
+    nodes.get(4).withdraw("a", USER);
+
+    assertThat(job.deadline().passed()).isTrue();
+    awaitState(3, new RequestState.Withdrawn());
+  }
+
+  @Test
+  void aPlainRequestEndsWhenTheLastClientUnderItsKeyHasLeftAndMayThenBeAskedAgain()
+      throws Exception {
+    var firstLeft = new AtomicBoolean();
+    var secondLeft = new AtomicBoolean();
+    var polls = new AtomicInteger();
+    Future<RequestState> first = inBackground(() -> answer(3, "a", firstLeft::get));
+    Job job = job("a on n0");
+    Future<RequestState> second =
+        inBackground(() -> answer(4, "a", () -> polls.incrementAndGet() > 0 && secondLeft.get()));
+    await().until(() -> polls.get() > 1);
+
+    firstLeft.set(true);
+    first.get();
+    assertThat(job.deadline().passed()).isFalse();
+    secondLeft.set(true);
+    second.get();
+    assertThat(job.deadline().passed()).isTrue();
+    assertThat(nodes.get(1).list().requests()).isEmpty();
+
+    jobs.remove("a on n0");
+    job.outcome().complete(new RequestState.Unavailable("cancelled", List.of()));
+    Future<RequestState> again = inBackground(() -> answer(4, "a", () -> false));
+    job("a on n0").outcome().complete(PUBLISHED);
+    assertThat(again.get()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aPlainRequestEndsWhenItsNodeFallsSilentButOneLeftToRunGoesOn() throws Exception {
+    var stalled = new CompletableFuture<Boolean>();
+    var polls = new AtomicInteger();
+    start(3, "left to run", LONG);
+    var _ = inBackground(() -> answer(4, "a", () -> polls.incrementAndGet() > 1 && stalled.join()));
+    await().until(() -> polls.get() > 1);
+    assertThat(job("a on n1").deadline().passed()).isFalse();
+
+    skippedNanosOnPlanners = 6_000_000_000L;
+    assertThat(job("a on n1").deadline().passed()).isTrue();
+    assertThat(job("left to run on n0").deadline().passed()).isFalse();
+    stalled.complete(true);
+  }
+
+  @Test
+  void aCancelledPlainRequestGetsNoPlanEvenIfItIsAskedAgain() throws Exception {
+    Future<RequestState> waiting = inBackground(() -> answer(3, "a", () -> false));
+    Job job = job("a on n0");
+    assertThat(nodes.get(4).withdraw("a", USER)).isTrue();
+
+    assertThat(job.deadline().passed()).isTrue();
+    assertThat(waiting.get()).isEqualTo(new RequestState.Withdrawn());
+    assertThat(answer(4, "a", () -> false)).isEqualTo(new RequestState.Withdrawn());
+    assertThat(nodes.get(4).withdraw("unknown", USER)).isFalse();
+    assertNoPlanIsTaken();
+  }
+
+  @Test
+  void onlyAnAdministratorAsksUnderTheSchedulesNameOrCancelsSuchARequest() throws Exception {
+    archives.getFirst().reserveName("nightly");
+    var named = new Question(5, 600, 1, 0.1, Siting.ANYWHERE, false, false, false, 0, "nightly");
+    PlanRequests node = nodes.get(4);
+    assertThatThrownBy(() -> node.start(new PlanRequests.Submission("a", false, named, USER)))
+        .isInstanceOf(NotPermittedException.class);
+
+    node.start(new PlanRequests.Submission("what-if", false, LONG, ADMINISTRATOR));
+    node.start(new PlanRequests.Submission("a", false, named, ADMINISTRATOR));
+    assertThat(node.list().requests())
+        .extracting(open -> open.id() + " as " + open.requester())
+        .containsExactly("a as ADMINISTRATOR", "what-if as USER");
+    assertThatThrownBy(() -> node.withdraw("a", USER)).isInstanceOf(NotPermittedException.class);
+    assertThat(node.withdraw("a", ADMINISTRATOR)).isTrue();
+  }
+
+  /// The what-if that holds the only long seat does not even stop when it is told to.
+  @Test
+  void theScheduleTakesTheCoresOfAFullPlannerAndTheWhatIfResumesAfterIt() throws Exception {
+    network.dead.addAll(List.of("n1", "n2"));
+    start(3, "r0", LONG);
+    Job whatIf = job("r0 on n0");
+    for (int request = 1; request < 32; request++) {
+      start(3, "r" + request, LONG);
+    }
+    assertThat(start(3, "one too many", LONG)).isInstanceOf(RequestState.Busy.class);
+
+    var submission = new PlanRequests.Submission("night", true, Question.of(5, 10), SCHEDULE);
+    var night = inBackground(() -> nodes.get(4).answer(submission, () -> false).state());
+    assertThat(job("night on n0").threads()).isEqualTo(16);
+    assertThat(whatIf.deadline().passed()).isTrue();
+
+    jobs.remove("r0 on n0");
+    whatIf.outcome().complete(new RequestState.Unavailable("cancelled", List.of()));
+    await()
+        .untilAsserted(() ->
+            assertThat(nodes.get(4).list().requests())
+                .hasSize(33)
+                .filteredOn(OpenRequest::isRunning)
+                .extracting(OpenRequest::id)
+                .containsExactly("night"));
+    assertThat(nodes.get(4).list().unreachablePlanners()).containsExactly("n1", "n2");
+    job("night on n0").outcome().complete(PUBLISHED);
+    assertThat(night.get()).isEqualTo(PUBLISHED);
+    assertThat(job("r0 on n0").threads()).isEqualTo(16);
+    assertThat(job("r0 on n0").deadline().passed()).isFalse();
+  }
+
+  @Test
+  void theScheduleGetsAllCoresBesideLongWhatIfsAndLaterOnesGetOneThread() throws Exception {
+    var capacity = new PlannerCapacity(16, 32L << 30);
+    PlannerCapacity.Seat first = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
+    PlannerCapacity.Seat second = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
+    PlannerCapacity.Seat night =
+        capacity.await(Question.of(5, 10), SCHEDULE, after(10), after(0)).orElseThrow();
+
+    assertThat(night.threads()).isEqualTo(16);
+    assertThat(List.of(first, second)).allMatch(PlannerCapacity.Seat::isPreempted);
+    assertThat(capacity.await(Question.of(5, 5), USER, after(5), after(0)).orElseThrow().threads())
+        .isOne();
+    assertThat(capacity.await(LONG, USER, after(600), after(0))).isEmpty();
+    assertThat(night.isPreempted()).isFalse();
+  }
+
+  @Test
+  void idlePlannersAreUsedFirstAndOverloadIsRefused() throws Exception {
+    var states = new ArrayList<RequestState>();
+    for (int request = 0; request < 100; request++) {
+      states.add(start(3, "r" + request, LONG));
+    }
+
+    List.of("r0 on n0", "r1 on n1", "r2 on n2").forEach(this::job);
+    assertThat(states).filteredOn(RequestState.Busy.class::isInstance).hasSize(100 - 3 * 32);
+  }
+
+  @Test
+  void shortPlansNeitherStarveALongOneNorWaitForIt() throws InterruptedException {
+    var capacity = new PlannerCapacity(16, 4L << 30);
+    Question whatIf = Question.of(5, 1);
+    for (int seat = 0; seat < 3; seat++) {
+      assertThat(capacity.await(whatIf, USER, after(1), after(0))).isPresent();
+    }
+
+    assertThat(capacity.await(LONG, USER, after(600), after(0)).orElseThrow().threads())
+        .isEqualTo(16);
+    assertThat(capacity.await(whatIf, USER, after(1), after(0)).orElseThrow().threads()).isOne();
+    assertThat(capacity.await(whatIf, USER, after(1), after(0))).isEmpty();
+  }
+
+  @Test
+  void aPartialPlanIsSeatedWhileOthersFillThePlanner() throws InterruptedException {
+    var capacity = new PlannerCapacity(16, 0);
+    var partial = new Question(5, 1, 1, 0.1, Siting.ANYWHERE, true, false, false, 0, null);
+    assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isPresent();
+    assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isEmpty();
+    assertThat(capacity.await(partial, USER, after(1), after(0))).isPresent();
+  }
+
+  @Test
+  void allTheSeatsTogetherLeaveAQuarterOfTheHeapFree() throws InterruptedException {
+    for (long heapBytes : new long[] {1L << 28, 1L << 31, 1L << 34, 1L << 37}) {
+      var capacity = new PlannerCapacity(16, heapBytes);
+      long granted = 0;
+      for (int plan = 0; plan < 20; plan++) {
+        Question question = plan % 2 == 0 ? LONG : Question.of(5, 1);
+        granted +=
+            capacity
+                .await(question, USER, after(1), after(0))
+                .map(PlannerCapacity.Seat::heapBytes)
+                .orElse(0L);
+      }
+      assertThat(granted).isEqualTo(heapBytes / 4 * 3);
+    }
+  }
+
+  private RequestState answer(int node, String id, BooleanSupplier clientHasLeft)
+      throws InterruptedException, IOException {
+    return nodes
+        .get(node)
+        .answer(new PlanRequests.Submission(id, true, LONG, USER), clientHasLeft)
+        .state();
+  }
+
+  private RequestState start(int node, String id, Question question)
+      throws InterruptedException, IOException {
+    return nodes.get(node).start(new PlanRequests.Submission(id, true, question, USER)).state();
+  }
+
+  private static Future<RequestState> inBackground(Callable<RequestState> call) {
+    var task = new FutureTask<>(call);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  private PlanJobServer.Work workOn(String node) {
+    return (request, _, question, deadline, _, progress) -> {
+      var job = new Job(question.threads(), deadline, new CompletableFuture<>());
+      jobs.put(request + " on " + node, job);
+      progress.accept(PROGRESS);
+      return ended ? PUBLISHED : job.outcome().join();
+    };
+  }
+
+  private Job job(String name) {
+    await().until(() -> jobs.containsKey(name));
+    return Objects.requireNonNull(jobs.get(name));
+  }
+
+  private void awaitState(int node, RequestState expected) {
+    await().untilAsserted(() -> assertThat(nodes.get(node).state("a")).hasValue(expected));
+  }
+
+  private static Deadline after(double seconds) {
+    return Deadline.after(seconds, System::nanoTime);
+  }
+}

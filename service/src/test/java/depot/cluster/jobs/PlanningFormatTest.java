@@ -1,0 +1,19 @@
+package depot.cluster.jobs;
+
+import depot.cluster.FormatSamples;
+import depot.cluster.archive.Requester;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class PlanningFormatTest {
+  @Test
+  void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
+    FormatSamples.checkJson("request state", RequestState.class);
+    FormatSamples.checkJson("request note", PlanRequests.Note.class);
+    FormatSamples.checkJson("request to a planner", PlanJobServer.Enquiry.class);
+    FormatSamples.checkJson("reply of a planner", PlanJobServer.EnquiryReply.class);
+    FormatSamples.checkJson("open request", OpenRequest.class);
+    FormatSamples.checkJson("requesters", Requester[].class);
+    FormatSamples.checkJson("planner actions", PlanJobServer.Wish[].class);
+  }
+}

@@ -1,0 +1,36 @@
+package depot.cluster.membership;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class StatusCollectorTest {
+  private final FakeNetwork network = new FakeNetwork(400, 1);
+  private final List<StatusCollector> censuses =
+      network.members().stream().map(this::censusOn).toList();
+
+  @Test
+  void everyLivingNodeIsHeardThoughDeputiesAreDeadAndNoneCallsMany() {
+    network.dead.addAll(List.of("n20", "n40", "n59", "n61"));
+
+    var reports = censuses.get(1).of(network.members());
+
+    assertThat(reports).hasSize(396).doesNotContainKeys("n20", "n40", "n59", "n61");
+    reports.forEach((node, report) -> assertThat(report.problem()).contains(node));
+    assertThat(
+            network.sent.stream().collect(groupingBy(FakeNetwork.Sent::from, counting())).values())
+        .allMatch(calls -> calls < 50);
+  }
+
+  private StatusCollector censusOn(Member node) {
+    return new StatusCollector(
+        network.wireOf(node.id()),
+        () -> new NodeReport(node.machine(), Optional.of(node.id()), 0, 0, List.of()));
+  }
+}

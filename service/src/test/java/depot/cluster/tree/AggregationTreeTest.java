@@ -1,0 +1,304 @@
+package depot.cluster.tree;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.audit.AuditRequest;
+import depot.audit.AuditResult;
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
+import depot.cluster.partition.PartitionAccess;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.query.AncestryQuery;
+import depot.query.AuditQuery;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Sixty nodes under a fan-in of four, which makes a tree three or four deep. The survey counts the
+/// drops of each site, so a partition that is lost or doubled changes its result.
+class AggregationTreeTest {
+  private static final int NODES = 60;
+  private static final int PARTITIONS = 150;
+  private static final int FAN_IN = 4;
+  private static final AuditQuery SURVEY =
+      new AuditQuery(AuditRequest.tally(Points.of(Space.EUCLIDEAN_2, 0.2, 0.2, 0.7, 0.9)));
+  private static final List<PartitionSnapshot> HOLDINGS =
+      IntStream.range(0, PARTITIONS).mapToObj(AggregationTreeTest::holding).toList();
+  private static final Coverage CUT =
+      new Coverage(HOLDINGS.stream().map(PartitionSnapshot::entry).toList());
+
+  private final FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
+  private final Set<String> stuck = ConcurrentHashMap.newKeySet();
+  private final Set<String> behind = ConcurrentHashMap.newKeySet();
+  private final Set<String> mistaken = ConcurrentHashMap.newKeySet();
+
+  /// Frees the stuck, and says whether they then give up.
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+
+  private final List<AggregationTree> trees = network.members().stream().map(this::treeOn).toList();
+  private final DropSource drops = trees.getFirst().drops();
+
+  @AfterEach
+  void releaseTheStuck() {
+    finished.complete(true);
+  }
+
+  @Test
+  void pinsAndSurveysCoverEveryPartitionOnce() {
+    assertThat(drops.pin(patience(60))).isEqualTo(CUT);
+    assertWhole(ask(60));
+    assertThat(drops.bytesMoved()).isGreaterThan(2L * PARTITIONS * 20);
+  }
+
+  @Test
+  void noBranchingExceedsTheFanInAndALostNodeDisturbsOnlyItsOwnBranch() {
+    List<PartitionTask> tasks =
+        IntStream.range(0, 3_000)
+            .mapToObj(
+                node -> new PartitionTask(new Coverage.Entry(node, 0, 0), List.of("node-" + node)))
+            .toList();
+    List<TreeBranch> before = TreeBranch.split(tasks, 16, 0);
+    List<TreeBranch> after = TreeBranch.split(tasks.subList(1, tasks.size()), 16, 0);
+
+    assertThat(before).hasSize(16).allMatch(branch -> branch.tasks().size() < 250);
+    assertThat(before.stream().flatMap(branch -> branch.tasks().stream()))
+        .containsExactlyInAnyOrderElementsOf(tasks);
+    assertThat(after).filteredOn(branch -> !before.contains(branch)).hasSize(1);
+  }
+
+  @Test
+  void aNodeIsToldOnlyOfItsOwnPartitionsAndStillFindsEachLoss() {
+    var earlier = new ArrayList<>(List.of(CUT));
+    for (int lost = 0; lost < PARTITIONS; lost += 30) {
+      var entries = new ArrayList<>(CUT.entries());
+      Coverage.Entry now = entries.get(lost);
+      entries.set(lost, new Coverage.Entry(lost, now.version(), now.drops(), now.digest() + 1));
+      earlier.add(new Coverage(entries));
+    }
+    var survey = new AncestryQuery(Space.EUCLIDEAN_2, earlier);
+
+    assertThat(drops.ask(CUT, survey, patience(60)).result().stream())
+        .containsExactly(1, 2, 3, 4, 5);
+    assertThat(drops.bytesMoved()).isLessThan((long) survey.encode().length * NODES / 10);
+  }
+
+  @Test
+  void wakingReachesEveryLeader() {
+
+    trees.getFirst().wake();
+
+    assertThat(
+            network.sent.stream()
+                .map(FakeNetwork.Sent::to)
+                .filter(to -> !to.equals("n0"))
+                .distinct())
+        .hasSize(NODES - 1);
+  }
+
+  @Test
+  void aDeadInnerNodeIsReplaced() {
+    network.dead.add(innerNode());
+
+    assertThat(drops.pin(patience(60))).isEqualTo(CUT);
+    assertWhole(ask(60));
+  }
+
+  @Test
+  void aPausedInnerNodeIsWaitedForOnceAndUsedAgainWhenItWakes() {
+    String inner = innerNode();
+    network.paused.add(inner);
+    assertWhole(ask(60));
+
+    network.sent.clear();
+    assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+    assertThat(ordersTo(inner)).isZero();
+
+    network.paused.clear();
+    await()
+        .until(() -> {
+          assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+          return ordersTo(inner) > 0;
+        });
+  }
+
+  @Test
+  void aNodeThatAnswersPingsButNeverFinishesIsHedged() {
+    stuck.addAll(List.of("n0", "n17"));
+    assertWhole(ask(60));
+  }
+
+  @Test
+  void aSurveyThatIsSlowEverywhereIsNotAbandoned() throws InterruptedException {
+    network.members().forEach(member -> stuck.add(member.id()));
+    var answer = CompletableFuture.supplyAsync(() -> ask(0.1));
+    Thread.sleep(1_000);
+    finished.complete(false);
+    assertWhole(answer.join());
+  }
+
+  /// Its patience would otherwise be followed by two minutes of overtime.
+  @Test
+  @Timeout(90)
+  void aPartitionThatHangsOnEveryReplicaIsLeftOut() {
+    stuck.addAll(List.of("n31", "n32", "n33"));
+    assertThat(ask(1).coverage().partitions()).doesNotContain(31, 91).contains(0, 30, 32);
+  }
+
+  @Test
+  void noCallLagsUntilAnotherHasEnded() {
+    var pace = new HedgePolicy();
+    TreeBranch leaf = TreeBranch.leaf("n1", List.of());
+    pace.note(30, 0, 10, false);
+    assertThat(pace.allowanceSeconds(leaf, true)).isInfinite();
+    pace.note(40, 5, 10, false);
+    assertThat(pace.allowanceSeconds(leaf, true)).isBetween(80.0, 160.0);
+  }
+
+  @Test
+  void replicasThatAreBehindOrAnswerForAnotherVersionAreNotCounted() {
+    behind.add("n20");
+    mistaken.addAll(List.of("n0", "n21"));
+    assertWhole(ask(60));
+  }
+
+  @Test
+  void aPartitionWithNoReplicaIsLeftOutAndAskedAgainUntilOneReturns() {
+    network.dead.addAll(List.of("n31", "n32", "n33"));
+    var lacking = new ArrayList<>(HOLDINGS);
+    lacking.removeIf(holding -> holding.partition() % NODES == 31);
+    await().until(() -> ask(1).coverage().entries().size() == lacking.size());
+    assertThat(summary(ask(1))).isEqualTo(summary(plainly(lacking)));
+
+    var answer = CompletableFuture.supplyAsync(() -> ask(60));
+    network.sent.clear();
+    await().until(() -> network.sent.stream().anyMatch(sent -> sent.to().equals("n32")));
+    network.dead.remove("n32");
+    assertWhole(answer.join());
+  }
+
+  /// Nodes wake while their hedges are under way, so that rival reports overlap.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nodesThatPauseAndWakeAtRandomNeverDoubleAPartition(int seed) throws InterruptedException {
+    var random = new Random(seed);
+    random.ints(25, 1, NODES).forEach(node -> network.paused.add("n" + node));
+    var answer = CompletableFuture.supplyAsync(() -> ask(60));
+    Thread.sleep(600);
+    for (String node : List.copyOf(network.paused)) {
+      Thread.sleep(random.nextInt(30));
+      network.paused.remove(node);
+    }
+    assertWhole(answer.join());
+  }
+
+  /// A child of the root that has children.
+  private String innerNode() {
+    assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+    var children =
+        network.sent.stream()
+            .filter(sent -> sent.method().equals(BranchCaller.METHOD))
+            .collect(groupingBy(FakeNetwork.Sent::from, counting()));
+    return network.sent.stream()
+        .filter(sent -> sent.from().equals("n0") && children.containsKey(sent.to()))
+        .findFirst()
+        .orElseThrow()
+        .to();
+  }
+
+  private long ordersTo(String node) {
+    return network.sent.stream()
+        .filter(new FakeNetwork.Sent("n0", node, BranchCaller.METHOD)::equals)
+        .count();
+  }
+
+  private CoveredResult<AuditResult> ask(double seconds) {
+    return drops.ask(CUT, SURVEY, patience(seconds));
+  }
+
+  private static void assertWhole(CoveredResult<AuditResult> answer) {
+    assertThat(summary(answer)).isEqualTo(summary(plainly(HOLDINGS)));
+  }
+
+  private static CoveredResult<AuditResult> plainly(List<PartitionSnapshot> holdings) {
+    return holdings.stream().map(SURVEY::run).reduce(SURVEY.none(), SURVEY::merge);
+  }
+
+  private static List<Object> summary(CoveredResult<AuditResult> answer) {
+    return List.of(answer.coverage(), ByteBuffer.wrap(SURVEY.encodeResult(answer.result())));
+  }
+
+  private static Deadline patience(double seconds) {
+    return Deadline.after(seconds, System::nanoTime);
+  }
+
+  private static PartitionSnapshot holding(int partition) {
+    double[] coordinates = new Random(partition).doubles(2L * (partition + 1)).toArray();
+    return PartitionSnapshot.of(
+        partition, partition + 1, List.of(Segment.of(Points.of(Space.EUCLIDEAN_2, coordinates))));
+  }
+
+  private AggregationTree treeOn(Member member) {
+    var topology = network.topologyOf(member.id());
+    var wire = network.wireOf(member.id());
+    return new AggregationTree(
+        topology,
+        wire,
+        new FailureDetector(topology, wire, System::nanoTime),
+        new FakePartitions(member.id()),
+        Executors.newVirtualThreadPerTaskExecutor(),
+        Integer.MAX_VALUE,
+        FAN_IN,
+        System::nanoTime);
+  }
+
+  private final class FakePartitions implements PartitionAccess {
+    private final String node;
+
+    FakePartitions(String node) {
+      this.node = node;
+    }
+
+    @Override
+    public Optional<Coverage> pin(int partition, Duration patience) {
+      return Optional.of(Coverage.of(HOLDINGS.get(partition).entry()));
+    }
+
+    @Override
+    public <R> Optional<R> read(
+        int partition, long version, Function<PartitionSnapshot, R> reader) {
+      assertThat(network.replicas(partition)).extracting(Member::id).contains(node);
+      if (behind.contains(node) || (stuck.contains(node) && finished.join())) {
+        return Optional.empty();
+      }
+      PartitionSnapshot holding =
+          mistaken.contains(node)
+              ? PartitionSnapshot.of(partition, version - 1, List.of())
+              : HOLDINGS.get(partition);
+      return Optional.of(reader.apply(holding));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package depot.cluster.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.audit.AuditRequest;
+import depot.audit.AuditResult;
+import depot.geometry.Area;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.index.DamagedSegmentException;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.query.AreaQuery;
+import depot.query.AuditQuery;
+import depot.query.CountQuery;
+import depot.query.CoveredResult;
+import depot.query.PartitionSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// On a clock by which every survey is slow.
+class QueryResultCacheTest {
+  private final Random random = new Random(1);
+  private long nanos;
+  private final QueryResultCache recall = new QueryResultCache(() -> nanos += 1_000_000_000);
+
+  @Test
+  void everyTallyEqualsAPlainOneWhileSegmentsComeMergeAndAreReadAtOlderVersions() {
+    List<AuditQuery> tallies = List.of(tally(), tally());
+    var segments = new ArrayList<>(List.of(segment(3_000)));
+    for (int step = 0; step < 300; step++) {
+      segments.add(segment(1 + random.nextInt(random.nextBoolean() ? 10 : 300)));
+      if (random.nextInt(5) == 0) {
+        List<Segment> newest = segments.subList(random.nextInt(segments.size()), segments.size());
+        Segment merged = Segment.of(Space.EUCLIDEAN_2, newest);
+        newest.clear();
+        segments.add(merged);
+      }
+      int older = random.nextInt(4) == 0 ? random.nextInt(segments.size() + 1) : 0;
+      var holding =
+          PartitionSnapshot.of(step / 100, step + 1, segments.subList(0, segments.size() - older));
+      AuditQuery survey = tallies.get(random.nextInt(8) / 7);
+      assertSame(
+          survey, recall.run(survey, survey.encode(), holding, () -> {}), survey.run(holding));
+    }
+  }
+
+  @Test
+  void theLargeSegmentsAreNotReadAgain() {
+    AuditQuery survey = tally();
+    Segment large = segment(3_000);
+    var later = PartitionSnapshot.of(0, 3, List.of(large, segment(9)));
+    CoveredResult<AuditResult> expected = survey.run(later);
+    recall.run(
+        survey, survey.encode(), PartitionSnapshot.of(0, 2, List.of(large, segment(5))), () -> {});
+
+    large.bytes().fill((byte) 0);
+    assertThatThrownBy(() -> survey.run(later)).isInstanceOf(DamagedSegmentException.class);
+    assertSame(survey, recall.run(survey, survey.encode(), later, () -> {}), expected);
+  }
+
+  /// No partition is slow by itself, but the node is slow over all of them. A second plan's tally
+  /// comes in between.
+  @Test
+  void manyQuickPartitionsAreNotReadAgainEither() {
+    var quick = new QueryResultCache(() -> nanos += 30_000_000);
+    List<AuditQuery> tallies = List.of(tally(), tally());
+    List<PartitionSnapshot> holdings =
+        IntStream.range(0, 20)
+            .mapToObj(p -> PartitionSnapshot.of(p, 1, List.of(segment(300))))
+            .toList();
+    CoveredResult<AuditResult> expected = tallies.getFirst().run(holdings.get(10));
+    for (AuditQuery survey : tallies) {
+      holdings.forEach(holding -> quick.run(survey, survey.encode(), holding, () -> {}));
+    }
+
+    holdings.get(10).segments().getFirst().bytes().fill((byte) 0);
+    AuditQuery first = tallies.getFirst();
+    assertSame(first, quick.run(first, first.encode(), holdings.get(10), () -> {}), expected);
+  }
+
+  @Test
+  void aCensusOfAnAreaIsNotRepeatedAndNamesTheVersionThatWasAskedFor() {
+    var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 0, 1, 0, 0)));
+    var census =
+        new AreaQuery<>(
+            new Area(Space.EUCLIDEAN_2, List.of(triangle), List.of()),
+            new CountQuery(Space.EUCLIDEAN_2));
+    var large = new PartitionSnapshot.Layer(segment(3_000), 1);
+    var small = new PartitionSnapshot.Layer(segment(9), 3);
+    List<PartitionSnapshot> versions =
+        List.of(
+            new PartitionSnapshot(0, 2, List.of(large), version -> 100 + version),
+            new PartitionSnapshot(0, 3, List.of(large, small), version -> 100 + version),
+            new PartitionSnapshot(0, 1, List.of(large), version -> 100 + version));
+    List<Coverage> expected = versions.stream().map(census::answer).toList();
+
+    for (int i = 0; i < versions.size(); i++) {
+      assertThat(recall.run(census, census.encode(), versions.get(i), () -> {}).result())
+          .isEqualTo(expected.get(i));
+      large.segment().bytes().fill((byte) 0);
+    }
+  }
+
+  private static void assertSame(
+      AuditQuery survey, CoveredResult<AuditResult> found, CoveredResult<AuditResult> plain) {
+    assertThat(found.coverage()).isEqualTo(plain.coverage());
+    assertThat(survey.encodeResult(found.result())).isEqualTo(survey.encodeResult(plain.result()));
+  }
+
+  private AuditQuery tally() {
+    return new AuditQuery(AuditRequest.tally(points(20)));
+  }
+
+  private Segment segment(int drops) {
+    return Segment.of(points(drops));
+  }
+
+  private Points points(int count) {
+    return new Points(Space.EUCLIDEAN_2, random.doubles(2L * count).toArray());
+  }
+}

@@ -1,0 +1,40 @@
+package depot.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import depot.cluster.archive.ArchiveUnavailableException;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.PlanOutcome;
+import depot.query.PartitionSnapshot;
+import depot.query.QueryWarmUp;
+import depot.query.WarmUpDropSource;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A node only logs a warm-up that fails, so nothing else would notice.
+class JitWarmUpTest {
+  @ParameterizedTest
+  @EnumSource(Space.class)
+  void aRehearsalGoesThroughEveryFormat(Space space) throws ArchiveUnavailableException {
+    var drops = new WarmUpDropSource(space);
+    for (int sites : List.of(1, JitWarmUp.SITES)) {
+      assertThat(JitWarmUp.rehearse(drops, sites, 0)).isInstanceOf(PlanOutcome.Issued.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10_000})
+  void aDrillTakesAnyNumberOfDrops(int drops) {
+    double[] coordinates = new SplittableRandom(drops).doubles(2L * drops).toArray();
+    var holding =
+        PartitionSnapshot.of(0, 1, List.of(Segment.of(new Points(Space.GEO, coordinates))));
+
+    assertThatNoException().isThrownBy(() -> QueryWarmUp.run(Space.GEO, holding));
+  }
+}

@@ -1,0 +1,135 @@
+package depot.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import depot.cluster.partition.Batch;
+import depot.formats.DropBinary;
+import depot.formats.DropCsv;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.server.http.ProblemException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class BatchBodyParserTest {
+  @ParameterizedTest
+  @EnumSource
+  void theSameDropsAreTheSameContentInEveryForm(Space space) {
+    double[] coordinates =
+        new SplittableRandom(1).doubles(120_000L * space.axes(), -90, 90).toArray();
+    // The first block is narrow and the others are not.
+    Arrays.setAll(
+        coordinates, i -> i < 140_000 ? Math.rint(coordinates[i] * 1e7) / 1e7 : coordinates[i]);
+    var drops = new Points(space, coordinates);
+    String json =
+        IntStream.range(0, drops.size())
+            .mapToObj(drop -> Arrays.toString(drops.at(drop)))
+            .collect(Collectors.joining(",", "[", "]"));
+
+    Batch batch =
+        BatchBodyParser.parse(space, "id", "text/csv; charset=utf-8", DropCsv.write(drops));
+    assertThat(BatchBodyParser.parse(space, "id", "", json.getBytes(UTF_8)).key())
+        .isEqualTo(batch.key());
+    assertThat(BatchBodyParser.parse(space, "id", "", DropBinary.encode(drops)).key())
+        .isEqualTo(batch.key());
+    var decoded = new Points.Builder(space);
+    for (byte[] bytes : batch.blocks()) {
+      var block = DropBinary.open(space, ByteBuffer.wrap(bytes));
+      decoded.addAll(block.drops(0, block.size()));
+    }
+    assertThat(decoded.build()).isEqualTo(drops);
+    assertThat(batch.blocks().getFirst()).hasSizeLessThan(600_000);
+  }
+
+  @Test
+  void spellingDoesNotChangeContentButAnyDigitDoes() {
+    Batch plain = parse("lat,lon\n1.5,0\n");
+    assertThat(parse("name,Longitude,lat\r\nx,-0.0,15e-1").key()).isEqualTo(plain.key());
+    assertThat(parse("{\"note\": [1], \"drops\": [{\"lng\": 0, \"a\": {}, \"lat\": 1.50}]}").key())
+        .isEqualTo(plain.key());
+    assertThat(parse("lat,lon\n1.5000000000000002,0\n").key()).isNotEqualTo(plain.key());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "lat,lon;1,2;91,2;3,4 | 91",
+        "lat,lon;1,2;NaN,2 | NaN",
+        "lat,lon;1,2;3 | columns",
+        "[[1,2],[1,181]] | 181",
+        "[[1,2],[1]] | lon",
+        "[[1,2],[1,2,3]] | '3'",
+        "[[1,2],[1,\"2\"]] | '2'",
+        "[[1,2],null] | null",
+        "[[1,2],[1,1e999]] | finite",
+        "[[1,2],{\"lat\":1,\"lat\":2,\"lon\":3}] | '2'",
+        "[[1,2],[1, | JSON",
+      },
+      quoteCharacter = '`')
+  void aBadRowIsNamed(String body, String mention) {
+    JsonNode problem = problem(Space.GEO, "", body.replace(';', '\n').getBytes(UTF_8));
+    assertThat(problem.path("status").asInt()).isEqualTo(400);
+    assertThat(problem.path("row").asInt()).isEqualTo(2);
+    assertThat(problem.path("detail").asString()).contains("row 2", mention);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "text/csv | `` | 400",
+        "text/csv | lat,lon | 400",
+        "text/csv | x,y;1,2 | 400",
+        "application/json | `` | 400",
+        "application/json | {\"points\": [[1,2]]} | 400",
+        "application/json | [[1,2]] [[3,4]] | 400",
+        "application/json | {\"drops\": [[1,2]], \"drops\": [[3,4]]} | 400",
+        "application/vnd.depot.drops | lat,lon;1,2;3,4 | 400",
+        "image/png | lat,lon;1,2 | 415",
+      },
+      quoteCharacter = '`')
+  void aBadDocumentIsRefused(String type, String body, int status) {
+    byte[] bytes = body.replace(';', '\n').getBytes(UTF_8);
+    assertThat(problem(Space.GEO, type, bytes).path("status").asInt()).isEqualTo(status);
+  }
+
+  @Test
+  void badBinaryIsRefused() {
+    byte[] good = DropBinary.encode(Points.of(Space.EUCLIDEAN_2, 1, 2, 100, 4));
+    assertThat(problem(Space.GEO, "", good).path("row").asInt()).isEqualTo(2);
+    assertThat(problem(Space.EUCLIDEAN_4, "", good).path("status").asInt()).isEqualTo(400);
+    byte[] cut = Arrays.copyOf(good, good.length - 8);
+    assertThat(problem(Space.EUCLIDEAN_2, "", cut).path("status").asInt()).isEqualTo(400);
+  }
+
+  @Test
+  void aMillionDropsFitAndNoMore() {
+    String most = "lat,lon\n" + "1,2\n".repeat(BatchBodyParser.MAX_DROPS);
+    assertThat(parse(most).blocks()).hasSize(16);
+    byte[] tooMany = (most + "1,2\n").getBytes(UTF_8);
+    assertThat(problem(Space.GEO, "", tooMany).path("status").asInt()).isEqualTo(413);
+  }
+
+  private static Batch parse(String body) {
+    return BatchBodyParser.parse(Space.GEO, "id", "", body.getBytes(UTF_8));
+  }
+
+  private static JsonNode problem(Space space, String type, byte[] body) {
+    ProblemException refusal =
+        catchThrowableOfType(
+            ProblemException.class, () -> BatchBodyParser.parse(space, "id", type, body));
+    return JsonMapper.shared().readTree(refusal.reply().body());
+  }
+}
