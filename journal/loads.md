@@ -31,3 +31,21 @@ other batches back until both are in. That check is in the state machine, so no 
 format, and each receipt says whether that batch was saved, with the hash of its content. What is missing is a `retracted` state and the log entry that subtracts.
 
 **Cost.** A manifest is about 130 bytes in each checkpoint, and all stay on the heap. A load takes four reads and one write of the log beside its batches.
+Seconds for `depot ingest` into one node of 60 partitions, before (8e57a56) and after. Client and node shared four cores of an overloaded machine, runs alternated, and the builds differ in other ways too:
+
+| Input | Before | After |
+|---|---|---|
+| 20 million rows in one file | 9.8, 8.6, 8.0, 9.7, 10.2, 9.2 | 8.5, 9.9, 11.2, 10.1, 10.0, 9.8 |
+| The same in 60 files | 6.6, 7.0, 7.2 | 6.7, 7.5, 7.6 |
+| The same in one file with a partition column | 10.9, 11.2, 11.5 | 6.8, 6.6, 7.0 |
+| 600,000 rows in 60 files | 2.0, 1.7, 2.0 | 2.2, 2.5, 1.8 |
+| The first three sent again, once each | 5.4, 4.5, 8.7 | 2.3, 2.6, 3.4 |
+
+So plain files take 5 to 10% longer by the medians, which is about the spread between runs. A partition column gains, since its batches are now full, and a complete load is not sent at all.
+
+**A mistake.** The first refusal of a grown file spoke only of its first partition. If that load was complete it advised sending just the later rows, while the file's loads in other partitions
+were still open: the old defect again. It now advises finishing first if any of them is.
+
+**The independent check** gained loads that are interrupted, repeated and contradicted under faults, and resends after a restore. One run (seed 1, `--secure`, 3293268, 10 faults, on four starved cores)
+found no breach of them: 468 of its 476 plans had open loads, each exactly as the versions imply. It found two other breaches. A node answered 400 to a good batch whose body broke off during a rolling restart;
+that is now a 408, which clients retry. And the check's own probe of calls between nodes lacked the header that nodes now need. The run was not repeated after those fixes, and of its forgeries only the seven new ones were finished; all were caught.
