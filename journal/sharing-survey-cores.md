@@ -34,8 +34,11 @@ Three nodes on three shared cores, 6 million drops, single runs. After `DELETE`,
 | k = 100,000, at five moments | Under 0.2 s four times, and 1.1 s when withdrawn after half a second |
 | 100,000 fixed depots at one place | Over 25 s at first; under 0.2 s once [farthest-first was changed](hostile-callers.md#coincident-points) |
 
+The comb's surveys also stopped within 0.75 s of its client hanging up, and within 0.25 s of its planner being killed, until another took the request over.
+
 A six-second plan of 100 sites had a factor of 1.069 before the comb, and 1.071 just after its withdrawal. Beside a comb that was *not* withdrawn, four fresh ones
 came in 6.2 s with 1.071 to 1.096.
 
 **Not solved.** The planner's first draft (farthest-first and recentring) does not look at the deadline. That is the likely cause of the 1.1 s, and it will be longer on a larger net.
-The comb itself is still slow: it holds a seat until it is cancelled or its surveys run out of time.
+The comb itself is still slow: left alone, a one-second question had neither a plan nor a refusal after 200 s, since a survey that is at work is given two more minutes
+at each attempt. It holds a seat for that long. Passing only the nearby edges down the index should cure it, and is not built.

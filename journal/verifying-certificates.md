@@ -51,6 +51,8 @@ g leave a sheet of centres in doubt, √g wide and only cleared by boxes of size
   3-D and 4-D, false by a part in a million, had not finished after 15 s in either space; its whole class now takes 2.5 s.
 - The sphere's vectors are good to some nanometres, so true certificates with bounds below a millimetre were rejected. A rejected bound below a metre is now
   checked again in the tangent plane of each row. That projection lengthens no distance, so a false certificate still fails.
+  The review's generator then had none of 350 false certificates pass, and no hang. It still had 4 of 350 true ones rejected, all with coordinates near 1e-100, where its
+  own 130 digits do not suffice: with 500 digits, none of 158 such was.
 
 ## Limits
 
