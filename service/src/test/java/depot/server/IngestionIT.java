@@ -92,7 +92,9 @@ class IngestionIT {
     Path files = Files.createDirectory(root.resolve("files"));
     Files.write(files.resolve("1.csv"), DropCsv.write(large));
     Files.writeString(files.resolve("2.csv"), "lat,lon\n1,2\noops,3\n");
-    String[] ingest = {"ingest", files.toString(), "--url", cluster.url().toString()};
+    String[] ingest = {
+      "ingest", files.toString(), "--load=monday", "--url", cluster.url().toString()
+    };
 
     TestCluster.Run refused = TestCluster.depot(ingest);
     assertThat(refused.exitCode()).isEqualTo(2);
@@ -103,7 +105,7 @@ class IngestionIT {
     TestCluster.succeed(ingest);
     TestCluster.succeed(ingest);
     Files.write(files.resolve("2.csv"), DropCsv.write(small.concat(drops(3, 7))));
-    assertThat(TestCluster.depot(ingest).err()).contains("2.csv repeats rows of a different file");
+    assertThat(TestCluster.depot(ingest).err()).contains("2.csv begins with the 100 rows of load");
     assertHolds(1, version(1), large);
     assertHolds(2, version(2), small);
   }
