@@ -1,10 +1,10 @@
-import depot.geometry.KdTree;
+import depot.spatial.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
-import depot.geometry.Vectors;
-import depot.geometry.ZOrder;
-import depot.solver.FarthestFirst;
+import depot.spatial.Vectors;
+import depot.spatial.ZOrder;
+import depot.solver.greedy.FarthestFirst;
 import depot.workload.Workload;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -97,8 +97,8 @@ public final class DuckDbPeer {
   /// The cells that may hold the farthest drop, each with the sites that may be nearest in it.
   private static void listRim(DuckDBConnection database, Statement sql, Points net, Points sites)
       throws SQLException {
-    var tree = new KdTree(sites.embed());
-    Vectors vectors = net.embed();
+    var tree = new KdTree(Vectors.of(sites));
+    Vectors vectors = Vectors.of(net);
     double[] distances =
         IntStream.range(0, net.size())
             .mapToDouble(cell -> net.distance(cell, sites, tree.nearest(vectors.values(), vectors.offset(cell))))

@@ -18,17 +18,17 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.Siting;
 import depot.plan.SuspectSite;
 import depot.search.Deadline;
-import depot.search.Siting;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.WorkClock;
 import java.util.List;
@@ -52,7 +52,6 @@ class LayersTest {
           "planner",
           "cut",
           "query",
-          "plan",
           "solver",
           "bound",
           "search",
@@ -60,7 +59,9 @@ class LayersTest {
           "coreset",
           "index",
           "load",
+          "plan",
           "workload",
+          "spatial",
           "geometry");
 
   private static final JavaClasses SHIPPED =
@@ -110,6 +111,7 @@ class LayersTest {
             "audit",
             "coreset",
             "index",
+            "spatial",
             "geometry"),
         "java.io..",
         "java.nio.file..",

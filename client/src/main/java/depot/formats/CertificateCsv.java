@@ -2,9 +2,9 @@ package depot.formats;
 
 import static depot.formats.BadInputException.quote;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import java.util.stream.LongStream;
 
 /// `certificate.csv`: the coordinate columns and `weight`. The bound itself is in `plan.json`.

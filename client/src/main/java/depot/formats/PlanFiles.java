@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import depot.geometry.Space;
 import depot.plan.Plan;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

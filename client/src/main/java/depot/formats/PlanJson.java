@@ -3,9 +3,9 @@ package depot.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;

@@ -1,10 +1,10 @@
 package depot.formats;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.load.OpenLoad;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;

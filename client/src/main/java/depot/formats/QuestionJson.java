@@ -7,7 +7,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

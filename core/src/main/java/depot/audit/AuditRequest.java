@@ -1,9 +1,9 @@
 package depot.audit;
 
-import depot.geometry.KdTree;
 import depot.geometry.Points;
-import depot.geometry.Vectors;
 import depot.index.Segment;
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ public final class AuditRequest {
           "an audit of %s sites beyond %s".formatted(sites.size(), beyond));
     }
     this.sites = sites;
-    this.vectors = sites.embed();
+    this.vectors = Vectors.of(sites);
     this.beyond = beyond;
   }
 

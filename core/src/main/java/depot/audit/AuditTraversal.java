@@ -1,13 +1,13 @@
 package depot.audit;
 
-import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// The filtering algorithm of Kanungo and others, turned to finding the farthest drops.

@@ -1,11 +1,11 @@
 package depot.audit;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.NestedGrid;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,11 +2,11 @@ package depot.audit;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class NearestDrops {
   private NearestDrops(Points points, double reach) {
     this.points = points;
     this.space = points.space();
-    this.vectors = points.embed();
+    this.vectors = Vectors.of(points);
     this.reach = reach;
     this.axes = space.axes();
     this.place = new double[space.components()];

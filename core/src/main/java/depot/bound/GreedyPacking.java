@@ -3,9 +3,10 @@ package depot.bound;
 import depot.bound.lp.FixedDepotFilter;
 import depot.bound.lp.PricingPool;
 import depot.bound.tiling.Neighbours;
-import depot.geometry.BoundingBox;
-import depot.geometry.Vectors;
+import depot.plan.Certificate;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.BoundingBox;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// The first certificate: k+1 drops far apart, taken greedily along a sweep line. Each lies close

@@ -1,10 +1,11 @@
 package depot.bound;
 
-import depot.geometry.BoundingBox;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.Siting;
 import depot.search.Problem;
-import depot.search.Siting;
+import depot.spatial.BoundingBox;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -3,8 +3,8 @@ package depot.bound;
 import depot.bound.lp.FeasibleWeights;
 import depot.bound.lp.LpStrategy;
 import depot.bound.lp.PackingLp;
-import depot.geometry.Vectors;
 import depot.search.schedule.BoundSchedule;
+import depot.spatial.Vectors;
 
 /// Raises the bound in stages, each ending in a proof. A [BoundSchedule] times them.
 ///

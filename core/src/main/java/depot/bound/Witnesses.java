@@ -1,10 +1,11 @@
 package depot.bound;
 
-import depot.geometry.KdTree;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
-import depot.geometry.Slack;
-import depot.geometry.Vectors;
+import depot.plan.Certificate;
+import depot.spatial.KdTree;
+import depot.spatial.Rounding;
+import depot.spatial.Slack;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// The simplest certificate: k+1 drops of weight 1. Two of them must share a site, so half the
@@ -25,7 +26,7 @@ public final class Witnesses {
 
   /// Chords find the closest pair up to rounding; every pair that close is then measured properly.
   private static double leastDistance(Points drops) {
-    Vectors vectors = drops.embed();
+    Vectors vectors = Vectors.of(drops);
     double[] values = vectors.values();
     var tree = new KdTree(vectors);
     double leastSquare = Double.POSITIVE_INFINITY;

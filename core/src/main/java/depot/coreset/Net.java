@@ -1,8 +1,8 @@
 package depot.coreset;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.spatial.NestedGrid;
 
 /// The nested-grid net: the least drop, in Z-order, of each occupied cell at one level of the
 /// [NestedGrid].

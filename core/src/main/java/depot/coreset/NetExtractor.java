@@ -1,11 +1,11 @@
 package depot.coreset;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.index.Segment;
 import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
 import depot.index.SegmentReader;
+import depot.spatial.NestedGrid;
 
 /// Reads a net off a segment's tree, whose nodes are the grid's cells. The walk stops at the net's
 /// level, so its cost follows the size of the net and not the number of drops.

@@ -1,7 +1,7 @@
 package depot.coreset;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
+import depot.spatial.NestedGrid;
 
 /// Two runs in Z-order, read as one. Each point is noted with the level that parts it from the
 /// point before: at that level and all finer ones, it is the least of its cell.

@@ -1,8 +1,8 @@
 package depot.coreset;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.spatial.NestedGrid;
 import java.util.ArrayList;
 import java.util.List;
 

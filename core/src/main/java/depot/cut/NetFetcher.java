@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import depot.coreset.Net;
 import depot.cut.NetCache.Known;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.NetQuery;
 import depot.search.NetSource;
+import depot.spatial.NestedGrid;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;

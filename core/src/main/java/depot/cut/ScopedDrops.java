@@ -1,6 +1,5 @@
 package depot.cut;
 
-import depot.geometry.Area;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Scope;
@@ -9,6 +8,7 @@ import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
+import depot.spatial.Area;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;

@@ -77,15 +77,6 @@ public record Points(Space space, double[] coordinates) {
     return Optional.empty();
   }
 
-  public Vectors embed() {
-    int components = space.components();
-    var values = new double[size() * components];
-    for (int point = 0, size = size(); point < size; point++) {
-      space.embed(coordinates, offset(point), values, point * components);
-    }
-    return new Vectors(components, values);
-  }
-
   @Override
   public boolean equals(Object other) {
     return other instanceof Points that

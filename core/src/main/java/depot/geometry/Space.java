@@ -91,9 +91,15 @@ public enum Space {
 
   /// The true distance, with a relative error below 1e-14 however near or far the points are.
   public double distance(double[] a, int offsetA, double[] b, int offsetB) {
-    return this == GEO
-        ? Sphere.distance(a[offsetA], a[offsetA + 1], b[offsetB], b[offsetB + 1])
-        : Math.sqrt(Vectors.squaredChord(a, offsetA, b, offsetB, axes));
+    if (this == GEO) {
+      return Sphere.distance(a[offsetA], a[offsetA + 1], b[offsetB], b[offsetB + 1]);
+    }
+    double sum = 0;
+    for (int axis = 0; axis < axes; axis++) {
+      double difference = a[offsetA + axis] - b[offsetB + axis];
+      sum += difference * difference;
+    }
+    return Math.sqrt(sum);
   }
 
   /// Writes the vector of a point, which is within [#embeddingError] of the ideal one.

@@ -1,2 +1,2 @@
-/// Spaces and their distances, points, the nested grid, and the rounding of bounds.
+/// Points, polygons, and the spaces that they lie in.
 package depot.geometry;

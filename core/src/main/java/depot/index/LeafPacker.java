@@ -1,7 +1,7 @@
 package depot.index;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Space;
+import depot.spatial.NestedGrid;
 
 /// Packs the first places of a [SegmentLeaf] into its bytes. Every drop passes here on each replica
 /// and in each merge, so a coordinate is turned into its code once, and all else is done on codes.

@@ -1,7 +1,7 @@
 package depot.index;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
+import depot.spatial.NestedGrid;
 import java.util.List;
 
 /// Merges cursors in Z-order: a tree of losers with offset-value coding.

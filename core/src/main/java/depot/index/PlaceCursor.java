@@ -1,6 +1,6 @@
 package depot.index;
 
-import depot.geometry.NestedGrid;
+import depot.spatial.NestedGrid;
 import java.util.ArrayDeque;
 
 /// A cursor over the places of a segment, in Z-order. It starts before the first.

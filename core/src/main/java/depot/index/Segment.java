@@ -1,10 +1,10 @@
 package depot.index;
 
-import depot.geometry.Area;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.ZOrder;
+import depot.spatial.Area;
+import depot.spatial.NestedGrid;
+import depot.spatial.ZOrder;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package depot.index;
 
-import depot.geometry.Area;
-import depot.geometry.NestedGrid;
+import depot.spatial.Area;
+import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

@@ -2,8 +2,8 @@ package depot.index;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Space;
+import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 

@@ -1,8 +1,8 @@
 package depot.index;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.spatial.NestedGrid;
 import java.util.ArrayDeque;
 
 /// Builds a segment from places that arrive in Z-order, holding one leaf and one path of the tree.

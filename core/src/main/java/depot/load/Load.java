@@ -1,5 +1,6 @@
 package depot.load;
 
+import depot.plan.OpenLoad;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;

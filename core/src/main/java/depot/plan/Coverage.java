@@ -1,6 +1,5 @@
 package depot.plan;
 
-import depot.load.OpenLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

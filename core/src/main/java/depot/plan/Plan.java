@@ -1,9 +1,8 @@
 package depot.plan;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
 import depot.geometry.Space;
+import depot.spatial.Rounding;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package depot.plan;
 
-import depot.geometry.Rounding;
+import depot.spatial.Rounding;
 
 /// The best that a planner has so far.
 ///

@@ -3,8 +3,6 @@ package depot.plan;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
-import depot.search.Problem;
-import depot.search.Siting;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
@@ -187,10 +185,6 @@ public record Question(
 
   public Points fixedIn(Space space) {
     return fixed == null ? Points.of(space) : fixed;
-  }
-
-  public Problem problem(Space space, int sites) {
-    return new Problem(space, sites, siting, fixedIn(space));
   }
 
   private static void requireOnEarth(Polygon polygon) {

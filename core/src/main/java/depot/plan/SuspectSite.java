@@ -1,7 +1,7 @@
 package depot.plan;
 
-import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
+import depot.spatial.NearestNeighbourIndex;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,4 +1,3 @@
-/// What is asked and what is answered: a question, a plan, and the coverage that ties it to its
-/// drops. The rooms below do the work, each knowing only those after it: `planner`, `cut`,
-/// `survey`.
+/// What is asked and what is answered: a [depot.plan.Question], a [depot.plan.Plan], and the
+/// [depot.plan.Certificate] that proves its lower bound.
 package depot.plan;

@@ -1,24 +1,24 @@
 package depot.planner;
 
 import depot.bound.BoundSearch;
-import depot.bound.Certificate;
 import depot.coreset.Net;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
-import depot.geometry.ZOrder;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.Siting;
 import depot.query.DropLookupQuery;
 import depot.search.Auditor.AuditFindings;
 import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
 import depot.solver.greedy.Recentring;
+import depot.spatial.NestedGrid;
+import depot.spatial.Rounding;
+import depot.spatial.ZOrder;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 

@@ -1,17 +1,18 @@
 package depot.planner;
 
 import depot.cut.Cut;
-import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.ZOrder;
 import depot.plan.Question;
+import depot.plan.Siting;
 import depot.planner.PlanStrategy.UnanswerableException;
+import depot.search.CandidateIndex;
 import depot.search.NetSource;
-import depot.search.Siting;
 import depot.search.workingset.NetSizes;
 import depot.solver.greedy.FarthestFirst;
+import depot.spatial.NearestNeighbourIndex;
+import depot.spatial.Slack;
+import depot.spatial.ZOrder;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
@@ -102,7 +103,10 @@ final class GreedyRadiusCover {
     }
     var depots = new NearestNeighbourIndex(fixed);
     for (int drop = 0; drop < drops.size(); drop++) {
-      double gap = Math.min(among.nearest().distance(drops, drop), depots.distance(drops, drop));
+      double gap =
+          Math.min(
+              new CandidateIndex(among).nearest().distance(drops, drop),
+              depots.distance(drops, drop));
       if (!isMetBy(gap)) {
         throw new UnanswerableException(
             "no choice of sites reaches a radius of %s: the drop at %s is %s from the nearest"

@@ -1,14 +1,15 @@
 package depot.planner;
 
-import depot.bound.Certificate;
 import depot.bound.Witnesses;
-import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
+import depot.plan.Certificate;
+import depot.plan.Siting;
+import depot.search.CandidateIndex;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.solver.greedy.FarthestFirst;
 import depot.solver.greedy.Recentring;
+import depot.spatial.NearestNeighbourIndex;
+import depot.spatial.Rounding;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -56,7 +57,7 @@ record GreedySolution(Points sites, Certificate certificate) {
 
   /// The nearest candidate to each drop; one that is nearest to several is taken once.
   static Points candidatesFor(Points drops, Siting.Among among) {
-    return FarthestFirst.traverse(among.nearestTo(drops), drops.size());
+    return FarthestFirst.traverse(new CandidateIndex(among).nearestTo(drops), drops.size());
   }
 
   /// Lowers a certificate's bound, if need be, until no fixed depot is nearer than that to a row.
@@ -75,7 +76,7 @@ record GreedySolution(Points sites, Certificate certificate) {
 
   /// The drop that is farthest from every candidate and fixed depot is a certificate by itself.
   private static Certificate remotest(Points drops, Siting.Among among, Points fixed) {
-    NearestNeighbourIndex candidates = among.nearest();
+    NearestNeighbourIndex candidates = new CandidateIndex(among).nearest();
     var depots = new NearestNeighbourIndex(fixed);
     var gaps = new double[drops.size()];
     Arrays.parallelSetAll(

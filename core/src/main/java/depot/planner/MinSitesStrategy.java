@@ -1,10 +1,10 @@
 package depot.planner;
 
 import depot.audit.AuditResult;
-import depot.bound.Certificate;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.PlanProgress;
 import depot.plan.Question;

@@ -1,15 +1,15 @@
 package depot.planner;
 
-import depot.bound.Certificate;
 import depot.bound.Witnesses;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
+import depot.plan.Certificate;
 import depot.plan.Question;
 import depot.query.NetQuery;
 import depot.search.NetSource.Coreset;
 import depot.solver.greedy.FarthestFirst;
+import depot.spatial.Rounding;
 
 /// The classic composable-coreset result: farthest-first on the merged net, and no audit.
 ///

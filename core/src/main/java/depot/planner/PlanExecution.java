@@ -1,15 +1,13 @@
 package depot.planner;
 
-import depot.bound.Certificate;
 import depot.cut.Cut;
 import depot.cut.Cut.UnreachableException;
 import depot.cut.RefusalDeadline;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.plan.PlanOutcome;
 import depot.plan.PlanProgress;
-import depot.plan.PlanPublisher;
 import depot.plan.Question;
 import depot.search.Deadline;
 import depot.search.Problem;
@@ -74,7 +72,7 @@ final class PlanExecution {
         if (question.oneRound()) {
           yield new OneRoundStrategy(question);
         }
-        Problem problem = question.problem(space, question.k());
+        Problem problem = Problem.of(question, space, question.k());
         yield new MinRadiusStrategy(
             question, problem, earlier, deadline, stopwatch, progress, planner);
       }

@@ -1,10 +1,8 @@
 package depot.planner;
 
 import depot.bound.BoundSearch;
-import depot.bound.Certificate;
 import depot.cut.Cut;
-import depot.geometry.Rounding;
-import depot.geometry.Slack;
+import depot.plan.Certificate;
 import depot.plan.PlanProgress;
 import depot.search.Deadline;
 import depot.search.NetSource;
@@ -12,6 +10,8 @@ import depot.search.Solution;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.WorkingSet;
 import depot.solver.RadiusSearch;
+import depot.spatial.Rounding;
+import depot.spatial.Slack;
 import java.util.function.Consumer;
 
 /// The two anytime searches side by side: one shrinks the radius, the other raises the bound.

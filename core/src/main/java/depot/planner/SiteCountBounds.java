@@ -1,7 +1,7 @@
 package depot.planner;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.solver.greedy.FarthestFirst;
 import java.util.Arrays;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package depot.planner;
 
-import depot.bound.Certificate;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Question;
 import depot.search.NetSource;
 import depot.search.Problem;
@@ -164,7 +164,7 @@ final class SiteCountSearch {
   }
 
   private DraftPlan fresh(int k) {
-    Problem problem = question.problem(space, k);
+    Problem problem = Problem.of(question, space, k);
     return DraftPlan.solve(problem, DraftPlan.coarseNet(problem, nets), cut);
   }
 
@@ -180,7 +180,7 @@ final class SiteCountSearch {
       sites = sites.concat(GreedySolution.on(worst, rest).sites());
     }
     return new DraftPlan(
-        question.problem(space, k), sites, Certificate.none(space), cut.coverage(), false);
+        Problem.of(question, space, k), sites, Certificate.none(space), cut.coverage(), false);
   }
 
   private Searches searches(DraftPlan start) {

@@ -1,14 +1,14 @@
 package depot.planner;
 
 import depot.audit.AuditResult;
-import depot.bound.Certificate;
 import depot.cut.Cut;
-import depot.geometry.KdTree;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
-import depot.geometry.Vectors;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.spatial.KdTree;
+import depot.spatial.Rounding;
+import depot.spatial.Vectors;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +59,8 @@ record SiteEvaluation(
   }
 
   Plan.Movement movementFrom(Plan earlier) {
-    var before = new KdTree(earlier.sites().embed());
-    Vectors now = sites.embed();
+    var before = new KdTree(Vectors.of(earlier.sites()));
+    Vectors now = Vectors.of(sites);
     int moved = 0;
     double total = 0;
     double farthest = 0;

@@ -1,9 +1,9 @@
 package depot.query;
 
-import depot.geometry.Area;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.spatial.Area;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package depot.query;
 
-import depot.geometry.Area;
+import depot.spatial.Area;
 import java.nio.ByteBuffer;
 
 /// Puts another survey to the drops of an area alone.

@@ -7,11 +7,11 @@ import static depot.query.QueryFields.require;
 
 import depot.audit.AuditResult;
 import depot.coreset.Net;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
+import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package depot.query;
 
 import depot.audit.AuditRequest;
 import depot.coreset.Net;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 

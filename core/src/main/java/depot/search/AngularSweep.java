@@ -1,6 +1,6 @@
 package depot.search;
 
-import static depot.geometry.Vec.below;
+import static depot.spatial.Vec.below;
 
 import java.util.Arrays;
 

@@ -2,6 +2,8 @@ package depot.search;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Question;
+import depot.plan.Siting;
 
 /// The k-center problem that both searches work on.
 ///
@@ -18,6 +20,11 @@ public record Problem(Space space, int k, Siting siting, Points fixed) {
   /// With no fixed depots.
   public Problem(Space space, int k, Siting siting) {
     this(space, k, siting, Points.of(space));
+  }
+
+  /// The problem of placing `k` new sites as a question allows.
+  public static Problem of(Question question, Space space, int k) {
+    return new Problem(space, k, question.siting(), question.fixedIn(space));
   }
 
   /// The fixed depots, and then some new sites.

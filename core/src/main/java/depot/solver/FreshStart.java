@@ -1,7 +1,6 @@
 package depot.solver;
 
-import depot.geometry.Vec;
-import depot.search.Siting;
+import depot.plan.Siting;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.StepSize;
 import depot.solver.anneal.Annealing;
@@ -9,6 +8,8 @@ import depot.solver.anneal.HeavyBall;
 import depot.solver.anneal.IteratedConditionalModes;
 import depot.solver.repair.DescentPolicy;
 import depot.solver.state.SearchState;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Optional;
 
 /// Improves greedy sites, with the methods that suit the dimension of the drops.
@@ -97,7 +98,7 @@ final class FreshStart {
     if (atDrops) {
       state.addDropsNear(sites);
     }
-    sites = Vec.unpack(state.locate(sites).embed());
+    sites = Vec.unpack(Vectors.of(state.locate(sites)));
     if (!atDrops || span.isOver()) {
       return sites;
     }

@@ -1,8 +1,9 @@
 package depot.solver;
 
-import depot.geometry.KdTree;
-import depot.geometry.Vec;
 import depot.search.Solution;
+import depot.spatial.KdTree;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -29,7 +30,7 @@ final class MovePenalty implements Consumer<Solution> {
 
   MovePenalty(Solution start, Consumer<Solution> better) {
     this.better = better;
-    earlier = Vec.unpack(start.sites().embed());
+    earlier = Vec.unpack(Vectors.of(start.sites()));
     tree = new KdTree(Vec.pack(earlier));
     bestCost = start.radius();
   }
@@ -47,7 +48,7 @@ final class MovePenalty implements Consumer<Solution> {
 
   private long moves(Solution solution) {
     double far = solution.sites().space().toChord(MOVE_THRESHOLD_RADII * solution.radius());
-    return Arrays.stream(Vec.unpack(solution.sites().embed()))
+    return Arrays.stream(Vec.unpack(Vectors.of(solution.sites())))
         .filter(site -> Vec.squaredChord(site, earlier[tree.nearest(site, 0)]) > far * far)
         .count();
   }

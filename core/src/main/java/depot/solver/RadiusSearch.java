@@ -1,11 +1,9 @@
 package depot.solver;
 
 import depot.geometry.Points;
-import depot.geometry.Vec;
-import depot.geometry.ZOrder;
+import depot.plan.Siting;
 import depot.search.Auditor;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.SiteSchedule;
@@ -14,6 +12,9 @@ import depot.search.workingset.WorkingSet;
 import depot.solver.index.BucketIndex;
 import depot.solver.state.Incumbent;
 import depot.solver.state.SearchState;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
+import depot.spatial.ZOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -82,7 +83,7 @@ public final class RadiusSearch {
       state.addPositions(start);
     }
     // A spare site starts on top of another, so moving it uncovers nothing.
-    double[][] given = Vec.unpack(start.embed());
+    double[][] given = Vec.unpack(Vectors.of(start));
     var sites = new double[state.problem().k()][];
     Arrays.setAll(sites, site -> given[site % given.length]);
     if (warm) {

@@ -1,11 +1,12 @@
 package depot.solver;
 
-import depot.geometry.KdTree;
-import depot.geometry.Vec;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.StepSize;
 import depot.solver.repair.DescentPolicy;
 import depot.solver.state.SearchState;
+import depot.spatial.KdTree;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Improves on an earlier plan's sites, and leaves most of them where they are.
@@ -55,7 +56,7 @@ final class WarmStart {
     double radius =
         state
             .audit(earlier, threshold)
-            .map(found -> earlierRadius(Vec.unpack(found.violators().embed()), threshold))
+            .map(found -> earlierRadius(Vec.unpack(Vectors.of(found.violators())), threshold))
             .orElse(threshold);
     var _ = state.refine(local.share(NET_WAIT_SHARE));
     double maxMoved = Math.ceil(MAX_MOVED_SHARE * earlier.length);

@@ -1,9 +1,9 @@
 package depot.verify;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Siting;
+import depot.plan.Certificate;
+import depot.plan.Siting;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.LongStream;

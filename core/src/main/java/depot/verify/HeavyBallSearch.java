@@ -1,7 +1,7 @@
 package depot.verify;
 
-import depot.bound.Certificate;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.verify.CertificateCheck.Overload;
 import java.util.Arrays;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package depot.verify;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.util.stream.IntStream;
 
 /// Checks that a plan's sites are what its question allows, and that its certificate proves what it

@@ -11,12 +11,13 @@ import depot.bound.tiling.Tiling;
 import depot.bound.tiling.Tiling.Tile;
 import depot.bound.tiling.WeightedTiling;
 import depot.bound.volume.LatticeThinning;
-import depot.geometry.BoundingBox;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
+import depot.plan.Certificate;
 import depot.search.AngularSweep;
+import depot.spatial.BoundingBox;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +31,7 @@ class PartsTest {
   @Property(seed = "1", tries = 60)
   void aTilingGathersWhatAScanFinds(@ForAll long seed) {
     var random = new SplittableRandom(seed);
-    Vectors vectors = Shapes.awkward(Shapes.anySpace(random), 300, random).embed();
+    Vectors vectors = Vectors.of(Shapes.awkward(Shapes.anySpace(random), 300, random));
     double reach = Math.pow(10, random.nextDouble(-4, 7));
     var tiling = new Tiling(vectors, reach, 8);
     assertThat(Arrays.stream(tiling.sources()).sorted()).isEqualTo(range(300));

@@ -2,12 +2,12 @@ package depot.coreset;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
-import depot.geometry.Rounding;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.spatial.NestedGrid;
+import depot.spatial.Rounding;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;

@@ -3,13 +3,13 @@ package depot.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.coreset.Net;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.planner.Plans;
 import depot.query.DropSource;
 import depot.query.NetQuery;
 import depot.search.Deadline;
+import depot.spatial.NestedGrid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.coreset.Net;
 import depot.coreset.ZOrderRange;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
@@ -14,6 +13,7 @@ import depot.query.DropSource;
 import depot.query.NetQuery;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
+import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;

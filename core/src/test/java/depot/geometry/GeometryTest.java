@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import depot.spatial.KdTree;
+import depot.spatial.NestedGrid;
+import depot.spatial.Rounding;
+import depot.spatial.Vectors;
+import depot.spatial.ZOrder;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -26,7 +31,8 @@ class GeometryTest {
     var points = Points.of(Space.GEO, 90, 17, 90, -101, 12, 180, 12, -180);
     for (int pair : new int[] {0, 2}) {
       assertThat(points.distance(pair, points, pair + 1)).isZero();
-      assertThat(points.embed().squaredChord(pair, points.embed().values(), 3 * pair + 3)).isZero();
+      assertThat(Vectors.of(points).squaredChord(pair, Vectors.of(points).values(), 3 * pair + 3))
+          .isZero();
     }
   }
 
@@ -45,7 +51,7 @@ class GeometryTest {
     var random = new SplittableRandom(seed);
     Space space = Shapes.anySpace(random);
     Points points = Shapes.awkward(space, 50, random);
-    Vectors vectors = points.embed();
+    Vectors vectors = Vectors.of(points);
     for (int point = 1; point < points.size(); point++) {
       double chord = Math.sqrt(vectors.squaredChord(point, vectors.values(), 0));
       assertThat(space.toChord(points.distance(point, points, 0)))
@@ -80,7 +86,7 @@ class GeometryTest {
   void kdTreeAgreesWithAScan(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Vectors vectors =
-        Shapes.awkward(Shapes.anySpace(random), random.nextInt(2, 500), random).embed();
+        Vectors.of(Shapes.awkward(Shapes.anySpace(random), random.nextInt(2, 500), random));
     var tree = new KdTree(vectors);
     double[] query = vectors.values();
     double[] squares =

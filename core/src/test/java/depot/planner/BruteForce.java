@@ -2,7 +2,7 @@ package depot.planner;
 
 import depot.geometry.Points;
 import depot.geometry.Shapes;
-import depot.geometry.Vectors;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -46,7 +46,7 @@ public final class BruteForce {
         Points centre =
             constraints.size() == 1
                 ? constraints
-                : circumcentre(constraints.embed()).locate(points.space());
+                : circumcentre(Vectors.of(constraints)).locate(points.space());
         for (int set = support; set < radii.length; set = (set + 1) | support) {
           radii[set] = Math.min(radii[set], Shapes.radius(subset(points, set), centre));
         }

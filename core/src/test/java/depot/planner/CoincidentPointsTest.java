@@ -9,7 +9,7 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.search.Siting;
+import depot.plan.Siting;
 import depot.solver.greedy.FarthestFirst;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,15 +1,15 @@
 package depot.solver;
 
 import depot.coreset.Net;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.ZOrder;
 import depot.search.Deadline;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.solver.index.BucketIndex;
+import depot.spatial.NestedGrid;
+import depot.spatial.Vec;
+import depot.spatial.ZOrder;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 

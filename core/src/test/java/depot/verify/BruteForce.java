@@ -2,7 +2,7 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -15,7 +15,7 @@ final class BruteForce {
   /// circumcentre of a few rows or, on the sphere, a pole of the circle through them.
   static double bestBound(Points rows, long[] weights, int k) {
     Space space = rows.space();
-    Vectors vectors = rows.embed();
+    Vectors vectors = Vectors.of(rows);
     double best = Double.POSITIVE_INFINITY;
     for (int subset = 1; subset < 1 << rows.size(); subset++) {
       int bits = subset;

@@ -2,10 +2,10 @@ package depot.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
+import depot.plan.Certificate;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -2,14 +2,14 @@ package depot.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;

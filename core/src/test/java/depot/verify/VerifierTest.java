@@ -3,13 +3,13 @@ package depot.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

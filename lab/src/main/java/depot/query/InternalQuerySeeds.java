@@ -1,10 +1,10 @@
 package depot.query;
 
 import depot.audit.AuditRequest;
-import depot.geometry.Area;
-import depot.geometry.NestedGrid;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
+import depot.spatial.Area;
+import depot.spatial.NestedGrid;
 import java.util.List;
 
 /// Seeds for fuzzing, of the surveys that only the planner makes.

@@ -7,7 +7,7 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
-import depot.plan.PlanOutcome;
+import depot.planner.PlanOutcome;
 import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
 import depot.query.WarmUpDropSource;

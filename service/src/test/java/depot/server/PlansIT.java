@@ -12,7 +12,7 @@ import depot.cluster.TestCluster;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import depot.verify.Verifier;
 import depot.workload.Workload;
 import java.io.IOException;

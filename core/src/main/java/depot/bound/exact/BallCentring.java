@@ -1,12 +1,12 @@
 package depot.bound.exact;
 
-import static depot.geometry.Vec.below;
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.below;
+import static depot.spatial.Vec.square;
 
 import depot.bound.tiling.Neighbours;
-import depot.geometry.Slack;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
+import depot.spatial.Slack;
 
 /// Moves a ball on a surface towards the smallest one around its rows, after Bădoiu and Clarkson:
 /// by ever shorter steps towards the farthest. A swept ball has two rows on its boundary, and would

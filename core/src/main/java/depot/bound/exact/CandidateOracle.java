@@ -1,6 +1,6 @@
 package depot.bound.exact;
 
-import static depot.geometry.Vec.below;
+import static depot.spatial.Vec.below;
 
 import depot.bound.lp.FeasibleWeights;
 import depot.bound.tiling.Neighbours;
@@ -8,11 +8,12 @@ import depot.bound.tiling.Tiling;
 import depot.bound.tiling.Tiling.Tile;
 import depot.bound.tiling.WeightedTiling;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.Vectors.VectorList;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.Slack;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
+import depot.spatial.Vectors.VectorList;
 import java.util.List;
 
 /// For sites among candidates, where only the balls centred at them count: it weighs each one.
@@ -29,7 +30,7 @@ public final class CandidateOracle implements SeparationOracle {
 
   public CandidateOracle(Points candidates, double radius, ParallelLoop loop) {
     this.space = candidates.space();
-    this.centres = new Tiling(candidates.embed(), 2 * space.toChord(radius), TILE_SIZE);
+    this.centres = new Tiling(Vectors.of(candidates), 2 * space.toChord(radius), TILE_SIZE);
     this.loop = loop;
   }
 

@@ -6,13 +6,13 @@ import depot.bound.lp.LpStrategy;
 import depot.bound.lp.PackingLp;
 import depot.bound.lp.PricingPool;
 import depot.geometry.Points;
-import depot.geometry.Vec;
-import depot.geometry.Vectors;
 import depot.search.schedule.BoundSchedule;
 import depot.search.schedule.ExactLpSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.workingset.NetRefiner;
 import depot.search.workingset.NetSizes;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.function.DoubleSupplier;
 
 /// For the plane, the sphere and candidate sites, where an exact [SeparationOracle] is cheap. Rows

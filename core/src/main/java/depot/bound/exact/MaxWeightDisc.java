@@ -1,13 +1,13 @@
 package depot.bound.exact;
 
-import static depot.geometry.Vec.below;
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.below;
+import static depot.spatial.Vec.square;
 
 import depot.bound.tiling.Neighbours;
-import depot.geometry.Slack;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.search.AngularSweep;
+import depot.spatial.Slack;
 
 /// The heaviest closed ball with a given row, the *anchor*, on its boundary, in the plane or on the
 /// sphere. Any ball can slide until a row meets its boundary without losing another, so the

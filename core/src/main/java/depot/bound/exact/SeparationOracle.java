@@ -2,7 +2,7 @@ package depot.bound.exact;
 
 import depot.bound.lp.FeasibleWeights;
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.Vectors;
+import depot.spatial.Vectors;
 
 /// Finds overloaded balls exactly, and fast enough to be asked in every round.
 public sealed interface SeparationOracle permits SweepOracle, CandidateOracle {

@@ -1,11 +1,11 @@
 package depot.bound.lp;
 
 import depot.bound.tiling.Tiling;
-import depot.geometry.KdTree;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
+import depot.spatial.KdTree;
+import depot.spatial.Slack;
+import depot.spatial.Vectors;
 
 /// Selects the drops that no fixed depot serves, which alone may be rows of a certificate.
 public final class FixedDepotFilter {
@@ -15,7 +15,7 @@ public final class FixedDepotFilter {
 
   public FixedDepotFilter(Points fixed) {
     this.space = fixed.space();
-    this.depots = fixed.embed();
+    this.depots = Vectors.of(fixed);
     this.tree = new KdTree(depots);
   }
 

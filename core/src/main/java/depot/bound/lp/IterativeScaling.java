@@ -1,14 +1,14 @@
 package depot.bound.lp;
 
-import static depot.geometry.Vec.below;
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.below;
+import static depot.spatial.Vec.square;
 
 import depot.bound.tiling.Neighbours;
 import depot.bound.tiling.Tiling;
 import depot.bound.tiling.Tiling.Tile;
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.Slack;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.Slack;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

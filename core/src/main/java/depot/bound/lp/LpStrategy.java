@@ -1,6 +1,6 @@
 package depot.bound.lp;
 
-import depot.geometry.Vectors;
+import depot.spatial.Vectors;
 
 /// How a [PackingLp] gets its rows and its violated balls, and how its weights are proved feasible.
 ///

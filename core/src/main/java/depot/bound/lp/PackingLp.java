@@ -6,8 +6,8 @@ import depot.bound.tiling.Tiling.Tile;
 import depot.bound.tiling.WeightedTiling;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,7 +43,7 @@ public final class PackingLp {
     this.loop = loop;
     this.scaling = new IterativeScaling(loop);
     this.drops = Points.of(space);
-    this.rows = WeightedTiling.of(drops.embed(), new double[0], 0);
+    this.rows = WeightedTiling.of(Vectors.of(drops), new double[0], 0);
     this.balls = rows;
   }
 
@@ -67,7 +67,7 @@ public final class PackingLp {
 
   /// Replaces all the rows. The balls and their prices stay.
   public void restart(Points fresh, double[] weights, double radius) {
-    rows = WeightedTiling.of(fresh.embed(), weights, space.toChord(radius));
+    rows = WeightedTiling.of(Vectors.of(fresh), weights, space.toChord(radius));
     drops = fresh.select(rows.tiling().sources());
   }
 
@@ -124,7 +124,8 @@ public final class PackingLp {
     int[] kept = IntStream.of(admitted).filter(row -> weights[row] >= minWeight).toArray();
     // A few negligible rows are not worth tiling again for.
     if (!fresh.isEmpty() || admitted.length < rows.size() || kept.length < 0.98 * rows.size()) {
-      rows = rows.revised(kept, fresh.embed(), NEW_ROW_WEIGHT_SHARE * mean, space.toChord(radius));
+      rows =
+          rows.revised(kept, Vectors.of(fresh), NEW_ROW_WEIGHT_SHARE * mean, space.toChord(radius));
       drops = drops.select(kept).concat(fresh).select(rows.tiling().sources());
     }
   }

@@ -1,12 +1,13 @@
 package depot.bound.lp;
 
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.square;
 
 import depot.bound.tiling.Neighbours;
 import depot.bound.tiling.Tiling;
 import depot.bound.tiling.Tiling.Tile;
 import depot.geometry.Points;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,7 +29,7 @@ public record PricingPool(Points drops, Tiling tiling) {
   public static PricingPool of(Points drops, double chord) {
     // In a volume, tiles as narrow as on a surface would hold a single drop each.
     double width = chord * (drops.space().axes() == 2 ? 0.5 : drops.space().axes());
-    return new PricingPool(drops, new Tiling(drops.embed(), width, TILE_SIZE));
+    return new PricingPool(drops, new Tiling(Vectors.of(drops), width, TILE_SIZE));
   }
 
   /// The least covered drop in each of about `count` random tiles, unless it is well covered or a

@@ -1,9 +1,9 @@
 package depot.bound.tiling;
 
-import static depot.geometry.Vec.below;
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.below;
+import static depot.spatial.Vec.square;
 
-import depot.geometry.BoundingBox;
+import depot.spatial.BoundingBox;
 import java.util.Arrays;
 
 /// The vectors near a box, in arrays that one thread uses repeatedly.

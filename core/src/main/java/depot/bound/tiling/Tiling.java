@@ -1,7 +1,7 @@
 package depot.bound.tiling;
 
-import depot.geometry.BoundingBox;
-import depot.geometry.Vectors;
+import depot.spatial.BoundingBox;
+import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;

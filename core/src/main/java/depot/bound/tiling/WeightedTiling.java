@@ -1,7 +1,7 @@
 package depot.bound.tiling;
 
-import depot.geometry.Slack;
-import depot.geometry.Vectors;
+import depot.spatial.Slack;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Tiled vectors with a weight for each slot: the rows of the linear programme, or the centres of

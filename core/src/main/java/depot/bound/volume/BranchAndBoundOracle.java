@@ -1,12 +1,12 @@
 package depot.bound.volume;
 
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.BoundingBox;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
-import depot.geometry.Vectors.VectorList;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.BoundingBox;
+import depot.spatial.Slack;
+import depot.spatial.Vectors;
+import depot.spatial.Vectors.VectorList;
 import java.util.List;
 import java.util.concurrent.Executor;
 

@@ -1,8 +1,8 @@
 package depot.bound.volume;
 
 import depot.bound.tiling.Tiling;
-import depot.geometry.BoundingBox;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.BoundingBox;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

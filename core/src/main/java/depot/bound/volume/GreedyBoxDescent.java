@@ -1,11 +1,11 @@
 package depot.bound.volume;
 
-import static depot.geometry.Vec.below;
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.below;
+import static depot.spatial.Vec.square;
 
 import depot.bound.tiling.Neighbours;
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.BoundingBox;
+import depot.spatial.BoundingBox;
 import java.util.Arrays;
 
 /// A greedy descent through ever smaller boxes of centres, towards a heavy ball.

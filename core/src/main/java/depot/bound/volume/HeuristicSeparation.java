@@ -2,12 +2,12 @@ package depot.bound.volume;
 
 import depot.bound.tiling.Tiling.Tile;
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.BoundingBox;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.Vectors;
-import depot.geometry.Vectors.VectorList;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.BoundingBox;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
+import depot.spatial.Vectors.VectorList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,10 +2,10 @@ package depot.bound.volume;
 
 import depot.bound.lp.FeasibleWeights;
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.BoundingBox;
-import depot.geometry.Vectors;
 import depot.search.schedule.ProofSchedule;
 import depot.search.schedule.Scheduler;
+import depot.spatial.BoundingBox;
+import depot.spatial.Vectors;
 import java.util.List;
 
 /// The proof for a whole volume, done in parts, at a radius that shrinks if time or weight runs

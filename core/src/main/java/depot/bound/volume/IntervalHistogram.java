@@ -1,7 +1,7 @@
 package depot.bound.volume;
 
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.Vec;
+import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
 

@@ -1,6 +1,6 @@
 package depot.bound.volume;
 
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.square;
 
 import depot.bound.lp.PricingPool;
 import depot.bound.tiling.Tiling.Tile;

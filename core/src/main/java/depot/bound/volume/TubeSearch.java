@@ -1,13 +1,13 @@
 package depot.bound.volume;
 
-import static depot.geometry.Vec.below;
-import static depot.geometry.Vec.square;
+import static depot.spatial.Vec.below;
+import static depot.spatial.Vec.square;
 
 import depot.bound.tiling.Neighbours;
 import depot.bound.tiling.WeightedTiling;
-import depot.geometry.BoundingBox;
-import depot.geometry.Vectors.VectorList;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.BoundingBox;
+import depot.spatial.Vectors.VectorList;
 import java.util.Arrays;
 
 /// Branch and bound over *tubes* of centres: boxes that are long on one axis, along which an

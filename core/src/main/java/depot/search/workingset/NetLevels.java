@@ -1,8 +1,8 @@
 package depot.search.workingset;
 
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.NestedGrid;
 
 /// The coarser nets inside a net. In Z-order, a drop starts a new cell at the first level that
 /// separates it from the drop before it, and at every finer level.

@@ -1,10 +1,10 @@
 package depot.solver.anneal;
 
-import depot.geometry.KdTree;
-import depot.geometry.Vec;
-import depot.geometry.Vectors;
 import depot.solver.index.DropBucket;
 import depot.solver.index.IntList;
+import depot.spatial.KdTree;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Drops of the working set that lie far from all sites, each with its four nearest sites. One of

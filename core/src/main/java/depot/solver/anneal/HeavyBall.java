@@ -1,9 +1,9 @@
 package depot.solver.anneal;
 
 import depot.geometry.Space;
-import depot.geometry.Vec;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
+import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;

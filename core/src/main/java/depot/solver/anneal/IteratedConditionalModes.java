@@ -1,9 +1,9 @@
 package depot.solver.anneal;
 
-import depot.geometry.Vectors;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.IntList;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,6 +1,6 @@
 package depot.solver.anneal;
 
-import depot.geometry.Vectors;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// The gradient, for each site, of a smooth penalty on the drops of one [BandDrops].

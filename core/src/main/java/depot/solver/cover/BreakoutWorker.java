@@ -1,8 +1,8 @@
 package depot.solver.cover;
 
-import depot.geometry.Vec;
 import depot.solver.index.DropBucket;
 import depot.solver.index.IntList;
+import depot.spatial.Vec;
 import java.util.SplittableRandom;
 
 /// One thread of Morris's breakout method, a weighted local search, applied to a [CoverState].

@@ -1,7 +1,7 @@
 package depot.solver.cover;
 
+import depot.plan.Siting;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.DropBucket;
 import depot.solver.state.SearchState;

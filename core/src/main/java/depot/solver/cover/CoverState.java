@@ -1,12 +1,12 @@
 package depot.solver.cover;
 
-import depot.geometry.KdTree;
-import depot.geometry.Slack;
-import depot.geometry.Vec;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
 import depot.solver.index.IntList;
+import depot.spatial.KdTree;
+import depot.spatial.Slack;
+import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;

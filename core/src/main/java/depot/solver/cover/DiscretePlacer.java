@@ -1,9 +1,9 @@
 package depot.solver.cover;
 
-import depot.geometry.Vec;
 import depot.solver.index.BucketIndex;
 import depot.solver.index.DropBucket;
 import depot.solver.index.IntList;
+import depot.spatial.Vec;
 import java.util.SplittableRandom;
 
 /// Places a site at one of some given points, drops or candidates, by trying those that cover the

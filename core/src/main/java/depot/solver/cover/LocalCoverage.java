@@ -1,8 +1,8 @@
 package depot.solver.cover;
 
-import depot.geometry.Vec;
 import depot.solver.index.DropBucket;
 import depot.solver.index.IntList;
+import depot.spatial.Vec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package depot.solver.cover;
 
-import depot.geometry.Slack;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
-import depot.geometry.Vec;
 import depot.search.AngularSweep;
+import depot.spatial.Slack;
+import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 

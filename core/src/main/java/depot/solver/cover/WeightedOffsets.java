@@ -1,6 +1,6 @@
 package depot.solver.cover;
 
-import depot.geometry.Vectors;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Weighted drops that a ball might cover, as offsets from the target that it must cover.

@@ -1,12 +1,12 @@
 package depot.solver.greedy;
 
-import depot.geometry.KdTree;
-import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.Vectors;
+import depot.spatial.KdTree;
+import depot.spatial.NearestNeighbourIndex;
+import depot.spatial.Slack;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Gonzalez's farthest-first traversal: start at the first point, then always take the point
@@ -38,7 +38,7 @@ public final class FarthestFirst {
   private FarthestFirst(Points points) {
     this.points = points;
     space = points.space();
-    vectors = points.embed();
+    vectors = Vectors.of(points);
     components = vectors.components();
     squares = new double[points.size()];
     Arrays.fill(squares, Double.POSITIVE_INFINITY);
@@ -77,7 +77,7 @@ public final class FarthestFirst {
   /// Points that are taken already may all lie close together, and then no box is ever skipped. So
   /// where there are many, each point looks up its nearest instead.
   private void initialiseDistances(Points taken) {
-    Vectors takenVectors = taken.embed();
+    Vectors takenVectors = Vectors.of(taken);
     if (taken.size() <= MAX_TAKEN_ONE_BY_ONE) {
       for (int one = 0; one < taken.size(); one++) {
         updateDistances(1, taken, takenVectors, one);

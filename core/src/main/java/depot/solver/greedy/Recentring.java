@@ -1,11 +1,12 @@
 package depot.solver.greedy;
 
-import depot.geometry.KdTree;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
-import depot.search.Siting;
+import depot.plan.Siting;
+import depot.search.CandidateIndex;
+import depot.spatial.KdTree;
+import depot.spatial.Slack;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -25,7 +26,7 @@ public final class Recentring {
   public Recentring(Points points, Siting siting) {
     this.points = points;
     this.space = points.space();
-    this.vectors = points.embed();
+    this.vectors = Vectors.of(points);
     this.siting = siting;
   }
 
@@ -60,7 +61,7 @@ public final class Recentring {
 
   private double[] squares(Points sites) {
     int[] nearest = nearest(sites);
-    Vectors centres = sites.embed();
+    Vectors centres = Vectors.of(sites);
     var squares = new double[nearest.length];
     for (int point = 0; point < squares.length; point++) {
       squares[point] =
@@ -86,7 +87,7 @@ public final class Recentring {
   }
 
   private int[] nearest(Points sites) {
-    var tree = new KdTree(sites.embed());
+    var tree = new KdTree(Vectors.of(sites));
     return IntStream.range(0, points.size())
         .parallel()
         .map(point -> tree.nearest(vectors.values(), vectors.offset(point)))
@@ -122,7 +123,7 @@ public final class Recentring {
           case Siting.Anywhere _ -> new Vectors(middle.length, middle).locate(space).coordinates();
           case Siting.AtDrops _ -> points.at(extreme(middle, members, -1));
           case Siting.Among among ->
-              among.nearestTo(new Vectors(middle.length, middle)).coordinates();
+              new CandidateIndex(among).nearestTo(new Vectors(middle.length, middle)).coordinates();
         };
     // Shorter chords are too inaccurate to say which position is better.
     boolean trusted = Math.sqrt(before) > Slack.minAccurateChord(space);
@@ -148,6 +149,6 @@ public final class Recentring {
   }
 
   private double[] embed(double[] point) {
-    return new Points(space, point).embed().values();
+    return Vectors.of(new Points(space, point)).values();
   }
 }

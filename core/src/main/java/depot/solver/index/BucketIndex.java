@@ -1,14 +1,14 @@
 package depot.solver.index;
 
-import depot.geometry.KdTree;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.Vectors;
 import depot.search.schedule.ParallelLoop;
 import depot.search.workingset.NetLevels;
+import depot.spatial.KdTree;
+import depot.spatial.NestedGrid;
+import depot.spatial.Slack;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -190,7 +190,7 @@ public final class BucketIndex {
   /// reads.
   public void add(Points drops, ParallelLoop loop) {
     loop.countWork(1_000L * drops.size());
-    Vectors vectors = drops.embed();
+    Vectors vectors = Vectors.of(drops);
     List<Integer> targets = loop.map(drops.size(), drop -> markOrFindBucket(Vec.at(vectors, drop)));
     var additions = new HashMap<Integer, Points.Builder>();
     for (int drop = 0; drop < drops.size(); drop++) {

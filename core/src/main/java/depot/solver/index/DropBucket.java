@@ -1,11 +1,11 @@
 package depot.solver.index;
 
-import depot.geometry.BoundingBox;
 import depot.geometry.Points;
-import depot.geometry.Slack;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.Vectors;
+import depot.spatial.BoundingBox;
+import depot.spatial.Slack;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 
 /// Drops that lie close together, and a ball that holds them all.
@@ -26,7 +26,7 @@ public record DropBucket(
   /// In a flat space one array serves as both, which halves the memory of a working set.
   private static Vectors embed(Points drops) {
     Space space = drops.space();
-    return space == Space.GEO ? drops.embed() : new Vectors(space.axes(), drops.coordinates());
+    return space == Space.GEO ? Vectors.of(drops) : new Vectors(space.axes(), drops.coordinates());
   }
 
   private static DropBucket around(

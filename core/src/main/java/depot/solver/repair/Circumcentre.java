@@ -1,6 +1,6 @@
 package depot.solver.repair;
 
-import depot.geometry.Vec;
+import depot.spatial.Vec;
 
 /// The circumcentre of three sites: the point between them that is farthest from all three.
 ///

@@ -1,7 +1,7 @@
 package depot.solver.repair;
 
+import depot.plan.Siting;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.RepairSchedule;
 import depot.search.schedule.Scheduler;
 import depot.solver.cover.CoverSearch;

@@ -1,8 +1,8 @@
 package depot.solver.repair;
 
-import depot.geometry.Vec;
 import depot.search.Problem;
 import depot.solver.state.TentativeSolution;
+import depot.spatial.Vec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;

@@ -1,10 +1,9 @@
 package depot.solver.state;
 
 import depot.geometry.Points;
-import depot.geometry.Vec;
+import depot.plan.Siting;
 import depot.search.Auditor;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.AsyncCall;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
@@ -12,6 +11,8 @@ import depot.search.schedule.SiteSchedule;
 import depot.search.workingset.NetRefiner;
 import depot.search.workingset.WorkingSet;
 import depot.solver.index.BucketIndex;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class SearchState {
     this.scheduler = scheduler;
     this.loop = loop;
     nets = shared.nets().copy();
-    fixed = Vec.unpack(problem().fixed().embed());
+    fixed = Vec.unpack(Vectors.of(problem().fixed()));
     drops = nets.current().copy();
     extraPositions = Points.of(problem().space());
   }

@@ -11,6 +11,7 @@ import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.planner.BruteForce;
 import depot.search.schedule.ParallelLoop;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ class SeparationOracleTest {
       }
       double critical = BruteForce.oneSiteRadii(drawn)[subset];
       WeightedTiling rows =
-          WeightedTiling.of(drawn.embed(), weights, critical * random.nextDouble(0.1, 2));
+          WeightedTiling.of(Vectors.of(drawn), weights, critical * random.nextDouble(0.1, 2));
       Points drops = drawn.select(rows.tiling().sources());
       return new Case(drops, rows, BruteForce.oneSiteRadii(drops), critical);
     }
@@ -119,7 +120,10 @@ class SeparationOracleTest {
       Points drops = Points.of(space, coordinates);
       var given =
           new Case(
-              drops, WeightedTiling.of(drops.embed(), new double[] {1, 1}, 1), new double[0], 0);
+              drops,
+              WeightedTiling.of(Vectors.of(drops), new double[] {1, 1}, 1),
+              new double[0],
+              0);
       assertThat(given.feasible(0.0625).total()).isLessThanOrEqualTo(1);
       assertThat(given.feasible(0.062).total()).isEqualTo(2);
     }
@@ -131,7 +135,7 @@ class SeparationOracleTest {
     double south = -Math.toDegrees(Math.asin(1 / 3.0));
     Points drops = Points.of(Space.GEO, 90, 0, south, 0, south, 120, south, -120);
     double[] weights = {0.3125, 0.3125, 0.3125, 0.3125};
-    var given = new Case(drops, WeightedTiling.of(drops.embed(), weights, 1), new double[0], 0);
+    var given = new Case(drops, WeightedTiling.of(Vectors.of(drops), weights, 1), new double[0], 0);
     double all = drops.distance(0, drops, 1);
     assertThat(given.feasible(all * (1 - 1e-6)).total()).isEqualTo(1.25);
     assertThat(given.feasible(all).total()).isLessThanOrEqualTo(1);

@@ -2,12 +2,13 @@ package depot.bound.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.bound.Certificate;
 import depot.bound.tiling.WeightedTiling;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
+import depot.spatial.Vectors;
 import depot.verify.CertificateCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +26,7 @@ class IncrementalProofTest {
       new Points(Space.EUCLIDEAN_3, new SplittableRandom(1).doubles(3 * 4_000).toArray());
   private final WeightedTiling rows =
       WeightedTiling.of(
-          drawn.embed(), new SplittableRandom(2).doubles(4_000, 0.05, 0.06).toArray(), RADIUS);
+          Vectors.of(drawn), new SplittableRandom(2).doubles(4_000, 0.05, 0.06).toArray(), RADIUS);
 
   @Test
   void withTimeToSpareTheRadiusHolds() {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Siting;
 import depot.search.Deadline;
 import depot.search.NetSource;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.SiteSchedule;
 import depot.search.schedule.WorkClock;

@@ -2,15 +2,16 @@ package depot.solver.anneal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.geometry.Vec;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.solver.greedy.FarthestFirst;
 import depot.solver.index.BucketIndex;
+import depot.spatial.KdTree;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -23,7 +24,8 @@ class HeavyBallTest {
     var random = new SplittableRandom(seed);
     Space space = Shapes.anySpace(random);
     Points drops = Fixtures.even(space, 2000, 1, random);
-    double[][] sites = Vec.unpack(Fixtures.even(space, random.nextInt(1, 40), 1, random).embed());
+    double[][] sites =
+        Vec.unpack(Vectors.of(Fixtures.even(space, random.nextInt(1, 40), 1, random)));
     ParallelLoop loop = Fixtures.loop(1);
     double beyond = random.nextDouble() * Fixtures.known(drops, 1, 1, loop).radiusOf(sites, loop);
     BucketIndex known = Fixtures.known(drops, sites.length, beyond, loop);
@@ -34,7 +36,7 @@ class HeavyBallTest {
     }
     assertThat((long) band.size())
         .isEqualTo(
-            Arrays.stream(Vec.unpack(drops.embed()))
+            Arrays.stream(Vec.unpack(Vectors.of(drops)))
                 .filter(drop -> Fixtures.chord(drop, sites) > beyond)
                 .count());
     for (int row = 0; row < band.size(); row++) {
@@ -48,7 +50,7 @@ class HeavyBallTest {
   void eightSitesFindTheMiddlesOfACubesOctants() {
     var random = new SplittableRandom(1);
     Points drops = Fixtures.even(Space.EUCLIDEAN_3, 30_000, 1, random);
-    double[][] rough = Vec.unpack(FarthestFirst.traverse(drops, 8).embed());
+    double[][] rough = Vec.unpack(Vectors.of(FarthestFirst.traverse(drops, 8)));
     ParallelLoop loop = Fixtures.loop(2);
     BucketIndex known = Fixtures.known(drops, 8, 0.5, loop);
     var ball = new HeavyBall(rough, 8, known.radiusOf(rough, loop), loop, random);

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.geometry.Vec;
-import depot.geometry.ZOrder;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.solver.index.BucketIndex;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
+import depot.spatial.ZOrder;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -33,7 +34,8 @@ class IteratedConditionalModesTest {
 
     ParallelLoop loop = Fixtures.loop(1);
     var known = BucketIndex.of(drops, 1, radius, loop);
-    var modes = new IteratedConditionalModes(Vec.unpack(corner.embed()), 1, radius, loop, random);
+    var modes =
+        new IteratedConditionalModes(Vec.unpack(Vectors.of(corner)), 1, radius, loop, random);
     for (int sweep = 0; sweep <= 40; sweep++) {
       modes.sweep(known, modes.bandAt(sweep / 40.0), () -> false);
     }

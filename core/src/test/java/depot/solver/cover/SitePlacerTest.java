@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.geometry.Vec;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.solver.index.BucketIndex;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -20,7 +21,7 @@ class SitePlacerTest {
   private record Scene(Points points, double[][] drops, double radius) {
     static Scene of(Space space, SplittableRandom random) {
       Points points = Fixtures.even(space, 40, space == Space.GEO ? 60 : 1, random);
-      return new Scene(points, Vec.unpack(points.embed()), space == Space.GEO ? 2e6 : 0.4);
+      return new Scene(points, Vec.unpack(Vectors.of(points)), space == Space.GEO ? 2e6 : 0.4);
     }
 
     SitePlacer.WeightedPosition place(SitePlacer placer, MovePolicy policy) {

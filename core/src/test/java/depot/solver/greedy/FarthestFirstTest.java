@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import depot.geometry.Points;
 import depot.geometry.Shapes;
-import depot.geometry.ZOrder;
-import depot.search.Siting;
+import depot.plan.Siting;
+import depot.spatial.ZOrder;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
-import depot.geometry.Vec;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,9 +24,9 @@ class BucketIndexTest {
     Space space = Shapes.anySpace(random);
     Points net = Shapes.awkward(space, random.nextInt(1, 1500), random);
     Points found = Shapes.awkward(space, 30, random).concat(net.select(0));
-    double[][] drops = Vec.unpack(net.concat(found).embed());
+    double[][] drops = Vec.unpack(Vectors.of(net.concat(found)));
     double[][] sites =
-        Vec.unpack(Shapes.awkward(space, 5, random).concat(found.select(0, 1)).embed());
+        Vec.unpack(Vectors.of(Shapes.awkward(space, 5, random).concat(found.select(0, 1))));
     ParallelLoop loop = Fixtures.loop(2);
     BucketIndex known =
         Fixtures.known(net, sites.length, Math.pow(10, random.nextInt(-3, 7)), loop);

@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.within;
 import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vec;
 import depot.index.Segment;
+import depot.plan.Siting;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.Fixtures;
 import depot.solver.greedy.FarthestFirst;
 import depot.solver.index.BucketIndex;
 import depot.solver.state.TentativeSolution;
+import depot.spatial.Vec;
+import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,7 +30,7 @@ class SuccessiveProjectionTest {
   @Property(seed = "1", tries = 100)
   void aCircumcentreIsEquallyFarFromItsSites(@ForAll long seed, @ForAll boolean onSphere) {
     Points points = Fixtures.even(onSphere ? Space.GEO : PLANE, 3, 1, new SplittableRandom(seed));
-    double[][] sites = Vec.unpack(points.embed());
+    double[][] sites = Vec.unpack(Vectors.of(points));
     Circumcentre corner = Circumcentre.of(sites[0], sites[1], sites[2]);
     for (double[] site : sites) {
       assertThat(Math.sqrt(Vec.squaredChord(site, corner.at())) / corner.radius())
@@ -44,7 +45,7 @@ class SuccessiveProjectionTest {
     Points drops = Fixtures.even(space, 3_000, 1, random);
     Points depots = FarthestFirst.traverse(drops, 30);
     var problem = new Problem(space, 27, Siting.ANYWHERE, depots.select(27, 28, 29));
-    double[][] before = Vec.unpack(depots.embed());
+    double[][] before = Vec.unpack(Vectors.of(depots));
     double radius = farthest(drops, before);
 
     TentativeSolution result = project(problem, drops, before, 0.9 * radius, 0.04 * radius);
@@ -100,7 +101,7 @@ class SuccessiveProjectionTest {
   }
 
   private static double farthest(Points drops, double[][] sites) {
-    return Arrays.stream(Vec.unpack(drops.embed()))
+    return Arrays.stream(Vec.unpack(Vectors.of(drops)))
         .mapToDouble(drop -> Fixtures.chord(drop, sites))
         .max()
         .orElseThrow();

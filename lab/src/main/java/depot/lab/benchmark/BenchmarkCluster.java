@@ -13,7 +13,7 @@ import depot.geometry.Points;
 import depot.lab.DepotProcess;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import depot.store.DurableFiles;
 import depot.verify.VerificationResult;
 import depot.verify.Verifier;

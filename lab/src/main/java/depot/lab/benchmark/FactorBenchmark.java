@@ -3,7 +3,7 @@ package depot.lab.benchmark;
 import depot.lab.benchmark.BenchmarkCluster.Timed;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,16 +1,16 @@
 package depot.lab.bound;
 
 import depot.bound.BoundSearch;
-import depot.bound.Certificate;
 import depot.bound.Witnesses;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
 import depot.lab.solver.SearchBenchmarkOptions;
+import depot.plan.Certificate;
+import depot.plan.Siting;
 import depot.query.DropSource;
 import depot.search.Deadline;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
 import depot.search.workingset.WorkingSet;

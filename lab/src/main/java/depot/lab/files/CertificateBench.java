@@ -1,7 +1,7 @@
 package depot.lab.files;
 
-import depot.bound.Certificate;
 import depot.formats.PlanFiles;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.verify.CertificateCheck;
 import java.io.IOException;

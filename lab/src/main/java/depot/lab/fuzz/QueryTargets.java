@@ -2,8 +2,6 @@ package depot.lab.fuzz;
 
 import depot.audit.AuditRequest;
 import depot.coreset.ZOrderRange;
-import depot.geometry.Area;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -20,6 +18,8 @@ import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
+import depot.spatial.Area;
+import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,14 +1,14 @@
 package depot.lab.plans;
 
 import depot.plan.Plan;
-import depot.plan.PlanOutcome;
 import depot.plan.PlanProgress;
-import depot.plan.PlanPublisher;
 import depot.plan.Question;
+import depot.plan.Siting;
+import depot.planner.PlanOutcome;
+import depot.planner.PlanPublisher;
 import depot.planner.Planner;
 import depot.query.DropSource;
 import depot.search.Deadline;
-import depot.search.Siting;
 import depot.workload.Workload;
 import java.time.InstantSource;
 import java.util.List;

@@ -1,9 +1,9 @@
 package depot.lab.solver;
 
+import depot.plan.Siting;
 import depot.query.DropSource;
 import depot.search.Deadline;
 import depot.search.Problem;
-import depot.search.Siting;
 import depot.search.schedule.Scheduler;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

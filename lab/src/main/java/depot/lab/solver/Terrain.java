@@ -2,10 +2,10 @@ package depot.lab.solver;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
 import depot.index.Segment;
 import depot.lab.plans.GeneratedDrops;
 import depot.query.PartitionSnapshot;
+import depot.spatial.Vectors;
 import depot.workload.Workload;
 import java.util.List;
 import java.util.Locale;

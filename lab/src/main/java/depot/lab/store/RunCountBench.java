@@ -1,8 +1,8 @@
 package depot.lab.store;
 
 import depot.index.Segment;
-import depot.plan.PlanPublisher;
 import depot.plan.Question;
+import depot.planner.PlanPublisher;
 import depot.planner.Planner;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;

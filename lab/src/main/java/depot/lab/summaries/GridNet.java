@@ -2,10 +2,10 @@ package depot.lab.summaries;
 
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
-import depot.geometry.NestedGrid;
 import depot.geometry.Points;
 import depot.index.Segment;
 import depot.search.NetSource.Coreset;
+import depot.spatial.NestedGrid;
 
 /// The shipped summary, entered in the race with the cost of building its index.
 record GridNet(int budget) implements Summary<Net> {

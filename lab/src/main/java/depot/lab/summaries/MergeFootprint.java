@@ -1,10 +1,10 @@
 package depot.lab.summaries;
 
 import depot.coreset.Net;
-import depot.geometry.NestedGrid;
 import depot.lab.plans.GeneratedDrops;
 import depot.query.CoveredResult;
 import depot.query.NetQuery;
+import depot.spatial.NestedGrid;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;

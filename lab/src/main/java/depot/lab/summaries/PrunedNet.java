@@ -1,10 +1,10 @@
 package depot.lab.summaries;
 
-import depot.geometry.KdTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Vectors;
 import depot.search.NetSource.Coreset;
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -17,7 +17,7 @@ record PrunedNet(int budget) implements Thinning {
   @Override
   public Coreset thin(Points points) {
     Space space = points.space();
-    Vectors vectors = points.embed();
+    Vectors vectors = Vectors.of(points);
     var tree = new KdTree(vectors);
     double fits =
         TOLERANCE

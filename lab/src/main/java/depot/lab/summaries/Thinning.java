@@ -1,8 +1,8 @@
 package depot.lab.summaries;
 
 import depot.geometry.Points;
-import depot.geometry.ZOrder;
 import depot.search.NetSource.Coreset;
+import depot.spatial.ZOrder;
 
 /// A summary that merges by thinning the union again. A drop is then within the old error of a
 /// point that is within the new error of a kept one, so errors add at every level of the tree.

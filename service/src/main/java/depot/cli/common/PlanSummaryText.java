@@ -1,13 +1,13 @@
 package depot.cli.common;
 
 import depot.geometry.Space;
-import depot.load.OpenLoad;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.Siting;
 import depot.plan.SuspectSite;
-import depot.search.Siting;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -4,7 +4,7 @@ import depot.cli.common.PlanSummaryText;
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;

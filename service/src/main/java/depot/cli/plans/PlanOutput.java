@@ -7,7 +7,7 @@ import depot.cli.common.Terminal;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
-import depot.plan.PlanOutcome;
+import depot.planner.PlanOutcome;
 import depot.web.MapPage;
 import java.io.IOException;
 import java.nio.file.Files;

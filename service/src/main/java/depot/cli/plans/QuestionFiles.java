@@ -6,7 +6,7 @@ import depot.formats.DropFiles;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.plan.Question;
-import depot.search.Siting;
+import depot.plan.Siting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

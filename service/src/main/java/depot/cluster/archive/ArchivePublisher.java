@@ -2,7 +2,7 @@ package depot.cluster.archive;
 
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Plan;
-import depot.plan.PlanPublisher;
+import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package depot.cluster.archive;
 
-import depot.bound.Certificate;
 import depot.formats.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.search.Siting;
+import depot.plan.Siting;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

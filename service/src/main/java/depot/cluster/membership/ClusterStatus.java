@@ -12,7 +12,7 @@ import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.replication.ReplicaStatus;
 import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.load.OpenLoad;
+import depot.plan.OpenLoad;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

@@ -2,7 +2,7 @@ package depot.cluster.membership;
 
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.StateMachine;
-import depot.load.OpenLoad;
+import depot.plan.OpenLoad;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

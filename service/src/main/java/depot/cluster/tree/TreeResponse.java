@@ -1,7 +1,7 @@
 package depot.cluster.tree;
 
-import depot.load.OpenLoad;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.query.CoveredResult;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

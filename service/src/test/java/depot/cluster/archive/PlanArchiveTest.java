@@ -12,7 +12,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.tree.FailureDetector;
 import depot.plan.Plan;
-import depot.plan.PlanPublisher;
+import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;

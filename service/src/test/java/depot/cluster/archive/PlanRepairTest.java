@@ -9,7 +9,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.tree.FailureDetector;
-import depot.plan.PlanPublisher;
+import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import depot.store.DurableFiles;
 import java.io.IOException;

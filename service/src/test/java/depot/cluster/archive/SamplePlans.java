@@ -1,16 +1,16 @@
 package depot.cluster.archive;
 
-import depot.bound.Certificate;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
-import depot.plan.PlanPublisher;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.Siting;
+import depot.planner.PlanPublisher;
 import depot.search.Deadline;
-import depot.search.Siting;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;

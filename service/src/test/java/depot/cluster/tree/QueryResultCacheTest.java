@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
-import depot.geometry.Area;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -17,6 +16,7 @@ import depot.query.AuditQuery;
 import depot.query.CountQuery;
 import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
+import depot.spatial.Area;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

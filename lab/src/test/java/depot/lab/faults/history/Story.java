@@ -2,11 +2,11 @@ package depot.lab.faults.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.bound.Certificate;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;

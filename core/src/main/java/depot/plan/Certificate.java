@@ -1,4 +1,4 @@
-package depot.bound;
+package depot.plan;
 
 import depot.geometry.Points;
 import depot.geometry.Space;

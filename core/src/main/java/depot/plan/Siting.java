@@ -1,11 +1,8 @@
-package depot.search;
+package depot.plan;
 
-import depot.geometry.KdTree;
-import depot.geometry.NearestNeighbourIndex;
 import depot.geometry.Points;
-import depot.geometry.Vectors;
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import depot.spatial.KdTree;
+import depot.spatial.Vectors;
 import org.jspecify.annotations.Nullable;
 
 /// Where a site may stand.
@@ -47,28 +44,9 @@ public sealed interface Siting {
     /// Over the candidates' vectors. Built once, by whoever needs it first.
     public synchronized KdTree tree() {
       if (tree == null) {
-        tree = new KdTree(candidates.embed());
+        tree = new KdTree(Vectors.of(candidates));
       }
       return tree;
-    }
-
-    public NearestNeighbourIndex nearest() {
-      return new NearestNeighbourIndex(candidates, tree());
-    }
-
-    /// The candidate nearest to each point.
-    public Points nearestTo(Points points) {
-      NearestNeighbourIndex index = nearest();
-      return candidates.select(
-          IntStream.range(0, points.size()).map(point -> index.to(points, point)).toArray());
-    }
-
-    /// The candidate nearest to each vector.
-    public Points nearestTo(Vectors vectors) {
-      KdTree index = tree();
-      var nearest = new int[vectors.size()];
-      Arrays.setAll(nearest, vector -> index.nearest(vectors.values(), vectors.offset(vector)));
-      return candidates.select(nearest);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package depot.geometry;
+package depot.spatial;
 
 /// The one place where computed figures become published ones, always rounded against us.
 public final class Rounding {

@@ -1,5 +1,7 @@
-package depot.geometry;
+package depot.spatial;
 
+import depot.geometry.Space;
+import depot.geometry.Sphere;
 import java.util.Arrays;
 
 /// Arithmetic on single vectors, each in an array of its own that is never changed once shared.

@@ -1,5 +1,7 @@
-package depot.geometry;
+package depot.spatial;
 
+import depot.geometry.Points;
+import depot.geometry.Space;
 import java.util.Arrays;
 import java.util.List;
 
@@ -10,6 +12,17 @@ public record Vectors(int components, double[] values) {
       throw new IllegalArgumentException(
           "%s values do not make vectors of %s components".formatted(values.length, components));
     }
+  }
+
+  /// The vectors of some points.
+  public static Vectors of(Points points) {
+    Space space = points.space();
+    int components = space.components();
+    var values = new double[points.size() * components];
+    for (int point = 0, size = points.size(); point < size; point++) {
+      space.embed(points.coordinates(), points.offset(point), values, point * components);
+    }
+    return new Vectors(components, values);
   }
 
   public int size() {

@@ -1,4 +1,8 @@
-package depot.geometry;
+package depot.spatial;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Sphere;
 
 /// One nested grid over all coordinates, the same on every machine and needing no bounds.
 ///

@@ -1,5 +1,6 @@
-package depot.plan;
+package depot.planner;
 
+import depot.plan.Plan;
 import java.util.List;
 
 /// How a question ended.

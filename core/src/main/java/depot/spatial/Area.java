@@ -1,5 +1,7 @@
-package depot.geometry;
+package depot.spatial;
 
+import depot.geometry.Polygon;
+import depot.geometry.Space;
 import java.util.List;
 
 /// The points that lie in one of some polygons, if any are given, and in none of some others. The

@@ -1,4 +1,4 @@
-package depot.geometry;
+package depot.spatial;
 
 import java.util.stream.IntStream;
 

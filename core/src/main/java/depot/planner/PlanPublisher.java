@@ -1,5 +1,6 @@
-package depot.plan;
+package depot.planner;
 
+import depot.plan.Plan;
 import depot.search.Deadline;
 import java.time.Instant;
 import java.time.InstantSource;

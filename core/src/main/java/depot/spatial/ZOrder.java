@@ -1,5 +1,6 @@
-package depot.geometry;
+package depot.spatial;
 
+import depot.geometry.Points;
 import java.util.Arrays;
 
 /// Sorts points in the [NestedGrid]'s Z-order.

@@ -1,4 +1,7 @@
-package depot.geometry;
+package depot.spatial;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
 
 /// Finds the nearest of some points by true distance, where a [KdTree] knows only rounded chords.
 /// Safe to share between threads.
@@ -11,7 +14,7 @@ public final class NearestNeighbourIndex {
   private final KdTree tree;
 
   public NearestNeighbourIndex(Points targets) {
-    this(targets, new KdTree(targets.embed()));
+    this(targets, new KdTree(Vectors.of(targets)));
   }
 
   /// @param tree over the targets' vectors

@@ -1,4 +1,6 @@
-package depot.geometry;
+package depot.spatial;
+
+import depot.geometry.Space;
 
 /// The allowances for rounding error in the searches. [Rounding] has those of published figures.
 ///

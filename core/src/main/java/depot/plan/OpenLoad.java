@@ -1,4 +1,4 @@
-package depot.load;
+package depot.plan;
 
 /// A load that a partition has begun and not finished.
 ///

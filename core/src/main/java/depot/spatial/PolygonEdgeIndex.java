@@ -1,5 +1,7 @@
-package depot.geometry;
+package depot.spatial;
 
+import depot.geometry.Points;
+import depot.geometry.Polygon;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
