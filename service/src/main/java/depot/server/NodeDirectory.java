@@ -1,9 +1,9 @@
 package depot.server;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.replication.Replication;
+import depot.cluster.rpc.JsonCodec;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -91,7 +91,7 @@ final class NodeDirectory implements AutoCloseable {
   private Optional<Owner> readOwner() {
     Path file = directory.resolve(IDENTITY);
     try {
-      return Optional.of(CatalogCodec.decode(Files.readAllBytes(file), Owner.class));
+      return Optional.of(JsonCodec.decode(Files.readAllBytes(file), Owner.class));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     } catch (IOException | IllegalArgumentException e) {
@@ -158,7 +158,7 @@ final class NodeDirectory implements AutoCloseable {
     var owner = new Owner(clusterName, cluster, node);
     try {
       if (!recorded.equals(Optional.of(owner))) {
-        DurableFiles.replace(directory.resolve(IDENTITY), CatalogCodec.encodeChecked(owner));
+        DurableFiles.replace(directory.resolve(IDENTITY), JsonCodec.encodeChecked(owner));
       }
       DurableFiles.sync(directory);
     } catch (IOException e) {

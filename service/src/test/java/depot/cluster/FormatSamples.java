@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.rpc.JsonCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -28,14 +28,14 @@ public final class FormatSamples {
 
   private FormatSamples() {}
 
-  /// For a type that is written by [CatalogCodec].
+  /// For a type that is written by [JsonCodec].
   public static <T> void checkCodec(String section, Class<T> type) throws IOException {
     check(
         section,
         type,
-        json -> CatalogCodec.decode(("\1" + new String(json, UTF_8)).getBytes(UTF_8), type),
+        json -> JsonCodec.decode(("\1" + new String(json, UTF_8)).getBytes(UTF_8), type),
         value -> {
-          byte[] encoded = CatalogCodec.encode(value);
+          byte[] encoded = JsonCodec.encode(value);
           return Arrays.copyOfRange(encoded, 1, encoded.length);
         });
   }

@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
@@ -35,11 +36,10 @@ public final class CatalogTargets {
         new FuzzTarget(
             "catalog-map",
             IllegalArgumentException.class,
-            input -> use(CatalogMap.of(CatalogCodec.decode(input, CatalogMap.Update.class))),
+            input -> use(CatalogMap.of(JsonCodec.decode(input, CatalogMap.Update.class))),
             () ->
                 List.of(
-                    CatalogCodec.encode(FORMED.since(0)),
-                    CatalogCodec.encodeChecked(FORMED.since(0)))));
+                    JsonCodec.encode(FORMED.since(0)), JsonCodec.encodeChecked(FORMED.since(0)))));
   }
 
   /// A log of changes, each tried both as a whole entry and inside a sound one. An entry that threw
@@ -49,7 +49,7 @@ public final class CatalogTargets {
     for (byte[] part : FuzzSeeds.parts(input)) {
       byte[] change = FuzzSeeds.choosing(PLAIN, part);
       var wrapped = new CatalogState.Command(FOUNDING.identity(), CatalogState.MAP, change);
-      for (byte[] entry : List.of(change, CatalogCodec.encode(wrapped))) {
+      for (byte[] entry : List.of(change, JsonCodec.encode(wrapped))) {
         FuzzTarget.applyIfValid(
             entry, bytes -> state.validate(bytes, FormatLevels.supported().newest()), state::apply);
       }
@@ -58,9 +58,7 @@ public final class CatalogTargets {
 
   private static void useAdopted(CatalogMap map) {
     try {
-      use(
-          CatalogMap.of(
-              CatalogCodec.decode(CatalogCodec.encode(map.since(0)), CatalogMap.Update.class)));
+      use(CatalogMap.of(JsonCodec.decode(JsonCodec.encode(map.since(0)), CatalogMap.Update.class)));
     } catch (IllegalArgumentException e) {
       throw new AssertionError("the catalog adopted a map that it cannot restore", e);
     }
@@ -96,7 +94,7 @@ public final class CatalogTargets {
 
   private static byte[] log(MapChange... changes) {
     return FuzzSeeds.parted(
-        Arrays.stream(changes).map(CatalogCodec::encode).map(FuzzSeeds::rest).toList());
+        Arrays.stream(changes).map(JsonCodec::encode).map(FuzzSeeds::rest).toList());
   }
 
   /// One of each message about the map.

@@ -1,12 +1,12 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.CatalogTargets;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
@@ -30,11 +30,11 @@ public final class MembershipTargets {
             IllegalArgumentException.class,
             input ->
                 NullnessCheck.require(
-                    CatalogCodec.decode(
+                    JsonCodec.decode(
                         FuzzSeeds.rest(input), FuzzSeeds.choice(input, CALLS).getClass())),
             () ->
                 CALLS.stream()
-                    .map(call -> FuzzSeeds.choosing(CALLS.indexOf(call), CatalogCodec.encode(call)))
+                    .map(call -> FuzzSeeds.choosing(CALLS.indexOf(call), JsonCodec.encode(call)))
                     .toList()));
   }
 

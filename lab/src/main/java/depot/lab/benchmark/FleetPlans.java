@@ -5,7 +5,7 @@ import depot.client.ClusterConnection;
 import depot.client.ClusterException;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
-import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.rpc.JsonCodec;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import depot.workload.TrafficGenerator;
@@ -89,7 +89,7 @@ final class FleetPlans implements Callable<Integer> {
       print(traffic.saved());
       Files.write(
           Files.createDirectories(fleet.record).resolve("%x".formatted(seed) + Sitting.ENDING),
-          CatalogCodec.encode(new Sitting(seed, traffic.saved(), askedNanos)));
+          JsonCodec.encode(new Sitting(seed, traffic.saved(), askedNanos)));
     }
     return 0;
   }

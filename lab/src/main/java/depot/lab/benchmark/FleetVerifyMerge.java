@@ -1,6 +1,6 @@
 package depot.lab.benchmark;
 
-import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.rpc.JsonCodec;
 import depot.lab.benchmark.FleetPlans.Sitting;
 import depot.lab.benchmark.FleetVerifyShare.Findings;
 import depot.plan.Plan;
@@ -101,7 +101,7 @@ final class FleetVerifyMerge implements Callable<Integer> {
   private static <T> List<T> read(Path directory, String ending, Class<T> type) throws IOException {
     var values = new ArrayList<T>();
     for (Path file : FleetCommand.filesNamed(ending, directory)) {
-      values.add(CatalogCodec.decode(Files.readAllBytes(file), type));
+      values.add(JsonCodec.decode(Files.readAllBytes(file), type));
     }
     return values;
   }

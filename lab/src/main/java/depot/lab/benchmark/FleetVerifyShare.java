@@ -1,6 +1,6 @@
 package depot.lab.benchmark;
 
-import depot.cluster.catalog.CatalogCodec;
+import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Points;
 import depot.verify.PartialVerification;
 import depot.verify.Verifier;
@@ -54,7 +54,7 @@ final class FleetVerifyShare implements Callable<Integer> {
     verifiers.forEach((id, verifier) -> found.put(id, verifier.evidence()));
     Files.write(
         Files.createDirectories(out).resolve(share + Findings.ENDING),
-        CatalogCodec.encode(new Findings(found)));
+        JsonCodec.encode(new Findings(found)));
     return 0;
   }
 

@@ -2,12 +2,12 @@ package depot.cluster.archive;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.tree.FailureDetector;
@@ -82,7 +82,7 @@ final class PlanBodyClient {
   }
 
   private byte[] stored(Set<String> keys, boolean complete) {
-    return CatalogCodec.encode(
+    return JsonCodec.encode(
         new Stored(topology.self().machine(), new BodyLocations.Inventory(keys, complete)));
   }
 
@@ -200,7 +200,7 @@ final class PlanBodyClient {
   private Optional<BodyLocations.Inventory> ask(
       Member node, String method, byte[] request, long millis) {
     return call(node.id(), method, request, millis)
-        .map(reply -> CatalogCodec.decode(reply, Stored.class))
+        .map(reply -> JsonCodec.decode(reply, Stored.class))
         .filter(stored -> stored.machine().equals(node.machine()))
         .map(Stored::inventory);
   }

@@ -5,6 +5,7 @@ import depot.cluster.catalog.CatalogState.Verdict;
 import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.RaftReply;
 import depot.cluster.replication.Replica;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
@@ -67,7 +68,7 @@ public final class CatalogClient implements Catalog {
         METHOD,
         command -> {
           state.validate(command, cache.map().formatLevel());
-          return CatalogCodec.encode(answer(local.get(), command));
+          return JsonCodec.encode(answer(local.get(), command));
         });
   }
 
@@ -103,7 +104,7 @@ public final class CatalogClient implements Catalog {
 
   /// Commits a change, then brings this node's map up to it if it can.
   public Outcome change(MapChange change, Duration timeout) {
-    Optional<Verdict> verdict = commit(CatalogState.MAP, CatalogCodec.encode(change), timeout);
+    Optional<Verdict> verdict = commit(CatalogState.MAP, JsonCodec.encode(change), timeout);
     if (verdict.isEmpty()) {
       return new Outcome.Unknown();
     }
@@ -118,7 +119,7 @@ public final class CatalogClient implements Catalog {
   }
 
   private Optional<Verdict> commit(String ledger, byte[] body, Duration timeout) {
-    byte[] command = CatalogCodec.encode(new Command(cache.map().identity(), ledger, body));
+    byte[] command = JsonCodec.encode(new Command(cache.map().identity(), ledger, body));
     try {
       state.validate(command, cache.map().formatLevel());
     } catch (IllegalArgumentException invalid) {
@@ -139,7 +140,7 @@ public final class CatalogClient implements Catalog {
       Answer answer = ask(asked, command, Math.min(leftNanos, ATTEMPT.toNanos()));
       if (answer.verdict().isPresent()) {
         likelyLeader = asked.id();
-        return answer.verdict().map(bytes -> CatalogCodec.decode(bytes, Verdict.class));
+        return answer.verdict().map(bytes -> JsonCodec.decode(bytes, Verdict.class));
       }
       // One hint at a time: two members may each name the other.
       hinted =
@@ -169,7 +170,7 @@ public final class CatalogClient implements Catalog {
 
   private Answer ask(Member member, byte[] command, long nanos) {
     try {
-      return CatalogCodec.decode(
+      return JsonCodec.decode(
           wire.call(endpoints.apply(member), METHOD, command, Duration.ofNanos(nanos)),
           Answer.class);
     } catch (RpcException e) {

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.replication.StateMachine;
+import depot.cluster.rpc.JsonCodec;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
@@ -55,13 +56,13 @@ public final class CatalogState implements StateMachine {
 
   /// The command that founds a cluster, unless one has been.
   public static byte[] founding(MapChange.Found found) {
-    return CatalogCodec.encode(new Command(found.identity(), MAP, CatalogCodec.encode(found)));
+    return JsonCodec.encode(new Command(found.identity(), MAP, JsonCodec.encode(found)));
   }
 
   /// A valid command, with the time at which the leader received it.
   static byte[] stamped(byte[] bytes, LeaderTime time) {
-    Command command = CatalogCodec.decodeStored(bytes, Command.class);
-    return CatalogCodec.encode(
+    Command command = JsonCodec.decodeStored(bytes, Command.class);
+    return JsonCodec.encode(
         new Command(command.identity(), command.ledger(), command.body(), time));
   }
 
@@ -70,10 +71,10 @@ public final class CatalogState implements StateMachine {
   ///
   /// @throws IllegalArgumentException if it cannot be parsed, or is above the cluster's level
   void validate(byte[] bytes, int clusterLevel) {
-    Command command = CatalogCodec.decodeStored(bytes, Command.class);
+    Command command = JsonCodec.decodeStored(bytes, Command.class);
     int level =
         command.ledger().equals(MAP)
-            ? CatalogCodec.decodeStored(command.body(), MapChange.class).formatLevel()
+            ? JsonCodec.decodeStored(command.body(), MapChange.class).formatLevel()
             : named(emptyLedgers, command.ledger()).get().validate(command.body());
     if (level > clusterLevel) {
       throw new IllegalArgumentException(FormatLevels.notReached(level, clusterLevel));
@@ -83,7 +84,7 @@ public final class CatalogState implements StateMachine {
   @Override
   public byte[] apply(byte[] bytes) {
     try {
-      return verdict(Optional.empty(), apply(CatalogCodec.decodeStored(bytes, Command.class)));
+      return verdict(Optional.empty(), apply(JsonCodec.decodeStored(bytes, Command.class)));
     } catch (UnknownFormatException unknown) {
       throw unknown;
     } catch (IllegalArgumentException refused) {
@@ -92,7 +93,7 @@ public final class CatalogState implements StateMachine {
   }
 
   private byte[] verdict(Optional<String> refusal, byte[] reply) {
-    return CatalogCodec.encode(new Verdict(refusal, map == null ? 0 : map.epoch(), reply));
+    return JsonCodec.encode(new Verdict(refusal, map == null ? 0 : map.epoch(), reply));
   }
 
   private byte[] apply(Command command) {
@@ -101,7 +102,7 @@ public final class CatalogState implements StateMachine {
       mapOf(command.identity());
       return ledger.apply(command.body(), command.time());
     }
-    MapChange change = CatalogCodec.decodeStored(command.body(), MapChange.class);
+    MapChange change = JsonCodec.decodeStored(command.body(), MapChange.class);
     if (map == null && change instanceof MapChange.Found found) {
       adopt(found.firstMap());
     }
@@ -135,7 +136,7 @@ public final class CatalogState implements StateMachine {
     if (map == null) {
       return;
     }
-    write(directory.resolve(MAP), CatalogCodec.encodeChecked(map.since(0)));
+    write(directory.resolve(MAP), JsonCodec.encodeChecked(map.since(0)));
     for (var ledger : ledgers.entrySet()) {
       write(directory.resolve(ledger.getKey()), ledger.getValue().save());
     }
@@ -169,7 +170,7 @@ public final class CatalogState implements StateMachine {
       }
     }
     byte[] stored = Files.readAllBytes(checkpoint.resolve(MAP));
-    CatalogCodec.verifyChecksum(stored);
-    adopt(CatalogMap.of(CatalogCodec.decodeStored(stored, CatalogMap.Update.class)));
+    JsonCodec.verifyChecksum(stored);
+    adopt(CatalogMap.of(JsonCodec.decodeStored(stored, CatalogMap.Update.class)));
   }
 }

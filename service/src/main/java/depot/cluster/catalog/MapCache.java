@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
@@ -45,15 +46,14 @@ public final class MapCache implements Topology {
     this.file = file;
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
-    wire.handle(
-        METHOD, bytes -> CatalogCodec.encode(answer(CatalogCodec.decode(bytes, Offer.class))));
+    wire.handle(METHOD, bytes -> JsonCodec.encode(answer(JsonCodec.decode(bytes, Offer.class))));
   }
 
   /// The map that a cache saved, unless it is missing or damaged.
   public static Optional<CatalogMap> read(Path file) {
     try {
       return Optional.of(
-          CatalogMap.of(CatalogCodec.decode(Files.readAllBytes(file), CatalogMap.Update.class)));
+          CatalogMap.of(JsonCodec.decode(Files.readAllBytes(file), CatalogMap.Update.class)));
     } catch (NoSuchFileException e) {
       log.debug("no map of the cluster in {}; asking the seeds", file.getParent());
     } catch (IOException | IllegalArgumentException e) {
@@ -66,7 +66,7 @@ public final class MapCache implements Topology {
   public synchronized void save() throws IOException {
     CatalogMap current = map.get();
     if (current != null && current.epoch() > savedEpoch) {
-      DurableFiles.replace(file, CatalogCodec.encodeChecked(current.since(0)));
+      DurableFiles.replace(file, JsonCodec.encodeChecked(current.since(0)));
       savedEpoch = current.epoch();
     }
   }
@@ -137,8 +137,8 @@ public final class MapCache implements Topology {
   }
 
   private Offer call(RpcEndpoint other, Offer offer) throws RpcException {
-    return CatalogCodec.decode(
-        wire.call(other, METHOD, CatalogCodec.encode(offer), TIMEOUT), Offer.class);
+    return JsonCodec.decode(
+        wire.call(other, METHOD, JsonCodec.encode(offer), TIMEOUT), Offer.class);
   }
 
   private Offer answer(Offer theirs) {

@@ -1,8 +1,8 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
@@ -38,8 +38,8 @@ public final class AddressAnnouncements {
     wire.handle(
         METHOD,
         notice -> {
-          take(CatalogCodec.decode(notice, Notice.class));
-          return CatalogCodec.encode(notices.values().stream().filter(this::current).toList());
+          take(JsonCodec.decode(notice, Notice.class));
+          return JsonCodec.encode(notices.values().stream().filter(this::current).toList());
         });
   }
 
@@ -58,7 +58,7 @@ public final class AddressAnnouncements {
     Optional<Member> recorded = cache.map().member(self.id());
     notices.values().removeIf(notice -> !current(notice));
     if (recorded.isPresent() && !recorded.get().equals(self)) {
-      byte[] notice = CatalogCodec.encode(new Notice(recorded.get(), self));
+      byte[] notice = JsonCodec.encode(new Notice(recorded.get(), self));
       BoundedFanOut.map(seeds, seed -> tell(seed, notice)).stream()
           .flatMap(List::stream)
           .forEach(this::take);
@@ -68,7 +68,7 @@ public final class AddressAnnouncements {
   private List<Notice> tell(RpcEndpoint seed, byte[] notice) {
     try {
       cache.exchange(seed);
-      return List.of(CatalogCodec.decode(wire.call(seed, METHOD, notice, TIMEOUT), Notice[].class));
+      return List.of(JsonCodec.decode(wire.call(seed, METHOD, notice, TIMEOUT), Notice[].class));
     } catch (RpcException silent) {
       return List.of();
     }

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
@@ -10,6 +9,7 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.replication.Replica;
 import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
@@ -68,7 +68,7 @@ public final class Bootstrap {
     this.own = () -> stored;
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
-    wire.handle(RpcTransport.HELLO, _ -> CatalogCodec.encode(own.get()));
+    wire.handle(RpcTransport.HELLO, _ -> JsonCodec.encode(own.get()));
   }
 
   private static BootstrapMessage.MapSummary summary(
@@ -279,7 +279,7 @@ public final class Bootstrap {
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
       return Optional.of(
-          CatalogCodec.decode(
+          JsonCodec.decode(
               wire.call(node, RpcTransport.HELLO, new byte[0], TIMEOUT), BootstrapMessage.class));
     } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());

@@ -1,7 +1,6 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
@@ -10,6 +9,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.replication.RaftMember;
 import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
@@ -47,10 +47,9 @@ final class LostNodes {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
-    wire.handle(READ_CLOCK, _ -> CatalogCodec.encode(new ClockReading(process, System.nanoTime())));
+    wire.handle(READ_CLOCK, _ -> JsonCodec.encode(new ClockReading(process, System.nanoTime())));
     wire.handle(
-        DECLARE,
-        bytes -> CatalogCodec.encode(accept(CatalogCodec.decode(bytes, Declaration.class))));
+        DECLARE, bytes -> JsonCodec.encode(accept(JsonCodec.decode(bytes, Declaration.class))));
   }
 
   private boolean accept(Declaration declaration) {
@@ -80,8 +79,8 @@ final class LostNodes {
   private boolean tell(Member peer, String lost) {
     try {
       byte[] clock = wire.call(peer.endpoint(), READ_CLOCK, new byte[0], TIMEOUT);
-      var declaration = new Declaration(lost, CatalogCodec.decode(clock, ClockReading.class));
-      wire.call(peer.endpoint(), DECLARE, CatalogCodec.encode(declaration), TIMEOUT);
+      var declaration = new Declaration(lost, JsonCodec.decode(clock, ClockReading.class));
+      wire.call(peer.endpoint(), DECLARE, JsonCodec.encode(declaration), TIMEOUT);
       return true;
     } catch (RpcException silent) {
       return false;

@@ -1,6 +1,5 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
@@ -8,6 +7,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.replication.ReplicaStatus;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import java.io.IOException;
@@ -50,8 +50,7 @@ public final class NodeReporter {
     this.census = new StatusCollector(wire, this::own);
     wire.handle(
         ONE_REPLICA,
-        group ->
-            CatalogCodec.encode(new OneReplica(status(CatalogCodec.decode(group, Integer.class)))));
+        group -> JsonCodec.encode(new OneReplica(status(JsonCodec.decode(group, Integer.class)))));
   }
 
   private Optional<ReplicaStatus> status(int group) {
@@ -177,8 +176,8 @@ public final class NodeReporter {
   /// Empty if the node is silent or does not host the group.
   Optional<ReplicaStatus> of(Member node, int group) {
     try {
-      byte[] reply = wire.call(node.endpoint(), ONE_REPLICA, CatalogCodec.encode(group), TIMEOUT);
-      return CatalogCodec.decode(reply, OneReplica.class).status();
+      byte[] reply = wire.call(node.endpoint(), ONE_REPLICA, JsonCodec.encode(group), TIMEOUT);
+      return JsonCodec.decode(reply, OneReplica.class).status();
     } catch (RpcException silent) {
       return Optional.empty();
     }

@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import java.time.Duration;
@@ -28,11 +28,10 @@ final class StatusCollector {
 
   StatusCollector(RpcTransport wire, Supplier<NodeReport> own) {
     this.wire = wire;
-    wire.handle(ONE, _ -> CatalogCodec.encode(own.get()));
+    wire.handle(ONE, _ -> JsonCodec.encode(own.get()));
     wire.handle(
         DISTRICT,
-        district ->
-            CatalogCodec.encode(askEach(List.of(CatalogCodec.decode(district, Member[].class)))));
+        district -> JsonCodec.encode(askEach(List.of(JsonCodec.decode(district, Member[].class)))));
   }
 
   /// The reports of those that answer, by name.
@@ -55,7 +54,7 @@ final class StatusCollector {
   }
 
   private Returns askThroughDeputy(List<Member> district) {
-    byte[] request = CatalogCodec.encode(district);
+    byte[] request = JsonCodec.encode(district);
     return Stream.of(district.getFirst(), district.getLast())
         .flatMap(deputy -> ask(deputy, DISTRICT, request, DEPUTY_TIMEOUT, Returns.class).stream())
         .findFirst()
@@ -76,7 +75,7 @@ final class StatusCollector {
       Member node, String method, byte[] request, Duration patience, Class<T> type) {
     try {
       return Optional.of(
-          CatalogCodec.decode(wire.call(node.endpoint(), method, request, patience), type));
+          JsonCodec.decode(wire.call(node.endpoint(), method, request, patience), type));
     } catch (RpcException silent) {
       return Optional.empty();
     }

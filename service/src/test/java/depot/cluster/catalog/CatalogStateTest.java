@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
+import depot.cluster.rpc.JsonCodec;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,7 +85,7 @@ class CatalogStateTest {
     MapChange.Found first = Maps.founding(nodes(3), 4);
     var second = new MapChange.Found("other", first.charter(), first.founders());
 
-    assertThat(apply("other", "map", CatalogCodec.encode(second)).refusal()).isPresent();
+    assertThat(apply("other", "map", JsonCodec.encode(second)).refusal()).isPresent();
     assertThat(apply("other", "counter", new byte[0]).refusal()).isPresent();
     assertThat(maps.getLast().identity()).isEqualTo("identity");
   }
@@ -150,7 +151,7 @@ class CatalogStateTest {
   }
 
   private static byte[] entry(String ledger, byte[] body) {
-    return CatalogCodec.encode(new Command("identity", ledger, body));
+    return JsonCodec.encode(new Command("identity", ledger, body));
   }
 
   private static byte[] plain(String json) {
@@ -179,11 +180,11 @@ class CatalogStateTest {
   }
 
   private Verdict change(MapChange change) {
-    return apply("identity", "map", CatalogCodec.encode(change));
+    return apply("identity", "map", JsonCodec.encode(change));
   }
 
   private Verdict apply(String identity, String ledger, byte[] body) {
-    return CatalogCodec.decode(
-        state.apply(CatalogCodec.encode(new Command(identity, ledger, body))), Verdict.class);
+    return JsonCodec.decode(
+        state.apply(JsonCodec.encode(new Command(identity, ledger, body))), Verdict.class);
   }
 }

@@ -8,8 +8,8 @@ import static org.awaitility.Awaitility.await;
 import depot.cli.local.ClusterFile;
 import depot.cli.local.NodeProcesses;
 import depot.cluster.TestCluster;
-import depot.cluster.catalog.CatalogCodec;
 import depot.cluster.membership.ClusterStatus.Copy;
+import depot.cluster.rpc.JsonCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -130,7 +130,7 @@ class RealCopiesIT {
 
   private static boolean savedMapShowsALoss(Path map) throws IOException {
     return Files.exists(map)
-        && CatalogCodec.decode(Files.readAllBytes(map), JsonNode.class)
+        && JsonCodec.decode(Files.readAllBytes(map), JsonNode.class)
             .toString()
             .toLowerCase(Locale.ROOT)
             .contains("\"lost\"");

@@ -1,4 +1,4 @@
-package depot.cluster.catalog;
+package depot.cluster.rpc;
 
 import com.fasterxml.jackson.annotation.Nulls;
 import depot.store.UnknownFormatException;
@@ -14,23 +14,24 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The bytes of the catalog's records: a format byte, then JSON, plain (1) or gzipped (2).
-public final class CatalogCodec {
+/// Encodes the records that nodes send and store: a format byte, then JSON, plain (1) or gzipped
+/// (2).
+public final class JsonCodec {
   private static final byte PLAIN = 1;
   private static final byte GZIPPED = 2;
-  private static final int LARGEST_PLAIN_BYTES = 2048;
-  private static final int LARGEST_JSON_BYTES = 32 << 20;
+  private static final int MAX_PLAIN_BYTES = 2048;
+  private static final int MAX_JSON_BYTES = 32 << 20;
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
           .build();
 
-  private CatalogCodec() {}
+  private JsonCodec() {}
 
   public static byte[] encode(Object value) {
     byte[] json = JSON.writeValueAsBytes(value);
-    if (json.length > LARGEST_PLAIN_BYTES) {
+    if (json.length > MAX_PLAIN_BYTES) {
       return gzipped(json);
     }
     var bytes = new ByteArrayOutputStream(json.length + 1);
@@ -97,7 +98,7 @@ public final class CatalogCodec {
       throw new IOException("unknown format " + format);
     }
     try (var gzip = new GZIPInputStream(new ByteArrayInputStream(bytes, 1, bytes.length - 1))) {
-      return gzip.readNBytes(LARGEST_JSON_BYTES);
+      return gzip.readNBytes(MAX_JSON_BYTES);
     }
   }
 }

@@ -1,0 +1,75 @@
+package depot.cluster.rpc;
+
+import depot.search.Deadline;
+import java.time.Duration;
+
+/// How long calls between nodes may take, each with its reason.
+///
+/// These are upper limits. A call that is made for a caller gets the lesser of its limit and that
+/// caller's remaining time: see [#within].
+public final class Timeouts {
+  /// A small call that is answered from memory or after one commit. It is about as long as an
+  /// election, so by the time that a paused leader is given up, it has a successor.
+  public static final Duration CALL = Duration.ofSeconds(2);
+
+  /// Opening a connection, a ping, or reading a page from disk. A lost SYN is sent again after 1 s,
+  /// and this leaves time for that.
+  public static final Duration SLOW_CALL = Duration.ofSeconds(3);
+
+  /// A live node answers a small call within this time, unless its machine is starved. After it,
+  /// the caller turns to another node, or does without an optional answer.
+  public static final Duration SUSPECT_AFTER = Duration.ofMillis(500);
+
+  /// Asking a replica who leads, and the interval at which a write to a silent leader asks. It adds
+  /// to the latency of writes during a change of leader.
+  public static final Duration LEADER_HINT = Duration.ofMillis(300);
+
+  /// Between rounds of attempts on a partition's replicas. It adds to that latency too.
+  public static final Duration PARTITION_RETRY_PAUSE = Duration.ofMillis(100);
+
+  /// Between rounds of attempts on the catalog's members or the planners. It is longer, because
+  /// every node of the cluster may be asking the same few.
+  public static final Duration SHARED_RETRY_PAUSE = Duration.ofMillis(250);
+
+  /// How long a question about a running plan request is held in the hope of its final state.
+  public static final Duration LONG_POLL = Duration.ofMillis(250);
+
+  /// The share of a caller's remaining time that the callee is given. The rest is for the reply, so
+  /// that a partial result or a reason arrives before the caller gives up.
+  public static final double CALLEE_SHARE = 0.95;
+
+  private static final long TRANSFER_BYTES_PER_MILLISECOND = 20_000;
+  private static final long QUESTION_BYTES_PER_MILLISECOND = 4_000;
+  private static final int SLOW_TRANSFER_FACTOR = 8;
+
+  private Timeouts() {}
+
+  /// The time after which moving a plan's body counts as slow, and another node is tried.
+  public static Duration transfer(long bytes) {
+    return SUSPECT_AFTER.plusMillis(bytes / TRANSFER_BYTES_PER_MILLISECOND);
+  }
+
+  /// The time after which moving a plan's body is given up. Every disk may be slow at once.
+  public static Duration slowTransfer(long bytes) {
+    return transfer(bytes).multipliedBy(SLOW_TRANSFER_FACTOR);
+  }
+
+  /// A call to a planner. A paused planner is replaced after this time, so it adds to the lateness
+  /// of the plan.
+  public static Duration plannerCall(long questionBytes) {
+    return LONG_POLL
+        .plus(SUSPECT_AFTER.multipliedBy(3))
+        .plusMillis(questionBytes / QUESTION_BYTES_PER_MILLISECOND);
+  }
+
+  /// The lesser of a limit and the time left.
+  public static Duration within(Deadline deadline, Duration limit) {
+    Duration left = deadline.timeLeft();
+    return left.compareTo(limit) < 0 ? left : limit;
+  }
+
+  /// A deadline on the system's monotonic clock.
+  public static Deadline after(Duration timeout) {
+    return Deadline.after(timeout.toNanos() / 1e9, System::nanoTime);
+  }
+}
