@@ -28,6 +28,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
+import depot.raft.Replication;
 import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.WorkClock;
@@ -45,6 +46,7 @@ class LayersTest {
           "server",
           "web",
           "cluster",
+          "raft",
           "store",
           "client",
           "formats",
@@ -64,6 +66,8 @@ class LayersTest {
           "spatial",
           "geometry");
 
+  private static final String RAFT_IMPLEMENTATION = "depot.raft.*..";
+
   private static final JavaClasses SHIPPED =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -82,16 +86,8 @@ class LayersTest {
     oneWay("cli", "plans", "drops", "nodes", "local", "common");
     oneWay("server", "api", "http");
     oneWay(
-        "cluster",
-        "jobs",
-        "archive",
-        "tree",
-        "partition",
-        "membership",
-        "catalog",
-        "rpc",
-        "replication",
-        "tls");
+        "cluster", "jobs", "archive", "tree", "partition", "membership", "catalog", "rpc", "tls");
+    oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay("solver", "repair", "anneal", "cover", "state", "index", "greedy");
     oneWay("bound", "volume", "exact", "lp", "tiling");
     oneWay("search", "workingset", "schedule");
@@ -185,11 +181,24 @@ class LayersTest {
     }
   }
 
+  /// The one arrow from the contract to its implementation is [Replication]'s static methods.
   @Test
-  void ratisStaysBehindReplication() {
+  void raftIsUsedOnlyThroughItsContract() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("depot.cluster.replication..")
+        .resideOutsideOfPackage(RAFT_IMPLEMENTATION)
+        .and(not(equivalentTo(Replication.class)))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(RAFT_IMPLEMENTATION)
+        .check(SHIPPED);
+  }
+
+  @Test
+  void ratisStaysBehindTheRaftContract() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(RAFT_IMPLEMENTATION)
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")

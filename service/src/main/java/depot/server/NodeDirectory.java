@@ -2,8 +2,8 @@ package depot.server;
 
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
-import depot.cluster.replication.Replication;
 import depot.cluster.rpc.JsonCodec;
+import depot.raft.Replication;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -2,12 +2,12 @@ package depot.lab.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cluster.replication.RaftMember;
-import depot.cluster.replication.RaftReply;
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.ReplicaStatus;
-import depot.cluster.replication.Replication;
-import depot.cluster.replication.StateMachine;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
+import depot.raft.Replication;
+import depot.raft.StateMachine;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

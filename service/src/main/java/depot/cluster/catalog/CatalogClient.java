@@ -2,13 +2,13 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
-import depot.cluster.replication.RaftMember;
-import depot.cluster.replication.RaftReply;
-import depot.cluster.replication.Replica;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,7 +1,7 @@
 package depot.cluster.catalog;
 
-import depot.cluster.replication.StateMachine;
 import depot.cluster.rpc.JsonCodec;
+import depot.raft.StateMachine;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;

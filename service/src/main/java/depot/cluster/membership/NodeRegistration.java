@@ -4,7 +4,7 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.NodeRecord;
-import depot.cluster.replication.ReplicaStatus.Phase;
+import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

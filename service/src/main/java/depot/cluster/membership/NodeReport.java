@@ -1,6 +1,6 @@
 package depot.cluster.membership;
 
-import depot.cluster.replication.ReplicaStatus;
+import depot.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
 

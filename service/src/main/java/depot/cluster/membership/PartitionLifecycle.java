@@ -1,8 +1,8 @@
 package depot.cluster.membership;
 
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.StateMachine;
 import depot.plan.OpenLoad;
+import depot.raft.Replica;
+import depot.raft.StateMachine;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

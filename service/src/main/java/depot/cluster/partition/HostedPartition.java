@@ -1,12 +1,12 @@
 package depot.cluster.partition;
 
 import depot.cluster.partition.PartitionReply.Kind;
-import depot.cluster.replication.RaftMember;
-import depot.cluster.replication.RaftReply;
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.ReplicaStatus;
-import depot.cluster.replication.ReplicaStatus.Phase;
 import depot.query.PartitionSnapshot;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
+import depot.raft.ReplicaStatus.Phase;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.SnapshotLease;

@@ -2,14 +2,14 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.StateMachine;
 import depot.cluster.rpc.RpcTransport;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
+import depot.raft.Replica;
+import depot.raft.StateMachine;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;

@@ -1,13 +1,13 @@
 package depot.cluster.partition;
 
 import depot.cluster.partition.PartitionReply.Kind;
-import depot.cluster.replication.StateMachine;
 import depot.formats.DropBinary;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
 import depot.plan.Coverage;
+import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;

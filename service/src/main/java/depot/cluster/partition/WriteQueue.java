@@ -1,6 +1,6 @@
 package depot.cluster.partition;
 
-import depot.cluster.replication.Replica;
+import depot.raft.Replica;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;

@@ -2,9 +2,9 @@ package depot.cluster.tree;
 
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
-import depot.cluster.replication.AdaptiveTimeout;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
+import depot.raft.AdaptiveTimeout;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

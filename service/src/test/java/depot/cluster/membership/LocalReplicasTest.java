@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.replication.RaftMember;
-import depot.cluster.replication.Replication;
+import depot.raft.RaftMember;
+import depot.raft.Replication;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

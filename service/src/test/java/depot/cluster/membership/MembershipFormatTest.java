@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
 import depot.cluster.FormatSamples;
-import depot.cluster.replication.ReplicaStatus;
+import depot.raft.ReplicaStatus;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

@@ -1,11 +1,11 @@
 package depot.cluster.partition;
 
-import depot.cluster.replication.RaftMember;
-import depot.cluster.replication.RaftReply;
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.ReplicaStatus;
-import depot.cluster.replication.ReplicaStatus.Phase;
-import depot.cluster.replication.StateMachine;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

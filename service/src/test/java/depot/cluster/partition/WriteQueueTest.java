@@ -2,7 +2,7 @@ package depot.cluster.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cluster.replication.Replica;
+import depot.raft.Replica;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

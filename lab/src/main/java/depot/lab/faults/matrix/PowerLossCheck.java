@@ -2,13 +2,13 @@ package depot.lab.faults.matrix;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cluster.replication.ReplicaReopening;
 import depot.lab.faults.matrix.CrashStates.State;
 import depot.lab.faults.matrix.PowerLossRecording.Obligation;
 import depot.lab.faults.rig.FileTrace.Operation;
 import depot.lab.faults.rig.NodeDisk;
 import depot.lab.faults.rig.ReplicaFiles;
 import depot.lab.faults.sabotage.SmallFileBuild;
+import depot.raft.storage.ReplicaReopening;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static depot.lab.faults.history.Promise.REAL_COPIES;
 
 import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
-import depot.cluster.replication.LogEnd;
 import depot.lab.faults.history.Violation;
 import depot.lab.faults.rig.FaultyCluster;
 import depot.lab.faults.rig.FaultyMachine;
+import depot.raft.storage.LogEnd;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package depot.lab.faults.sabotage;
 
-import static depot.lab.faults.sabotage.ProgramVariant.REPLICATION;
+import static depot.lab.faults.sabotage.ProgramVariant.RAFT;
 
 import depot.lab.faults.history.Promise;
 import depot.lab.faults.nemesis.FaultSchedule;
@@ -15,7 +15,7 @@ public enum PlantedBug {
   NO_RESTART_GATE(
       FaultSchedule.OLD_COPY,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(REPLICATION + "ReplicaRecovery", "attempt", "awaited", "nobody")),
+      new BytecodeEdit.Call(RAFT + "replica.ReplicaRecovery", "attempt", "awaited", "nobody")),
 
   /// Guard 2: a leader answers pins and `latest` from its own state.
   NO_READ_THROUGH_LOG(
@@ -30,17 +30,16 @@ public enum PlantedBug {
   NO_WITHHOLDING(
       FaultSchedule.RESENT_APPENDS,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(REPLICATION + "AppendHandler", "append", "tryLock", "pretendToLock"),
-      new BytecodeEdit.Call(REPLICATION + "AppendHandler", "append", "unlock", "pretendToUnlock"),
-      new BytecodeEdit.Call(
-          REPLICATION + "AppendHandler", "append", "withholdUntilSynced", "skip")),
+      new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "tryLock", "pretendToLock"),
+      new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "unlock", "pretendToUnlock"),
+      new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "withholdUntilSynced", "skip")),
 
   /// Guard 4: a follower that went back is left to a leader that remembers it as further on.
   NO_HELP_AFTER_DISK_LOSS(
       FaultSchedule.STUCK_FOLLOWER,
       Set.of(Promise.RECOVERS),
-      new BytecodeEdit.Call(REPLICATION + "LogSender", "rewind", "resignAfterDiskLoss", "skip"),
-      new BytecodeEdit.Call(REPLICATION + "ReplicaRecovery", "catchUp", "precedes", "never")),
+      new BytecodeEdit.Call(RAFT + "ratis.LogSender", "rewind", "resignAfterDiskLoss", "skip"),
+      new BytecodeEdit.Call(RAFT + "replica.ReplicaRecovery", "catchUp", "precedes", "never")),
 
   /// The log is synced, but nobody waits for it.
   ACKNOWLEDGE_BEFORE_SYNC(

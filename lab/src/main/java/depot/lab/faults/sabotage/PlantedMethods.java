@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
-import depot.cluster.replication.RaftReply;
-import depot.cluster.replication.Replica;
-import depot.cluster.replication.ReplicaStatus.Phase;
-import depot.cluster.replication.StateMachine;
 import depot.query.PartitionQuery;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.StateMachine;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;

@@ -15,12 +15,13 @@ import java.util.Optional;
 ///   light load flush, merge, trim and copy as often as hours of heavy load would; and the JVM
 ///   skips its second compiler, which would spend more time on each restart than the node does
 public record ProgramVariant(boolean hasty, Optional<PlantedBug> sabotage) {
-  static final String REPLICATION = "depot.cluster.replication.";
+  static final String RAFT = "depot.raft.";
 
   private static final List<BytecodeEdit> HASTE =
       List.of(
-          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "tend", 16L << 20, 32L << 10),
-          new BytecodeEdit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 128L << 10));
+          new BytecodeEdit.Constant(
+              RAFT + "replica.CheckpointPolicy", "tend", 16L << 20, 32L << 10),
+          new BytecodeEdit.Constant(RAFT + "ratis.RatisSettings", "aimAt", 4L << 20, 128L << 10));
 
   public void writeClasses(Path directory) throws IOException {
     var edits = new ArrayList<BytecodeEdit>(hasty ? HASTE : List.of());

@@ -1,6 +1,6 @@
 package depot.lab.faults.sabotage;
 
-import static depot.lab.faults.sabotage.ProgramVariant.REPLICATION;
+import static depot.lab.faults.sabotage.ProgramVariant.RAFT;
 
 import depot.cli.local.ClusterFile;
 import depot.cli.local.FreePorts;
@@ -39,13 +39,14 @@ public final class SmallFileBuild {
 
   private static final List<BytecodeEdit> EDITS =
       List.of(
-          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "tend", 16L << 20, 64L << 10),
-          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "tend", 1L << 20, 64L << 10),
-          new BytecodeEdit.Constant(REPLICATION + "CheckpointPolicy", "<clinit>", 10L, 1L),
-          new BytecodeEdit.Constant(REPLICATION + "RatisSettings", "aimAt", 4L << 20, 4L << 10),
-          new BytecodeEdit.Constant(REPLICATION + "RatisSettings", "aimAt", 128L << 10, 4L << 10),
+          new BytecodeEdit.Constant(
+              RAFT + "replica.CheckpointPolicy", "tend", 16L << 20, 64L << 10),
+          new BytecodeEdit.Constant(RAFT + "replica.CheckpointPolicy", "tend", 1L << 20, 64L << 10),
+          new BytecodeEdit.Constant(RAFT + "replica.CheckpointPolicy", "<clinit>", 10L, 1L),
+          new BytecodeEdit.Constant(RAFT + "ratis.RatisSettings", "aimAt", 4L << 20, 4L << 10),
+          new BytecodeEdit.Constant(RAFT + "ratis.RatisSettings", "aimAt", 128L << 10, 4L << 10),
           // Merged runs then count as large, and are not hashed at a start.
-          new BytecodeEdit.Constant(REPLICATION + "Checkpoint", "verify", 4L << 20, 12L << 10),
+          new BytecodeEdit.Constant(RAFT + "storage.Checkpoint", "verify", 4L << 20, 12L << 10),
           new BytecodeEdit.Constant("depot.store.StoreSettings", "<clinit>", 16_384, 128),
           // The warm-up takes seconds at every start, and its reads could reveal damage early.
           new BytecodeEdit.Call("depot.server.JitWarmUp", "<init>", "start", "startIdle"));

@@ -1,0 +1,25 @@
+package depot.raft.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/// What a starting node makes of a replica's directory, before it has heard from any peer.
+///
+/// @param lastIndex of the last entry that it finds, or 0
+/// @param damage why it distrusts the directory, if it does
+public record ReplicaReopening(long lastIndex, Optional<String> damage) {
+  /// Runs the node's own code, which also removes what a crash left over.
+  public static ReplicaReopening of(Path groups, String group) throws IOException {
+    UUID cluster =
+        ReplicaDirectory.clusters(groups).getOrDefault(groups.resolve(group), Set.of()).stream()
+            .findFirst()
+            .orElse(new UUID(0, 0));
+    var stored = new StoredReplica(ReplicaDirectory.of(groups, cluster, group));
+    Optional<String> damage = stored.damage();
+    stored.tidy();
+    return new ReplicaReopening(Math.max(0, stored.log().last().index()), damage);
+  }
+}

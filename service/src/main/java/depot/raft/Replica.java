@@ -1,0 +1,55 @@
+package depot.raft;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/// This node's copy of one group. The futures always complete normally, within their timeout, and
+/// possibly on a shared timer thread: don't block in their callbacks.
+public interface Replica {
+  /// A mebibyte, and room for a header.
+  int MAX_COMMAND_BYTES = (1 << 20) + (16 << 10);
+
+  /// Commits a command and applies it. The caller must not change the array afterwards.
+  ///
+  /// This is also the only way to read the current state: submit a command that changes nothing. A
+  /// deposed leader can't commit it, whereas its local state would look as good as ever. The empty
+  /// command is committed like any other, but reaches no state machine.
+  ///
+  /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
+  CompletableFuture<RaftReply> submit(byte[] command, Duration timeout);
+
+  /// On the leader: tells the followers now what is committed, because they are about to be read.
+  /// Otherwise they hear within a tenth of a second. Returns at once.
+  void announceCommits();
+
+  /// Never blocks.
+  ReplicaStatus status();
+
+  /// On the leader: hands leadership to another member.
+  CompletableFuture<RaftReply> transferLeadership(String peerId, Duration timeout);
+
+  /// On the leader: makes `members` the whole group, one member at a time. A leader that is left
+  /// out hands over and answers [RaftReply.NotLeader], for its successor to finish.
+  ///
+  /// Each newcomer must already [host][Replication#host] the group. It copies the state first,
+  /// which goes on after a timeout, so repeat the call until it is done. Only then may a replica
+  /// that was left out be [discarded][Replication#discard].
+  ///
+  /// @param permitted every list of ids that the group passes through must pass this
+  CompletableFuture<RaftReply> changeMembers(
+      List<RaftMember> members, Predicate<List<String>> permitted, Duration timeout);
+
+  /// The same, through any lists.
+  default CompletableFuture<RaftReply> changeMembers(List<RaftMember> members, Duration timeout) {
+    return changeMembers(members, _ -> true, timeout);
+  }
+
+  /// Asks for a checkpoint soon, so that the last one stops holding on to files. Returns at once.
+  void requestCheckpoint();
+
+  /// Reports that a file of this replica is bad. From then on it neither answers nor counts as a
+  /// copy, until it has checked all its files and replaced the damaged ones. Returns at once.
+  void reportDamage(String reason);
+}

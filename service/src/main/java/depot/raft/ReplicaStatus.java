@@ -1,0 +1,55 @@
+package depot.raft;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/// What a replica believes about itself and its group. It is a hint, and may be stale.
+///
+/// @param detail for an operator: what the replica is waiting for; empty while it runs
+/// @param members the latest known; during a change, the old and the new together
+/// @param followers the other members' progress; empty unless this replica leads
+public record ReplicaStatus(
+    Phase phase,
+    String detail,
+    Optional<RaftMember> leader,
+    List<RaftMember> members,
+    long term,
+    long appliedIndex,
+    List<Follower> followers) {
+
+  public enum Phase {
+    /// Just started, and waiting to hear from its peers what it must hold.
+    @JsonProperty("waiting")
+    WAITING,
+    /// Copying what it lacks from a peer.
+    @JsonProperty("copying")
+    COPYING,
+    /// Not a member: either not added yet, or replaced and ready to be discarded.
+    @JsonProperty("outside")
+    OUTSIDE,
+    /// Its disk failed it, and it keeps trying; or it met an unknown format, and has stopped.
+    @JsonProperty("failed")
+    FAILED,
+    @JsonProperty("following")
+    FOLLOWING,
+    @JsonProperty("leading")
+    LEADING;
+
+    /// Whether the replica has caught up since it started, and takes part in its group.
+    public boolean running() {
+      return this == FOLLOWING || this == LEADING;
+    }
+  }
+
+  /// @param lagEntries how many of the leader's entries it isn't known to hold
+  /// @param silence the time since its node last answered this leader, even if only to say that the
+  ///   replica is still catching up; at most the time since the leader first called it
+  public record Follower(RaftMember peer, long lagEntries, Duration silence) {}
+
+  public ReplicaStatus {
+    members = List.copyOf(members);
+    followers = List.copyOf(followers);
+  }
+}

@@ -1,0 +1,91 @@
+package depot.raft;
+
+import depot.raft.replica.RatisReplication;
+import depot.raft.storage.ReplicaDirectory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+
+/// One node's replicas of any number of Raft groups, behind one port.
+public interface Replication extends AutoCloseable {
+  /// @param cluster its identity. It is part of every group's id, and callers must state it
+  /// @param self this node's id and advertised address
+  /// @param bind where to listen
+  /// @param directory holds every group's log and checkpoints; on the same file system as the files
+  ///   that state machines hard-link
+  /// @param secret if present, callers that don't know it are refused
+  /// @param tls if present, both ends of every connection must show a certificate that it trusts
+  record Settings(
+      UUID cluster,
+      RaftMember self,
+      InetSocketAddress bind,
+      Path directory,
+      Optional<String> secret,
+      Optional<SSLContext> tls) {
+    /// For groups that belong to no cluster, without TLS.
+    public Settings(
+        RaftMember self, InetSocketAddress bind, Path directory, Optional<String> secret) {
+      this(new UUID(0, 0), self, bind, directory, secret, Optional.empty());
+    }
+  }
+
+  /// Starts listening. No group runs until it is [hosted][#host].
+  static Replication start(Settings settings) throws IOException {
+    return RatisReplication.start(settings);
+  }
+
+  /// The clusters that each group's directory under `directory` has a log or a checkpoint of. It
+  /// only reads. A directory that was renamed from another group's seems to be of some other
+  /// cluster.
+  static Map<Path, Set<UUID>> clustersOnDisk(Path directory) throws IOException {
+    return ReplicaDirectory.clusters(directory);
+  }
+
+  /// Runs this node's replica of a group, and returns at once. The call is the same for a new
+  /// group, a restart, an emptied disk and a newcomer: the replica asks its peers which it is.
+  ///
+  /// A group is founded only when all of `members` host it with the same list, and none holds
+  /// anything. Otherwise `members` just says whom to ask, and the group's log decides who belongs.
+  /// A newcomer passes the current members, and waits for [Replica#changeMembers]. A member that
+  /// leaves itself out can never found the group anew, whatever disks are emptied.
+  ///
+  /// @param group lower-case letters, digits and hyphens
+  /// @throws IllegalStateException if the group is already hosted
+  Replica host(String group, List<RaftMember> members, StateMachine machine);
+
+  /// The groups that have a replica on this disk, hosted or not.
+  List<String> stored() throws IOException;
+
+  /// Stops and deletes a replica that has been replaced, hosted or not. Its state machine gets no
+  /// more calls. From then on this node answers "retired", and refers callers to `successors`,
+  /// until it hosts the group again.
+  void discard(String group, List<RaftMember> successors) throws IOException;
+
+  /// Reaches a peer at this address from now on, whatever its groups recorded.
+  void locate(RaftMember peer);
+
+  /// Lets each replica that has not run since `asOfNanos` start, once, without hearing from a peer.
+  /// **Acknowledged commands are lost** if that peer and a disk that has since gone back were the
+  /// only two to hold them, so only an operator may decide this.
+  ///
+  /// @param asOfNanos a reading of [System#nanoTime] from before the operator's word was last known
+  ///   to stand
+  void declareLost(String peerId, long asOfNanos);
+
+  /// The same, as of now.
+  default void declareLost(String peerId) {
+    declareLost(peerId, System.nanoTime());
+  }
+
+  /// The peer is active again, so replicas that have not started yet wait for it after all.
+  void withdrawLoss(String peerId);
+
+  @Override
+  void close();
+}

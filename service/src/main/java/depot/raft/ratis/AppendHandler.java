@@ -1,0 +1,165 @@
+package depot.raft.ratis;
+
+import depot.raft.AdaptiveTimeout;
+import depot.raft.transport.PeerRefusedException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
+
+/// A follower's side of an append. Ratis is sound for appends that come once each and in order, so
+/// this takes them one at a time, and passes on only what is new.
+public final class AppendHandler {
+  private static final Duration TURN = Duration.ofSeconds(1);
+  private static final Duration SYNC = Duration.ofSeconds(60);
+
+  private record Contact(long term, long atNanos) {}
+
+  private final AdaptiveTimeout tempo;
+  private final RaftServer.Division division;
+  private final RatisStateMachineAdapter applier;
+  private final ReentrantLock turn = new ReentrantLock();
+
+  private volatile Contact lastContact = new Contact(-1, System.nanoTime());
+
+  AppendHandler(
+      RaftServer.Division division, RatisStateMachineAdapter applier, AdaptiveTimeout tempo) {
+    this.tempo = tempo;
+    this.division = division;
+    this.applier = applier;
+  }
+
+  public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    try {
+      if (!request.hasPreviousLog() || !turn.tryLock(TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw new IOException("an earlier append is still being written");
+      }
+      try {
+        AppendEntriesReplyProto reply = appendNew(withoutStoredEntries(request));
+        if (reply.getResult() == AppendResult.SUCCESS) {
+          noteContact(request.getLeaderTerm());
+          withholdUntilSynced(request.getPreviousLog().getIndex() + request.getEntriesCount());
+        }
+        return reply;
+      } finally {
+        turn.unlock();
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,
+  /// so a beat cannot hide a disk that went back.
+  public boolean accept(GroupHeartbeat beat) {
+    boolean accepted =
+        division.getInfo().getCurrentTerm() == beat.term()
+            && division.getInfo().getLeaderId() != null
+            && division.getRaftLog().getLastCommittedIndex() >= beat.commitIndex()
+            && RatisInternals.postponeElection(division);
+    if (accepted) {
+      noteContact(beat.term());
+    }
+    return accepted;
+  }
+
+  private void noteContact(long term) {
+    Contact before = lastContact;
+    lastContact = new Contact(term, System.nanoTime());
+    if (before.term == term) {
+      tempo.noteArrival(before.atNanos + HeartbeatBatcher.PERIOD.toNanos());
+    }
+  }
+
+  /// Where live leaders have been falling silent, waits longer before replacing this one.
+  void bearWithLeader() {
+    Contact last = lastContact;
+    Duration grace = tempo.stretch(HeartbeatBatcher.PERIOD).minus(HeartbeatBatcher.PERIOD);
+    if (last.term == division.getInfo().getCurrentTerm()
+        && System.nanoTime() - last.atNanos < grace.toNanos()) {
+      RatisInternals.postponeElection(division);
+    }
+  }
+
+  /// Guard 3. Ratis acknowledges an entry that it already has in memory, synced or not.
+  private void withholdUntilSynced(long index) throws PeerRefusedException {
+    if (division.getRaftLog().getFlushIndex() < index) {
+      throw new PeerRefusedException("entry %d is not synced yet".formatted(index));
+    }
+  }
+
+  /// Ratis forgets every change of members from the first entry on, even if it keeps the entries.
+  private AppendEntriesRequestProto withoutStoredEntries(AppendEntriesRequestProto request) {
+    List<LogEntryProto> entries = request.getEntriesList();
+    int stored = 0;
+    while (stored < entries.size()
+        && division.getRaftLog().contains(TermIndex.valueOf(entries.get(stored)))) {
+      stored++;
+    }
+    return stored == 0
+        ? request
+        : request.toBuilder()
+            .setPreviousLog(TermIndex.valueOf(entries.get(stored - 1)).toProto())
+            .clearEntries()
+            .addAllEntries(entries.subList(stored, entries.size()))
+            .build();
+  }
+
+  /// When entries replace others, Ratis notes their changes of members and then forgets them with
+  /// the old entries. So those go in twice, and the first time they are not yet committed.
+  private AppendEntriesReplyProto appendNew(AppendEntriesRequestProto request)
+      throws IOException, InterruptedException {
+    if (request.getEntriesCount() > 0
+        && request.getEntries(0).getIndex() < division.getRaftLog().getNextIndex()) {
+      pass(request.toBuilder().setLeaderCommit(0).build());
+    }
+    return pass(request);
+  }
+
+  private AppendEntriesReplyProto pass(AppendEntriesRequestProto request)
+      throws IOException, InterruptedException {
+    try {
+      return division
+          .getRaftServer()
+          .appendEntriesAsync(request)
+          .get(SYNC.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      applier.fail("the log was not synced in " + SYNC, e);
+      throw new IOException(e);
+    }
+  }
+
+  /// A member that Ratis started during a joint change doesn't vote until a leader has called it,
+  /// and the election may need its vote. An empty append, which commits nothing, stands in.
+  void awaken() throws IOException {
+    RaftPeerId leader =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
+    var header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(leader.toByteString())
+            .setReplyId(division.getId().toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(applier.home().id()));
+    append(
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderTerm(division.getInfo().getCurrentTerm())
+            .setPreviousLog(applier.checkpoint().position().toRatis().toProto())
+            .build());
+  }
+}

@@ -1,0 +1,41 @@
+package depot.raft.ratis;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.util.ProtoUtils;
+
+/// One group's part in a [HeartbeatBatcher]: "I still lead in this term, and have committed this
+/// much."
+///
+/// It carries no entry and commits none, so it can only put off an election.
+public record GroupHeartbeat(RaftGroupId group, long term, long commitIndex) {
+  private static final int BYTES = 4 * Long.BYTES;
+
+  static GroupHeartbeat after(AppendEntriesRequestProto append) {
+    RaftGroupId group = ProtoUtils.toRaftGroupId(append.getServerRequest().getRaftGroupId());
+    return new GroupHeartbeat(group, append.getLeaderTerm(), append.getLeaderCommit());
+  }
+
+  static byte[] encode(List<GroupHeartbeat> beats) {
+    var bytes = ByteBuffer.allocate(BYTES * beats.size());
+    for (GroupHeartbeat beat : beats) {
+      UUID id = beat.group.getUuid();
+      bytes.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+      bytes.putLong(beat.term).putLong(beat.commitIndex);
+    }
+    return bytes.array();
+  }
+
+  public static List<GroupHeartbeat> decode(byte[] encoded) {
+    var beats = new ArrayList<GroupHeartbeat>();
+    for (var bytes = ByteBuffer.wrap(encoded); bytes.remaining() >= BYTES; ) {
+      var group = RaftGroupId.valueOf(new UUID(bytes.getLong(), bytes.getLong()));
+      beats.add(new GroupHeartbeat(group, bytes.getLong(), bytes.getLong()));
+    }
+    return beats;
+  }
+}

@@ -1,0 +1,40 @@
+package depot.raft.ratis;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/// Bounds the commands that a group's leader has taken and not yet applied.
+final class PendingCommandLimit {
+  private static final long GROUP_BYTES = 8 << 20;
+  private static final int GROUP_COMMANDS = 1024;
+
+  /// Reads and other small commands are not crowded out by bulk.
+  private static final int SMALL_BYTES = 1 << 10;
+
+  private final AtomicLong nodeBytesLeft;
+  private long bytes;
+  private int commands;
+
+  /// @param nodeBytesLeft shared by all the node's groups
+  PendingCommandLimit(AtomicLong nodeBytesLeft) {
+    this.nodeBytesLeft = nodeBytesLeft;
+  }
+
+  synchronized boolean tryTake(int size) {
+    boolean fits = bytes + size <= GROUP_BYTES && size <= nodeBytesLeft.get();
+    if (commands == GROUP_COMMANDS || (size > SMALL_BYTES && !fits)) {
+      return false;
+    }
+    change(1, size);
+    return true;
+  }
+
+  synchronized void giveBack(int size) {
+    change(-1, -size);
+  }
+
+  private void change(int count, int size) {
+    commands += count;
+    bytes += size;
+    nodeBytesLeft.addAndGet(-size);
+  }
+}

@@ -1,0 +1,126 @@
+package depot.raft.ratis;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIndex;
+import org.apache.ratis.util.AwaitForSignal;
+import org.apache.ratis.util.JvmPauseMonitor;
+
+/// The private parts of Ratis that we touch. None has a say in what is committed.
+public final class RatisInternals {
+  private static final String PACKAGE = "org.apache.ratis.server.impl.";
+  private static final Method RESET_ELECTION_TIMER;
+
+  /// The kind of call that leaves Ratis's count of unfinished appends alone.
+  private static final Object PASSING_CALL;
+
+  static {
+    try {
+      Class<?> kind = Class.forName(PACKAGE + "FollowerState$UpdateType");
+      Field passing = kind.getField("REQUEST_VOTE");
+      passing.setAccessible(true);
+      PASSING_CALL = passing.get(null);
+      RESET_ELECTION_TIMER =
+          Class.forName(PACKAGE + "RaftServerImpl").getDeclaredMethod("updateLastRpcTime", kind);
+      RESET_ELECTION_TIMER.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw changed(e);
+    }
+  }
+
+  private RatisInternals() {}
+
+  /// Lets Ratis evict the entries up to `index`, which must be in closed, synced files.
+  ///
+  /// It keeps in the heap every log file that it replays, until it next closes one itself. A
+  /// replica that has copied a long log would run out of memory.
+  public static void allowEviction(RaftLog log, long index) {
+    var evictable = (RaftLogIndex) read(read(log, "fileLogWorker"), "safeCacheEvictIndex");
+    evictable.updateToMax(index, _ -> {});
+  }
+
+  /// Does what a heartbeat is for, without its lock and its change of threads.
+  ///
+  /// @return false unless the division is a running follower
+  static boolean postponeElection(RaftServer.Division division) {
+    try {
+      return ((Optional<?>) RESET_ELECTION_TIMER.invoke(division, PASSING_CALL)).isPresent();
+    } catch (ReflectiveOperationException e) {
+      throw changed(e);
+    }
+  }
+
+  /// It makes every leader here resign after a stall as long as the step-down wait, and closes the
+  /// server after a minute's. No setting turns it off. A leader that was replaced meanwhile hears
+  /// so from its first beat, and the others should stay.
+  static void stopPauseMonitor(RaftServer server) {
+    ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
+  }
+
+  /// The lower bound stays, since Ratis reads the two one after the other.
+  static void setMaxElectionTimeout(RaftServer.Division division, Duration timeout) {
+    write(division.properties(), "rpcTimeoutMax", RatisSettings.toRatis(timeout));
+  }
+
+  /// Ratis's applying thread misses a commit that comes just before it waits, and makes up for that
+  /// by looking ten times a second. This gives it a signal that is never missed.
+  static void wakeOnlyForCommits(RaftServer.Division division) {
+    Object updater = ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
+    write(updater, "awaitForSignal", new KeptSignal());
+  }
+
+  private static final class KeptSignal extends AwaitForSignal {
+    private static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+    private final Semaphore signals = new Semaphore(0);
+
+    KeptSignal() {
+      super("commits");
+    }
+
+    @Override
+    public boolean await(long time, TimeUnit unit) throws InterruptedException {
+      boolean signalled = signals.tryAcquire(MAX_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+      signals.drainPermits();
+      return signalled;
+    }
+
+    @Override
+    public void signal() {
+      signals.release();
+    }
+  }
+
+  private static Object read(Object owner, String name) {
+    try {
+      return field(owner, name).get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw changed(e);
+    }
+  }
+
+  private static void write(Object owner, String name, Object value) {
+    try {
+      field(owner, name).set(owner, value);
+    } catch (ReflectiveOperationException e) {
+      throw changed(e);
+    }
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  private static LinkageError changed(ReflectiveOperationException cause) {
+    return new LinkageError("this version of Ratis differs: " + cause.getMessage(), cause);
+  }
+}

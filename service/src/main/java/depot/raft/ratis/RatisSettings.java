@@ -1,0 +1,83 @@
+package depot.raft.ratis;
+
+import depot.raft.Replica;
+import depot.raft.storage.ReplicaDirectory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.RetryCache;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/// How Ratis is tuned. `journal/ratis-settings.md` has the reasons and the measurements.
+final class RatisSettings {
+  /// A follower looks at the clock only once a timeout, so it may take two to miss its leader.
+  static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(800);
+
+  static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1200);
+
+  /// The largest command, and the entry around it.
+  static final int MAX_APPEND_BYTES = Replica.MAX_COMMAND_BYTES + 1024;
+
+  private static final long MIN_LOG_FILE_BYTES = 128 << 10;
+  private static final long MAX_LOG_FILE_BYTES = 4 << 20;
+
+  private RatisSettings() {}
+
+  static RaftProperties create(Path root) {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
+
+    Rpc.setTimeoutMin(properties, toRatis(MIN_ELECTION_TIMEOUT));
+    Rpc.setTimeoutMax(properties, toRatis(MAX_ELECTION_TIMEOUT));
+    // Pre-vote keeps an eager newcomer from disturbing a leader.
+    Rpc.setFirstElectionTimeoutMin(properties, toRatis(Duration.ofMillis(150)));
+    hurryFirstElections(properties, MAX_ELECTION_TIMEOUT);
+    // The deposed leader may be the only one that can win the next election.
+    LeaderElection.setLeaderStepDownWaitTime(properties, toRatis(Duration.ofSeconds(2)));
+    RaftServerConfigKeys.setStagingCatchupGap(properties, 64);
+
+    Log.setUnsafeFlushEnabled(properties, false);
+    Log.setAsyncFlushEnabled(properties, false);
+    // With this on, a re-sent append can be acknowledged and never stored.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    // Recording the commit index doubles the syncs, and a new leader finds it anyway.
+    Log.setLogMetadataEnabled(properties, false);
+
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES + 8));
+    Log.setSegmentCacheNumMax(properties, 0);
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
+    Log.setPurgeGap(properties, 1);
+    // Requests are never repeated under one call id, so nothing is looked up there.
+    RetryCache.setExpiryTime(properties, toRatis(Duration.ofSeconds(1)));
+    RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
+    return properties;
+  }
+
+  /// Ratis reads this anew at each round of a group's first election.
+  static void hurryFirstElections(RaftProperties properties, Duration maxElectionTimeout) {
+    Rpc.setFirstElectionTimeoutMax(properties, toRatis(maxElectionTimeout.dividedBy(2)));
+  }
+
+  static TimeDuration toRatis(Duration duration) {
+    return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /// Ratis reads these as it starts a group. It caches about two log files of each, so they are
+  /// sized to fit all the groups into a quarter of the heap.
+  static void aimAt(RaftProperties properties, ReplicaDirectory home, int groups) {
+    RaftServerConfigKeys.setStorageDir(properties, List.of(home.directory().toFile()));
+    long share = Runtime.getRuntime().maxMemory() / 8 / Math.max(1, groups);
+    Log.setSegmentSizeMax(
+        properties, SizeInBytes.valueOf(Math.clamp(share, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES)));
+  }
+}

@@ -1,0 +1,281 @@
+package depot.raft.ratis;
+
+import static java.util.Objects.requireNonNull;
+
+import depot.raft.StateMachine;
+import depot.raft.storage.Checkpoint;
+import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogDirectorySync;
+import depot.raft.storage.LogPosition;
+import depot.raft.storage.RepairMarkers;
+import depot.raft.storage.ReplicaDirectory;
+import depot.store.UnknownFormatException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Ratis's view of a [StateMachine], for one run of a replica.
+///
+/// It never throws at Ratis, whose applying thread spins for ever if that happens while it closes.
+/// After a failure it skips all entries, and the replica starts over from its checkpoint.
+public final class RatisStateMachineAdapter extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachineAdapter.class);
+
+  /// An entry's weight in the log's index, over its own bytes.
+  private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+  /// What the state machine replied. An entry that was skipped gets any other message.
+  record Applied(byte[] value) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.copyFrom(value);
+    }
+  }
+
+  private final ReplicaDirectory home;
+  private final StateMachine machine;
+  private final Runnable wake;
+  private final LogDirectorySync logNames;
+  private final Map<String, LogSender> feeders = new ConcurrentHashMap<>();
+  private final ReentrantLock machineLock = new ReentrantLock(true);
+  private final AtomicLong voteRequests = new AtomicLong();
+  private final AtomicLong uncheckpointedBytes = new AtomicLong();
+  private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+  private volatile Checkpoint checkpoint;
+  private volatile boolean stopped;
+  private volatile @Nullable UnknownFormatException unknownEntry;
+  private volatile RaftServer.@Nullable Division division;
+  private volatile GroupMembers members;
+  private LogPosition marked;
+
+  /// @param wake is run when the replica's own thread has something to do
+  public RatisStateMachineAdapter(
+      ReplicaDirectory home, StateMachine machine, Checkpoint checkpoint, Runnable wake)
+      throws IOException {
+    this.home = home;
+    this.machine = machine;
+    this.checkpoint = checkpoint;
+    this.wake = wake;
+    this.logNames = new LogDirectorySync(home.log());
+    this.members = checkpoint.manifest().members();
+    this.marked = new RepairMarkers(home).mustReach();
+    setLastAppliedTermIndex(checkpoint.position().toRatis());
+  }
+
+  public ReplicaDirectory home() {
+    return home;
+  }
+
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  public StateMachine machine() {
+    return machine;
+  }
+
+  /// The latest that has been applied, and so is committed.
+  GroupMembers members() {
+    return members;
+  }
+
+  /// By follower id, while this replica leads.
+  public Map<String, LogSender> feeders() {
+    return feeders;
+  }
+
+  /// How many this replica has sent.
+  AtomicLong voteRequests() {
+    return voteRequests;
+  }
+
+  Optional<RaftServer.Division> division() {
+    return Optional.ofNullable(division);
+  }
+
+  public Optional<String> failure() {
+    return Optional.ofNullable(failure.get());
+  }
+
+  /// Present if the failure was a committed entry that this program cannot parse.
+  public Optional<UnknownFormatException> unknownEntry() {
+    return Optional.ofNullable(unknownEntry);
+  }
+
+  public long uncheckpointedBytes() {
+    return uncheckpointedBytes.get();
+  }
+
+  void fail(String what, Throwable cause) {
+    if (!stopped && failure.compareAndSet(null, what + ": " + cause)) {
+      LOG.error("{}: {}", home.group(), what, cause);
+    }
+    stopped = true;
+    wake.run();
+  }
+
+  /// Returns when the state machine is idle. It gets no more commands from this run.
+  void stop() {
+    machineLock.lock();
+    try {
+      stopped = true;
+    } finally {
+      machineLock.unlock();
+    }
+  }
+
+  /// Notes on the disk how far the log is known to reach. Only the replica's own thread calls this.
+  public void markApplied() {
+    LogPosition applied = LogPosition.of(getLastAppliedTermIndex());
+    try {
+      if (marked.precedes(applied)) {
+        new RepairMarkers(home).advanceMustReach(marked, applied);
+        marked = applied;
+      }
+    } catch (IOException e) {
+      LOG.debug("{}: the older marker stays", home.group(), e);
+    }
+  }
+
+  /// Commands wait only while the state machine writes its files, not while they are synced.
+  public void takeCheckpoint() throws IOException {
+    Path files = Checkpoint.begin(home.directory());
+    LogPosition position;
+    GroupMembers membersThen;
+    machineLock.lock();
+    try {
+      if (stopped) {
+        return;
+      }
+      position = LogPosition.of(getLastAppliedTermIndex());
+      membersThen = members;
+      uncheckpointedBytes.set(0);
+      machine.checkpoint(files);
+    } finally {
+      machineLock.unlock();
+    }
+    var manifest =
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
+            home.id().getUuid(),
+            position,
+            membersThen,
+            checkpoint.describeSuccessor(files, machine));
+    checkpoint = Checkpoint.finish(home.directory(), manifest);
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId id, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, id, storage);
+    division = server.getDivision(id);
+  }
+
+  @Override
+  public SnapshotInfo getLatestSnapshot() {
+    return new FileListSnapshotInfo(List.of(), checkpoint.position().toRatis());
+  }
+
+  /// Ratis keeps this context until the entry is applied. Without the command in it, a follower
+  /// that applies slowly has its backlog on disk and not in the heap.
+  @Override
+  public TransactionContext startTransaction(LogEntryProto entry, RaftPeerRole role) {
+    StateMachineLogEntryProto.Builder command = entry.getStateMachineLogEntry().toBuilder();
+    return super.startTransaction(
+        entry.toBuilder().setStateMachineLogEntry(command.clearLogData()).build(), role);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    long index = transaction.getLogEntry().getIndex();
+    machineLock.lock();
+    try {
+      if (!stopped) {
+        return CompletableFuture.completedFuture(apply(index));
+      }
+    } catch (UnknownFormatException e) {
+      unknownEntry = new UnknownFormatException("committed entry " + index, e);
+      fail("entry %d can't be parsed".formatted(index), e);
+    } catch (IOException | RuntimeException | Error e) {
+      fail("entry %d can't be applied".formatted(index), e);
+    } finally {
+      updateLastAppliedTermIndex(transaction.getLogEntry().getTerm(), index);
+      machineLock.unlock();
+    }
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private Message apply(long index) throws IOException {
+    LogEntryProto entry = requireNonNull(division).getRaftLog().get(index);
+    byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    byte[] reply = command.length == 0 ? command : machine.apply(command);
+    if (uncheckpointedBytes.addAndGet(command.length + ENTRY_OVERHEAD_BYTES)
+        >= Checkpoint.MAX_REPLAY_BYTES) {
+      wake.run();
+    }
+    return new Applied(reply);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto changed) {
+    machineLock.lock();
+    try {
+      members = GroupMembers.of(index, changed);
+      updateLastAppliedTermIndex(term, index);
+    } finally {
+      machineLock.unlock();
+    }
+  }
+
+  /// Ratis calls this before each sync of its log, and syncs no directory itself. A new file's name
+  /// must be safe before any entry in it counts as synced.
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      logNames.sync();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    fail("the log can't be written", cause);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    machine.leadershipChanged(true);
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    machine.leadershipChanged(false);
+  }
+}

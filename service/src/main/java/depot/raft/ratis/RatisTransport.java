@@ -1,0 +1,139 @@
+package depot.raft.ratis;
+
+import depot.raft.Replication;
+import depot.raft.storage.GroupMembers;
+import depot.raft.transport.PeerClient;
+import depot.raft.transport.PeerMethod;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.function.Function;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.util.ProtoUtils;
+
+/// Plugs our calls into Ratis, as one of its transports.
+final class RatisTransport implements ServerFactory, RaftServerRpc {
+  private static final String PARAMETER = "depot.transport";
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /// Ratis makes one of these from its name.
+  static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public ServerFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(PARAMETER, RatisTransport.class);
+    }
+  }
+
+  private final PeerClient dialer;
+  private final HeartbeatBatcher pulse;
+  private final Replication.Settings settings;
+  private final Function<RaftGroupId, RatisStateMachineAdapter> appliers;
+
+  RatisTransport(
+      PeerClient dialer,
+      HeartbeatBatcher pulse,
+      Replication.Settings settings,
+      Function<RaftGroupId, RatisStateMachineAdapter> appliers) {
+    this.dialer = dialer;
+    this.pulse = pulse;
+    this.settings = settings;
+    this.appliers = appliers;
+  }
+
+  Parameters asParameters() {
+    var parameters = new Parameters();
+    parameters.put(PARAMETER, this, RatisTransport.class);
+    return parameters;
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    return new LogSender(division, leader, follower, dialer, pulse);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    RaftRpcRequestProto header = request.getServerRequest();
+    RatisStateMachineAdapter applier =
+        appliers.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
+    applier.voteRequests().incrementAndGet();
+    if (!request.getPreVote()) {
+      // Ratis has renamed its new term into place, but syncs no directory.
+      DurableFiles.sync(applier.home().log());
+    }
+    return dialer.probe(header.getReplyId().toStringUtf8(), PeerMethod.VOTE, request);
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    String recipient = request.getServerRequest().getReplyId().toStringUtf8();
+    return dialer.call(recipient, PeerMethod.TAKE_OVER, request, TIMEOUT);
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("a Feeder sends its own appends");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("followers fetch checkpoints themselves");
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    dialer.suggest(GroupMembers.fromRatis(peers));
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return settings.bind();
+  }
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,116 @@
+package depot.raft.ratis;
+
+import static java.util.Objects.requireNonNull;
+
+import depot.raft.RaftMember;
+import depot.raft.Replication;
+import depot.raft.recovery.DeclaredLosses;
+import depot.raft.recovery.PeerStateCollector;
+import depot.raft.storage.ReplicaDirectory;
+import depot.raft.transport.NettyResources;
+import depot.raft.transport.PeerClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The node's one Ratis server, and what all its replicas share.
+public final class SharedRatisServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedRatisServer.class);
+
+  /// Counted one by one, so that a pause of the process doesn't use them up.
+  private static final int STOP_SECONDS = 60;
+
+  private static final int MAX_TRANSFERS = 3;
+
+  public final RaftMember self;
+  final ClientId client = ClientId.randomId();
+  public final PeerClient dialer;
+  public final PeerStateCollector rollCall;
+  public final DeclaredLosses losses = new DeclaredLosses();
+  public final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
+  final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
+  public final AtomicInteger hostedGroups = new AtomicInteger();
+
+  private final Map<RaftGroupId, RatisStateMachineAdapter> appliers = new ConcurrentHashMap<>();
+  private final HeartbeatBatcher pulse;
+  private final RaftServer server;
+
+  public SharedRatisServer(Replication.Settings settings, PeerClient dialer, NettyResources network)
+      throws IOException {
+    this.self = settings.self();
+    this.dialer = dialer;
+    this.pulse = new HeartbeatBatcher(dialer, network);
+    this.rollCall = new PeerStateCollector(dialer, self.id());
+    Function<RaftGroupId, RatisStateMachineAdapter> applierOf =
+        id -> requireNonNull(appliers.get(id));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(self.id()))
+            .setProperties(RatisSettings.create(settings.directory()))
+            .setParameters(new RatisTransport(dialer, pulse, settings, applierOf).asParameters())
+            .setStateMachineRegistry(applierOf::apply)
+            .build();
+    server.start();
+    RatisInternals.stopPauseMonitor(server);
+  }
+
+  /// One at a time, since each group is pointed at its directory through the shared properties.
+  synchronized RaftServer.Division start(RatisStateMachineAdapter applier) throws IOException {
+    RaftGroupId id = applier.home().id();
+    RatisSettings.aimAt(server.getProperties(), applier.home(), hostedGroups.get());
+    appliers.put(id, applier);
+    var request =
+        GroupManagementRequest.newAdd(
+            client, server.getId(), CallId.getAndIncrement(), RaftGroup.valueOf(id), false);
+    try {
+      server.groupManagementAsync(request).join();
+      return server.getDivision(id);
+    } catch (CompletionException e) {
+      appliers.remove(id);
+      applier.division().ifPresent(RaftServer.Division::close);
+      throw new IOException("Ratis can't start " + applier.home().group(), e.getCause());
+    }
+  }
+
+  /// Keeps the files. Ratis can deadlock as it closes a log; such threads are left behind, idle.
+  void stop(ReplicaDirectory home) {
+    var request =
+        GroupManagementRequest.newRemove(
+            client, server.getId(), CallId.getAndIncrement(), home.id(), false, false);
+    Thread closing = Thread.startVirtualThread(() -> server.groupManagementAsync(request).join());
+    for (int waited = 0; waited < STOP_SECONDS && closing.isAlive(); waited++) {
+      Uninterruptibles.joinUninterruptibly(closing, Duration.ofSeconds(1));
+    }
+    if (closing.isAlive()) {
+      LOG.error("{}: Ratis has not stopped in {} s", home.group(), STOP_SECONDS);
+    }
+    appliers.remove(home.id());
+  }
+
+  @Override
+  public void close() {
+    pulse.close();
+    dialer.close();
+    try {
+      server.close();
+    } catch (IOException e) {
+      LOG.warn("Ratis did not close cleanly", e);
+    }
+  }
+}

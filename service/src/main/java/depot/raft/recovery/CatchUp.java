@@ -1,0 +1,235 @@
+package depot.raft.recovery;
+
+import depot.raft.storage.Checkpoint;
+import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.LogFile;
+import depot.raft.storage.LogPosition;
+import depot.raft.storage.StoredLog;
+import depot.raft.storage.StoredReplica;
+import depot.raft.transport.PeerClient;
+import depot.raft.transport.PeerMethod;
+import depot.raft.transport.PeerRefusedException;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/// Brings a stopped replica's disk up to a peer's: the missing entries if the peer still has them
+/// and they are few, else its checkpoint first. The peer needn't lead, or even run.
+///
+/// This is safe without a leader because a log that is ahead in Raft's order holds every committed
+/// entry of one that is behind. No step removes a committed entry, so a crash in the middle loses
+/// nothing.
+public final class CatchUp {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /// A leader reports entries that reach its files only with the next sync.
+  private static final Duration FLUSH_WAIT = Duration.ofMillis(20);
+
+  private static final int MAX_FLUSH_WAITS = 50;
+  private static final int MAX_CHECKPOINTS = 3;
+
+  /// The peer can't supply what is needed. Any other failure is this replica's own.
+  public static final class DonorException extends IOException {
+    DonorException(String message) {
+      super(message);
+    }
+
+    DonorException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private final PeerClient dialer;
+  private final Semaphore transfers;
+  private final StoredReplica stored;
+  private final String donor;
+  private final String group;
+  private final Runnable onProgress;
+
+  /// @param transfers bounds the node's pieces in flight, and so their memory
+  /// @param onProgress is run whenever entries or a manifest have arrived
+  public CatchUp(
+      PeerClient dialer,
+      Semaphore transfers,
+      StoredReplica stored,
+      String donor,
+      Runnable onProgress) {
+    this.onProgress = onProgress;
+    this.dialer = dialer;
+    this.transfers = transfers;
+    this.stored = stored;
+    this.donor = donor;
+    this.group = stored.home().group();
+  }
+
+  public void reach(LogPosition target) throws IOException, InterruptedException {
+    if (target.precedes(stored.checkpointPosition())) {
+      throw new DonorException("the log of %s ends at entry %d".formatted(donor, target.index()));
+    }
+    if (!stored.whole() || checkpointIsCheaper()) {
+      copyCheckpoint();
+    }
+    // The first attempt fails if this log's tail was never committed; the second if the donor's
+    // log is trimmed beyond this checkpoint.
+    for (int copied = 0;
+        !copyEntries(stored.log(), stored.log().last(), target)
+            && !copyEntries(stored.log(), stored.checkpointPosition(), target);
+        copied++) {
+      if (copied == MAX_CHECKPOINTS) {
+        throw new DonorException(donor + " trims its log faster than it can be copied");
+      }
+      copyCheckpoint();
+    }
+  }
+
+  /// A long log may not fit on the disk, and would have to be replayed as well.
+  private boolean checkpointIsCheaper() {
+    try {
+      long backlog =
+          ask(PeerMethod.BACKLOG, new PeerMethod.EntriesAfter(group, stored.log().last()));
+      if (backlog < Checkpoint.MAX_REPLAY_BYTES) {
+        return false;
+      }
+      Set<String> held =
+          stored.items().stream().map(CheckpointManifest.Item::digest).collect(Collectors.toSet());
+      return backlog
+          > ask(PeerMethod.MANIFEST, group).items().stream()
+              .filter(item -> !held.contains(item.digest()))
+              .mapToLong(CheckpointManifest.Item::bytes)
+              .sum();
+    } catch (DonorException noCheckpointToLend) {
+      return false;
+    }
+  }
+
+  /// @return false if the donor's log doesn't continue from `start`
+  private boolean copyEntries(StoredLog log, LogPosition start, LogPosition target)
+      throws IOException, InterruptedException {
+    int waits = 0;
+    for (LogPosition at = start; log.last().precedes(target); ) {
+      transfers.acquire();
+      try {
+        AppendEntriesRequestProto reply =
+            ask(PeerMethod.ENTRIES, new PeerMethod.EntriesAfter(group, at));
+        LogPosition donorLast = LogPosition.of(TermIndex.valueOf(reply.getPreviousLog()));
+        if (!log.last().precedes(donorLast)) {
+          throw new DonorException("%s has fallen back to %s".formatted(donor, donorLast));
+        }
+        if (reply.getEntriesCount() > 0) {
+          onProgress.run();
+          log.merge(reply.getEntriesList());
+          at = LogPosition.of(reply.getEntriesList().getLast());
+          continue;
+        }
+      } catch (DonorException e) {
+        if (e.getCause() instanceof PeerRefusedException) {
+          return false;
+        }
+        throw e;
+      } finally {
+        transfers.release();
+      }
+      if (++waits > MAX_FLUSH_WAITS) {
+        throw new DonorException(
+            "%s has no entry after %s, yet named %s".formatted(donor, at, target));
+      }
+      Thread.sleep(FLUSH_WAIT);
+    }
+    return true;
+  }
+
+  private void copyCheckpoint() throws IOException, InterruptedException {
+    CheckpointManifest manifest = ask(PeerMethod.MANIFEST, group);
+    if (stored.whole() && !stored.checkpointPosition().precedes(manifest.position())) {
+      throw new DonorException(donor + " has neither the entries nor a newer checkpoint");
+    }
+    onProgress.run();
+    Files.createDirectories(stored.home().incoming());
+    if (manifest.position().index() + 1 < stored.log().firstIndex()) {
+      extendLogBackTo(manifest.position());
+    }
+    var local = new HashMap<String, Path>();
+    stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
+    Path files = Checkpoint.begin(stored.home().directory());
+    for (CheckpointManifest.Item item : manifest.items()) {
+      Path source = local.get(item.digest());
+      Files.createLink(
+          files.resolve(item.name()),
+          source != null && item.describes(source) ? source : download(item));
+    }
+    stored.install(manifest);
+  }
+
+  /// Lets an older checkpoint replace a damaged one with the log kept: copies the entries between
+  /// the two. They join the log only once they have led to the damaged checkpoint's own entry,
+  /// which proves that they are committed.
+  private void extendLogBackTo(LogPosition start) throws IOException, InterruptedException {
+    Path staging = stored.home().incoming().resolve("log");
+    DurableFiles.deleteTree(staging);
+    var copied = new StoredLog(Files.createDirectories(staging), start);
+    LogPosition own = stored.checkpointPosition();
+    if (!copyEntries(copied, start, own) || !copied.contains(own)) {
+      throw new DonorException("the log of %s does not reach entry %s".formatted(donor, own));
+    }
+    copied.truncateFrom(stored.log().firstIndex());
+    stored.prependLog(LogFile.all(staging));
+  }
+
+  /// The file is `DIGEST.partial` while it grows, and an interrupted attempt is resumed. It is
+  /// `DIGEST.syncing` during its one sync, and never taken up again from there, since a second sync
+  /// would hide a failure of the first. Only a synced and verified file is named `DIGEST`.
+  private Path download(CheckpointManifest.Item item) throws IOException, InterruptedException {
+    Path file = stored.home().incoming().resolve(item.digest());
+    if (item.describes(file)) {
+      return file;
+    }
+    Path partial = file.resolveSibling(item.digest() + ".partial");
+    Path syncing = file.resolveSibling(item.digest() + ".syncing");
+    Files.deleteIfExists(syncing);
+    try (var out =
+        FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      while (out.size() < item.bytes()) {
+        appendPiece(new PeerMethod.FileRange(group, item.digest(), out.size()), out);
+      }
+      Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
+      out.force(true);
+    }
+    item.verify(syncing, _ -> {});
+    return Files.move(syncing, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void appendPiece(PeerMethod.FileRange range, FileChannel out)
+      throws IOException, InterruptedException {
+    transfers.acquire();
+    try {
+      ByteString piece = ask(PeerMethod.FILE, range).getValue();
+      if (piece.isEmpty()) {
+        throw new DonorException("%s has nothing at %s".formatted(donor, range));
+      }
+      piece.newInput().transferTo(Channels.newOutputStream(out));
+    } finally {
+      transfers.release();
+    }
+  }
+
+  private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws DonorException {
+    try {
+      return dialer.call(donor, call, request, CALL_TIMEOUT);
+    } catch (IOException e) {
+      throw new DonorException(e);
+    }
+  }
+}

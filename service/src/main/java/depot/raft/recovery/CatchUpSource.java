@@ -1,0 +1,171 @@
+package depot.raft.recovery;
+
+import depot.raft.storage.Checkpoint;
+import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.LogFile;
+import depot.raft.storage.LogPosition;
+import depot.raft.storage.ReplicaDirectory;
+import depot.raft.transport.PeerMethod;
+import depot.raft.transport.PeerRefusedException;
+import depot.store.Digest;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/// Serves a replica's log and checkpoints to a peer that is [catching up][CatchUp]. It reads the
+/// files, so it works alike whether or not Ratis is running them; a read that loses a race with a
+/// rename fails, and is asked for again.
+///
+/// Recovery rule 2: whatever is lent is checked as it is read, and a failure is reported as damage.
+public final class CatchUpSource {
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final long LOAN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Offer(CheckpointManifest.Item item, Path file) {}
+
+  private final ReplicaDirectory home;
+  private final Consumer<String> onDamage;
+  private volatile long lentAtNanos = System.nanoTime() - LOAN_NANOS;
+
+  /// By digest: the files of the manifests that have been lent lately.
+  private final Map<String, Offer> offered = new ConcurrentHashMap<>();
+
+  /// The hash of what has been lent of a file, by the piece that comes next. A copy that is resumed
+  /// after a pause has none, and is checked by the borrower alone.
+  private final Map<PeerMethod.FileRange, MessageDigest> hashedUpTo = new ConcurrentHashMap<>();
+
+  public CatchUpSource(ReplicaDirectory home, Consumer<String> onDamage) {
+    this.home = home;
+    this.onDamage = onDamage;
+  }
+
+  /// Whether a copy is under way, for which old checkpoints and entries should be kept.
+  public boolean lending() {
+    return System.nanoTime() - lentAtNanos < LOAN_NANOS;
+  }
+
+  public CheckpointManifest manifest() throws IOException {
+    if (!lending()) {
+      offered.clear();
+      hashedUpTo.clear();
+    }
+    lentAtNanos = System.nanoTime();
+    Checkpoint checkpoint =
+        Checkpoint.latest(home.directory()).orElseThrow(() -> new IOException("no checkpoint"));
+    try {
+      CheckpointManifest manifest = checkpoint.manifest();
+      manifest.items().forEach(it -> offered.put(it.digest(), new Offer(it, checkpoint.file(it))));
+      return manifest;
+    } catch (IOException e) {
+      throw reported(e);
+    }
+  }
+
+  /// The last piece of a file that fails its checksum is withheld.
+  public ByteString piece(PeerMethod.FileRange range) throws IOException {
+    lentAtNanos = System.nanoTime();
+    Offer offer = offered.get(range.digest());
+    if (offer == null || range.offset() < 0 || range.offset() >= offer.item.bytes()) {
+      throw new IOException("nothing is offered at " + range);
+    }
+    var piece = new byte[(int) Math.min(PIECE_BYTES, offer.item.bytes() - range.offset())];
+    try (var in = new RandomAccessFile(offer.file.toFile(), "r")) {
+      in.seek(range.offset());
+      in.readFully(piece);
+    } catch (IOException e) {
+      throw Files.exists(offer.file) ? reported(new IOException(offer.file + ": " + e, e)) : e;
+    }
+    MessageDigest hash = range.offset() == 0 ? Digest.sha256() : hashedUpTo.remove(range);
+    if (hash != null) {
+      hash.update(piece);
+      long end = range.offset() + piece.length;
+      if (end < offer.item.bytes()) {
+        hashedUpTo.put(new PeerMethod.FileRange(range.group(), range.digest(), end), hash);
+      } else if (!HexFormat.of().formatHex(hash.digest()).equals(range.digest())) {
+        throw reported(new IOException(offer.file + " fails its checksum"));
+      }
+    }
+    return UnsafeByteOperations.unsafeWrap(piece);
+  }
+
+  /// A file that is gone may only have been trimmed.
+  private IOException reported(IOException failure) {
+    if (!(failure instanceof NoSuchFileException)) {
+      onDamage.accept(failure.getMessage());
+    }
+    return failure;
+  }
+
+  /// About how many bytes of log the latest checkpoint would spare a replica at `position`.
+  public long backlogAfter(LogPosition position) throws IOException {
+    long covered = Checkpoint.latest(home.directory()).map(it -> it.position().index()).orElse(0L);
+    return LogFile.all(home.log()).stream()
+        .filter(file -> position.index() < file.first() && file.first() <= covered)
+        .mapToLong(file -> file.path().toFile().length())
+        .sum();
+  }
+
+  /// The entries that follow `position` in one file.
+  ///
+  /// @param inLog whether the replica's log holds an entry now. The files may also hold entries
+  ///   that a leader has replaced, until a slow disk has truncated them
+  /// @throws Refusal if this log doesn't hold `position`
+  public List<LogEntryProto> entriesAfter(LogPosition position, Predicate<LogPosition> inLog)
+      throws IOException {
+    lentAtNanos = System.nanoTime();
+    List<LogFile> files = LogFile.all(home.log());
+    requireHeld(position, inLog, files);
+    long next = position.index() + 1;
+    Optional<Path> corrupt = Optional.empty();
+    for (LogFile file : files) {
+      if (file.first() <= next && next <= file.last()) {
+        LogFile.Content content = file.read();
+        List<LogEntryProto> entries =
+            content.entries().stream()
+                .skip(next - file.first())
+                .takeWhile(entry -> inLog.test(LogPosition.of(entry)))
+                .toList();
+        if (!entries.isEmpty()) {
+          // Asked again, so that a truncation meanwhile can't join two different logs.
+          requireHeld(position, inLog, files);
+          return entries;
+        }
+        // The open file may only seem so, when it is read during a write.
+        if (content.corrupt() && !file.open() && Files.exists(file.path())) {
+          corrupt = Optional.of(file.path());
+        }
+      }
+    }
+    if (corrupt.isPresent()) {
+      throw reported(new IOException(corrupt.get() + " is corrupt"));
+    }
+    return List.of();
+  }
+
+  private void requireHeld(LogPosition position, Predicate<LogPosition> inLog, List<LogFile> files)
+      throws IOException {
+    if (!inLog.test(position) && !isCheckpoint(position, files)) {
+      throw new PeerRefusedException("no entry at " + position);
+    }
+  }
+
+  /// Whether the log goes on from a checkpoint at `position`.
+  private boolean isCheckpoint(LogPosition position, List<LogFile> files) throws IOException {
+    return (files.isEmpty() || files.getFirst().first() <= position.index() + 1)
+        && Checkpoint.all(home.directory()).stream().anyMatch(c -> c.position().equals(position));
+  }
+}

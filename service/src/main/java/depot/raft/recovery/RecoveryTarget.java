@@ -1,0 +1,13 @@
+package depot.raft.recovery;
+
+import depot.raft.storage.LogPosition;
+
+/// The least that a replica must hold before it runs.
+///
+/// @param term it may have voted in any term up to this
+/// @param entry it may have acknowledged any entry up to this
+public record RecoveryTarget(long term, LogPosition entry) {
+  RecoveryTarget max(RecoveryTarget other) {
+    return new RecoveryTarget(Math.max(term, other.term), entry.max(other.entry));
+  }
+}

@@ -1,0 +1,131 @@
+package depot.raft.recovery;
+
+import depot.raft.RaftMember;
+import depot.raft.storage.GroupMembers;
+import depot.raft.storage.PeerState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Guard 1. Raft assumes that a disk never goes back, and a replica can't tell that its own has. So
+/// on every start it finds the *floor*: the highest term and the most advanced log among its peers.
+/// Whatever it once acknowledged, or whomever it voted for, the other party still knows. It copies
+/// the log up to the floor and takes the floor's term before Ratis runs it, and so before any vote.
+///
+/// It needs every other member, not a majority: the one that is silent may be a leader or a
+/// candidate that is still counting on the forgotten reply. And it takes the
+/// [voters][PeerState#holding] from the most advanced log, since its own may list former ones.
+///
+/// @param hints the members that the node was told of
+/// @param answers one round of answers, by peer id
+/// @param lost the peers that an operator has waived
+public record RestartGate(
+    String self,
+    List<RaftMember> hints,
+    PeerState own,
+    Map<String, PeerState> answers,
+    Predicate<String> lost) {
+
+  /// Whether this is a new group, and not an emptied disk: all its members say they have nothing. A
+  /// minority may be silent, if declared lost.
+  public boolean unfounded() {
+    return own.kind() == PeerState.Kind.BLANK
+        && holders().isEmpty()
+        && others(hints).allMatch(id -> agreesToFound(answers.get(id)) || lost.test(id))
+        && GroupMembers.of(hints)
+            .majority(peer -> peer.id().equals(self) || agreesToFound(answers.get(peer.id())));
+  }
+
+  private boolean agreesToFound(@Nullable PeerState answer) {
+    return answer != null
+        && answer.kind() == PeerState.Kind.BLANK
+        && ids(answer.members().current()).equals(ids(hints));
+  }
+
+  public GroupMembers members() {
+    return mostAdvanced().map(PeerState::members).orElse(GroupMembers.UNKNOWN);
+  }
+
+  /// Of two equal logs, the one that names fewer voters knows more to be committed.
+  private Optional<PeerState> mostAdvanced() {
+    return everyStanding()
+        .filter(standing -> standing.kind() == PeerState.Kind.HOLDING)
+        .filter(standing -> !standing.members().current().isEmpty())
+        .max(Comparator.comparing(PeerState::last).thenComparingInt(it -> -it.voters().size()));
+  }
+
+  /// The peers whose answers are still needed.
+  public List<String> awaited() {
+    List<RaftMember> voters = mostAdvanced().map(PeerState::voters).orElse(List.of());
+    if (ids(voters).equals(Set.of(self))) {
+      // The disk may date from before the group grew, when only the hints can tell.
+      return others(hints).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
+    }
+    // An outsider has promised nothing, unless a change that a majority has seen let it in.
+    if (!ids(voters).contains(self) && members().majority(peer -> heard(peer.id()))) {
+      return List.of();
+    }
+    return others(voters).filter(id -> !heard(id)).toList();
+  }
+
+  /// The members that have lost entries beyond the floor, if this is one of them and they are a
+  /// majority. A committed entry may then be gone from every log, so only an operator may go on.
+  public List<String> damagedMajority() {
+    GroupMembers members = members();
+    Predicate<RaftMember> damaged = peer -> lostEntries(peer.id());
+    boolean majority =
+        GroupMembers.of(members.current()).majority(damaged)
+            || GroupMembers.of(members.previous()).majority(damaged);
+    return majority && members.includes(self) && lostEntries(self)
+        ? members.everyone().stream().filter(damaged).map(RaftMember::id).toList()
+        : List.of();
+  }
+
+  /// An emptied peer is not counted here. It is awaited, unless the group is just being founded.
+  private boolean lostEntries(String id) {
+    PeerState standing = id.equals(self) ? own : answers.get(id);
+    return standing != null
+        && !lost.test(id)
+        && (floor().entry().precedes(standing.reached())
+            || (id.equals(self) && own.kind() != PeerState.Kind.HOLDING));
+  }
+
+  private boolean heard(String id) {
+    PeerState answer = answers.get(id);
+    return lost.test(id) || (answer != null && answer.kind() != PeerState.Kind.ELSEWHERE);
+  }
+
+  public RecoveryTarget floor() {
+    return everyStanding()
+        .map(it -> new RecoveryTarget(it.term(), it.last()))
+        .reduce(RecoveryTarget::max)
+        .orElseThrow();
+  }
+
+  /// The peers that hold something, most advanced first.
+  public List<Map.Entry<String, PeerState>> holders() {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue().kind() == PeerState.Kind.HOLDING)
+        .sorted(Comparator.comparing(e -> e.getValue().last(), Comparator.reverseOrder()))
+        .toList();
+  }
+
+  private Stream<PeerState> everyStanding() {
+    return Stream.concat(Stream.of(own), answers.values().stream());
+  }
+
+  private Stream<String> others(List<RaftMember> peers) {
+    return ids(peers).stream().filter(id -> !id.equals(self));
+  }
+
+  private static Set<String> ids(List<RaftMember> peers) {
+    return peers.stream().map(RaftMember::id).collect(Collectors.toCollection(TreeSet::new));
+  }
+}

@@ -1,0 +1,161 @@
+package depot.raft.replica;
+
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.ReplicaStatus;
+import depot.raft.ratis.RatisRequests;
+import depot.raft.ratis.RunningReplica;
+import depot.raft.ratis.SharedRatisServer;
+import depot.raft.storage.GroupMembers;
+import depot.raft.transport.PeerMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/// Moves a group to a new list of members: one at a time, and additions first, unless the caller
+/// does not permit the list that would result.
+///
+/// Ratis accepts a swap in one step, but a leader elected in the middle of it drops the old list at
+/// once, committed or not. `{A,B,C}` and `{A,B,D}` have the disjoint majorities `{B,C}` and
+/// `{A,D}`. Lists that differ by one member have none.
+final class ConfigurationChange {
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final SharedRatisServer engine;
+  private final RunningReplica replica;
+  private final GroupMembers target;
+  private final Predicate<List<String>> permitted;
+  private final CompletableFuture<RaftReply> outcome;
+  private volatile String obstacle = "no step has ended";
+
+  private ConfigurationChange(
+      SharedRatisServer engine,
+      RunningReplica replica,
+      List<RaftMember> target,
+      Predicate<List<String>> permitted) {
+    this.engine = engine;
+    this.replica = replica;
+    this.target = GroupMembers.of(target);
+    this.permitted = permitted;
+    this.outcome = new CompletableFuture<>();
+  }
+
+  static CompletableFuture<RaftReply> start(
+      SharedRatisServer engine,
+      RunningReplica replica,
+      List<RaftMember> target,
+      Predicate<List<String>> permitted,
+      Duration timeout) {
+    var change = new ConfigurationChange(engine, replica, target, permitted);
+    engine.dialer.suggest(target);
+    Thread.startVirtualThread(change::run);
+    return change
+        .outcome
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(_ -> new RaftReply.Unavailable("the change goes on: " + change.obstacle));
+  }
+
+  private void run() {
+    try {
+      while (!outcome.isDone()) {
+        switch (step()) {
+          case RaftReply.Done _ -> {}
+          case RaftReply.NotLeader elsewhere -> outcome.complete(elsewhere);
+          case RaftReply.Overloaded _ -> Thread.sleep(PAUSE);
+          case RaftReply.Unavailable(String reason) -> {
+            obstacle = reason;
+            Thread.sleep(PAUSE);
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      outcome.completeExceptionally(e);
+    }
+  }
+
+  private RaftReply step() {
+    RatisRequests requests = replica.requests();
+    if (!requests.leading()) {
+      return requests.notLeader();
+    }
+    GroupMembers now = replica.members();
+    for (RaftMember wanted : target.current()) {
+      if (!now.includes(wanted.id()) && permits(with(now.current(), wanted))) {
+        return add(now.current(), wanted);
+      }
+    }
+    // The quietest goes first, so that the remaining majority is the easiest to reach.
+    Optional<List<RaftMember>> rest =
+        followersByLiveliness()
+            .filter(peer -> !target.includes(peer.id()))
+            .map(leaver -> without(now.current(), leaver))
+            .filter(this::permits)
+            .reduce((_, quieter) -> quieter);
+    if (rest.isPresent()) {
+      return requests.setMembers(now.current(), rest.get()).join();
+    }
+    return target.includes(engine.self.id()) ? confirm(now) : handOver();
+  }
+
+  private boolean permits(List<RaftMember> members) {
+    return permitted.test(members.stream().map(RaftMember::id).toList());
+  }
+
+  private static List<RaftMember> with(List<RaftMember> members, RaftMember newcomer) {
+    return Stream.concat(members.stream(), Stream.of(newcomer)).toList();
+  }
+
+  private static List<RaftMember> without(List<RaftMember> members, RaftMember leaver) {
+    return members.stream().filter(peer -> !peer.id().equals(leaver.id())).toList();
+  }
+
+  private Stream<RaftMember> followersByLiveliness() {
+    return replica.status().followers().stream()
+        .sorted(Comparator.comparing(ReplicaStatus.Follower::silence))
+        .map(ReplicaStatus.Follower::peer);
+  }
+
+  private RaftReply add(List<RaftMember> members, RaftMember newcomer) {
+    var summons = new PeerMethod.Summons(replica.applier().home().group(), engine.self.id());
+    try {
+      if (!engine.dialer.call(newcomer.id(), PeerMethod.INVITE, summons, TIMEOUT)) {
+        return new RaftReply.Unavailable(newcomer.id() + " is catching up");
+      }
+    } catch (IOException e) {
+      return new RaftReply.Unavailable(e.toString());
+    }
+    return replica.requests().setMembers(members, with(members, newcomer)).join();
+  }
+
+  /// Ratis accepts a change to the same members only once they are committed. The command that
+  /// follows shows that to starting replicas, which then stop waiting for those who left.
+  private RaftReply confirm(GroupMembers now) {
+    if (now.everyone().size() != target.current().size()
+        || !target.current().stream().allMatch(peer -> now.includes(peer.id()))) {
+      return new RaftReply.Unavailable("the members are still " + now.everyone());
+    }
+    RaftReply reply = replica.requests().setMembers(now.current(), now.current()).join();
+    if (reply instanceof RaftReply.Done) {
+      reply = replica.requests().submitNoOp().join();
+    }
+    if (reply instanceof RaftReply.Done) {
+      outcome.complete(reply);
+    }
+    return reply;
+  }
+
+  /// A leader that removes itself stalls the group for seconds, so its successor does it.
+  private RaftReply handOver() {
+    return followersByLiveliness()
+        .findFirst()
+        .map(successor -> replica.requests().transferLeadership(successor.id()).join())
+        .orElse(new RaftReply.Unavailable("there is nobody to take over"));
+  }
+}

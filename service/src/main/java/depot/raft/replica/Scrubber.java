@@ -1,0 +1,96 @@
+package depot.raft.replica;
+
+import depot.raft.ratis.RunningReplica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/// The node's background checks of its running replicas. One thread looks for missing files, one
+/// reads the logs, and one the checkpoints and working files, which can take days.
+final class Scrubber implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final Duration NAMES_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CONTENTS_INTERVAL = Duration.ofSeconds(10);
+
+  /// For each thread: a terabyte in a day and a half.
+  private static final long BYTES_PER_SECOND = 8 << 20;
+
+  private interface Check {
+    void run(RunningReplica replica) throws IOException, InterruptedException;
+  }
+
+  private final Collection<ReplicaLifecycle> replicas;
+  private final List<Thread> threads;
+
+  /// @param replicas a live view, safe for threads
+  Scrubber(Collection<ReplicaLifecycle> replicas) {
+    this.replicas = replicas;
+    this.threads =
+        List.of(
+            start("scrub-names", NAMES_INTERVAL, replica -> replica.diskCheck().checkNames()),
+            start(
+                "scrub-logs",
+                CONTENTS_INTERVAL,
+                it -> it.diskCheck().checkLogContents(Scrubber::pace)),
+            start("scrub-state", CONTENTS_INTERVAL, Scrubber::checkState));
+  }
+
+  private static void checkState(RunningReplica replica) throws IOException, InterruptedException {
+    replica.diskCheck().checkCheckpointContents(Scrubber::pace);
+    replica.applier().machine().scrub(Scrubber::pace);
+  }
+
+  private static void pace(int bytes) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("the node is stopping");
+    }
+    LockSupport.parkNanos(bytes * 1_000_000_000L / BYTES_PER_SECOND);
+  }
+
+  private Thread start(String name, Duration interval, Check check) {
+    Runnable rounds =
+        () -> {
+          try {
+            while (true) {
+              Thread.sleep(interval);
+              for (ReplicaLifecycle replica : replicas) {
+                check(replica, check);
+              }
+            }
+          } catch (InterruptedException closed) {
+            LOG.debug("{} has stopped", name);
+          }
+        };
+    return Thread.ofPlatform().name(name).daemon().start(rounds);
+  }
+
+  private static void check(ReplicaLifecycle hosted, Check check) throws InterruptedException {
+    Optional<RunningReplica> running = hosted.facade().running();
+    try {
+      if (running.isPresent()) {
+        check.run(running.get());
+      }
+    } catch (IOException e) {
+      // A replica that has stopped meanwhile may have changed its files.
+      if (running.equals(hosted.facade().running()) && !Thread.currentThread().isInterrupted()) {
+        hosted.reportDamage(e.toString());
+      }
+    } catch (RuntimeException | InternalError e) {
+      LOG.atLevel(running.equals(hosted.facade().running()) ? Level.WARN : Level.DEBUG)
+          .setCause(e)
+          .log("a scrub was cut short, and will be repeated");
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,142 @@
+package depot.raft.storage;
+
+import depot.raft.StateMachine;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// A directory `checkpoint-SERIAL-TERM-INDEX` with a `manifest` and the state machine's `files`. It
+/// gets that name only when it is whole and synced, and never changes afterwards.
+///
+/// @param serial rises with each checkpoint on this disk. The position may not: a repair can put a
+///   peer's older checkpoint in the place of a damaged one
+public record Checkpoint(Path directory, long serial, LogPosition position) {
+  /// A replica takes a checkpoint after this much log, so a restart replays about this much at
+  /// most.
+  public static final long MAX_REPLAY_BYTES = 16 << 20;
+
+  private static final Pattern NAME =
+      Pattern.compile("checkpoint-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+  private static final long ALWAYS_VERIFIED_BYTES = 4 << 20;
+
+  /// A replica's checkpoints, oldest first.
+  public static List<Checkpoint> all(Path home) throws IOException {
+    var found = new ArrayList<Checkpoint>();
+    for (Path path : DurableFiles.list(home)) {
+      Matcher name = NAME.matcher(DurableFiles.name(path));
+      if (name.matches()) {
+        var position =
+            new LogPosition(Long.parseLong(name.group(2)), Long.parseLong(name.group(3)));
+        found.add(new Checkpoint(path, Long.parseLong(name.group(1)), position));
+      }
+    }
+    found.sort(Comparator.comparingLong(Checkpoint::serial));
+    return found;
+  }
+
+  public static Optional<Checkpoint> latest(Path home) throws IOException {
+    return all(home).stream().reduce((_, later) -> later);
+  }
+
+  /// An empty directory for the files of the next checkpoint.
+  public static Path begin(Path home) throws IOException {
+    DurableFiles.deleteTree(home.resolve("unfinished"));
+    DurableFiles.createDirectories(home);
+    return Files.createDirectories(home.resolve("unfinished").resolve("files"));
+  }
+
+  /// Makes what was put in [#begin]'s directory, and synced, the latest checkpoint.
+  public static Checkpoint finish(Path home, CheckpointManifest manifest) throws IOException {
+    Path unfinished = home.resolve("unfinished");
+    DurableFiles.sync(unfinished.resolve("files"));
+    DurableFiles.replace(unfinished.resolve("manifest"), manifest.encode());
+    DurableFiles.sync(unfinished);
+    long serial = latest(home).map(Checkpoint::serial).orElse(0L) + 1;
+    LogPosition position = manifest.position();
+    Path directory =
+        home.resolve("checkpoint-" + serial + "-" + position.term() + "-" + position.index());
+    Files.move(unfinished, directory, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(home);
+    return new Checkpoint(directory, serial, position);
+  }
+
+  /// Describes and syncs the files of the next checkpoint, but for those linked from this one.
+  ///
+  /// Recovery rule 2: a file's own checksum is verified *after* its digest is taken. So a digest
+  /// always names the bytes that the state machine wrote, and any file that matches it is good.
+  public List<CheckpointManifest.Item> describeSuccessor(Path successorFiles, StateMachine machine)
+      throws IOException {
+    var known = new HashMap<String, CheckpointManifest.Item>();
+    manifest().items().forEach(item -> known.put(item.name(), item));
+    var items = new ArrayList<CheckpointManifest.Item>();
+    for (Path file : DurableFiles.list(successorFiles)) {
+      CheckpointManifest.Item item = known.get(DurableFiles.name(file));
+      if (item == null || !Files.isSameFile(file, file(item))) {
+        item = CheckpointManifest.Item.describe(file, _ -> {});
+        machine.verify(file);
+        DurableFiles.sync(file);
+      }
+      items.add(item);
+    }
+    return items;
+  }
+
+  public Path files() {
+    return directory.resolve("files");
+  }
+
+  public Path file(CheckpointManifest.Item item) {
+    return files().resolve(item.name());
+  }
+
+  public CheckpointManifest manifest() throws IOException {
+    CheckpointManifest manifest =
+        CheckpointManifest.decode(Files.readAllBytes(directory.resolve("manifest")));
+    if (!manifest.position().equals(position)) {
+      throw new IOException("%s has the manifest of %s".formatted(directory, manifest.position()));
+    }
+    return manifest;
+  }
+
+  /// Checks that every file is there, and the content of the small ones, or of all.
+  public void verify(boolean largeFilesToo) throws IOException {
+    var _ = verify(largeFilesToo ? Long.MAX_VALUE : ALWAYS_VERIFIED_BYTES);
+  }
+
+  /// Checks that every file is there, and the content of those up to a size.
+  public CheckpointManifest verify(long maxFileBytes) throws IOException {
+    CheckpointManifest manifest = manifest();
+    List<CheckpointManifest.Item> items = manifest.items();
+    for (CheckpointManifest.Item item : items) {
+      if (item.bytes() <= maxFileBytes) {
+        item.verify(file(item), _ -> {});
+      } else {
+        item.verifySize(file(item));
+      }
+    }
+    if (!Files.isDirectory(files()) || DurableFiles.list(files()).size() != items.size()) {
+      throw new IOException("%s should hold %d files".formatted(files(), items.size()));
+    }
+    return manifest;
+  }
+
+  /// The checkpoints that were made before this one.
+  List<Checkpoint> predecessors(Path home) throws IOException {
+    return all(home).stream().filter(other -> other.serial < serial).toList();
+  }
+
+  public void deletePredecessors(Path home) throws IOException {
+    for (Checkpoint other : predecessors(home)) {
+      DurableFiles.deleteTree(other.directory);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package depot.raft.storage;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.raft.RaftMember;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// What a node holds of one group: its answer to a peer that is starting.
+///
+/// @param reached beyond `last` if the replica knows that it has lost entries: an upper bound on
+///   what it may have acknowledged
+/// @param members the latest in the log if it holds one; otherwise whom it was told to ask
+/// @param voters everyone who may still vote or lead, whether or not `members` is committed
+/// @param running whether it takes part in Raft
+public record PeerState(
+    Kind kind,
+    long term,
+    LogPosition last,
+    LogPosition reached,
+    GroupMembers members,
+    List<RaftMember> voters,
+    boolean running) {
+  /// Of a replica whose directory can't be read at all.
+  public static final PeerState UNREADABLE =
+      holding(
+          0, LogPosition.NOWHERE, LogPosition.UNKNOWN, GroupMembers.UNKNOWN, List.of(), -1, false);
+
+  public enum Kind {
+    /// It has a log up to `last`, or the remains of one.
+    @JsonProperty("holding")
+    HOLDING,
+    /// It was told that it is a member, and has nothing.
+    @JsonProperty("blank")
+    BLANK,
+    /// It is retired, or not yet added. Its having nothing says nothing about the group.
+    @JsonProperty("elsewhere")
+    ELSEWHERE
+  }
+
+  public static PeerState withNothing(Kind kind, List<RaftMember> referrals) {
+    GroupMembers members = GroupMembers.of(referrals);
+    return new PeerState(
+        kind, 0, LogPosition.NOWHERE, LogPosition.NOWHERE, members, List.of(), false);
+  }
+
+  /// Recovery rule 3. A newly elected leader appends a list of members that may never be committed,
+  /// and an earlier list can then return. It takes no command until its own first entry is
+  /// committed. So the voters are all who are listed at the last command, or later.
+  ///
+  /// @param committed a list of members that is known to be committed
+  /// @param changes those after it in the log, in order
+  /// @param lastCommand the index of the log's last command
+  public static PeerState holding(
+      long term,
+      LogPosition last,
+      LogPosition reached,
+      GroupMembers committed,
+      List<GroupMembers> changes,
+      long lastCommand,
+      boolean running) {
+    var voters = new ArrayList<>(committed.everyone());
+    for (GroupMembers change : changes) {
+      if (change.index() < lastCommand) {
+        voters.clear();
+      }
+      voters.addAll(change.everyone());
+    }
+    return new PeerState(
+        Kind.HOLDING,
+        term,
+        last,
+        reached.max(last),
+        changes.isEmpty() ? committed : changes.getLast(),
+        GroupMembers.of(voters).everyone(),
+        running);
+  }
+
+  /// Whom a starting replica must ask in turn.
+  public List<RaftMember> referrals() {
+    return Stream.concat(members.everyone().stream(), voters.stream()).distinct().toList();
+  }
+}

@@ -1,0 +1,180 @@
+package depot.raft.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.raft.RaftMember;
+import depot.store.DurableFiles;
+import depot.store.UnknownFormatException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/// Where one replica keeps its files.
+///
+/// ```
+/// GROUP/checkpoint-*/    see Checkpoint; `unfinished/` while one is being made
+/// GROUP/incoming/        files copied from a peer, named by digest
+/// GROUP/UUID/current/    Ratis's log, and its term and vote; the UUID is the group's id
+/// GROUP/replaced-*       see SetAside; there may be more beside the log
+/// GROUP/damaged          see RepairMarkers, also for `must-reach-*`
+/// GROUP/retired          all that is left of a discarded replica: whom to ask instead
+/// ```
+public record ReplicaDirectory(UUID cluster, String group, Path directory) {
+  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
+  private static final Pattern GROUP_ID =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final String TRASH = ".discarded";
+
+  public static ReplicaDirectory of(Path root, UUID cluster, String group) {
+    if (!NAME.matcher(group).matches()) {
+      throw new IllegalArgumentException(
+          "group '%s' is not named in lower-case letters, digits and hyphens".formatted(group));
+    }
+    return new ReplicaDirectory(cluster, group, root.resolve(group));
+  }
+
+  public RaftGroupId id() {
+    return RaftGroupId.valueOf(mix(cluster, group));
+  }
+
+  /// Turns a cluster's identity into a group's id, and the id back into the identity.
+  private static UUID mix(UUID id, String group) {
+    UUID name = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
+    return new UUID(
+        id.getMostSignificantBits() ^ name.getMostSignificantBits(),
+        id.getLeastSignificantBits() ^ name.getLeastSignificantBits());
+  }
+
+  /// See [Replication#clustersOnDisk].
+  public static Map<Path, Set<UUID>> clusters(Path root) throws IOException {
+    var found = new TreeMap<Path, Set<UUID>>();
+    for (Path directory : DurableFiles.list(root)) {
+      String group = DurableFiles.name(directory);
+      if (NAME.matcher(group).matches() && Files.isDirectory(directory)) {
+        found.put(
+            directory,
+            groupIds(directory).stream()
+                .map(id -> mix(id, group))
+                .collect(Collectors.toCollection(TreeSet::new)));
+      }
+    }
+    return found;
+  }
+
+  /// The ids that a replica's log and checkpoints bear.
+  private static List<UUID> groupIds(Path directory) throws IOException {
+    var ids = new ArrayList<UUID>();
+    DurableFiles.list(directory).stream()
+        .map(DurableFiles::name)
+        .filter(GROUP_ID.asMatchPredicate())
+        .map(UUID::fromString)
+        .forEach(ids::add);
+    for (Checkpoint checkpoint : Checkpoint.all(directory)) {
+      try {
+        ids.add(checkpoint.manifest().group());
+      } catch (IOException | UnknownFormatException _) {
+        // That does not make it foreign. The replica deals with it when it starts.
+      }
+    }
+    return ids;
+  }
+
+  Path ratis() {
+    return directory.resolve(id().getUuid().toString());
+  }
+
+  public Path log() {
+    return ratis().resolve("current");
+  }
+
+  /// Ratis's term and vote.
+  public Path termFile() {
+    return log().resolve("raft-meta");
+  }
+
+  /// Ratis's latest applied list of members.
+  public Path membersFile() {
+    return log().resolve("raft-meta.conf");
+  }
+
+  public Path incoming() {
+    return directory.resolve("incoming");
+  }
+
+  public long roomBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  private Path tombstone() {
+    return directory.resolve("retired");
+  }
+
+  /// The groups that have a replica under `root`.
+  public static List<String> stored(Path root, UUID cluster) throws IOException {
+    return DurableFiles.list(root).stream()
+        .map(DurableFiles::name)
+        .filter(NAME.asMatchPredicate())
+        .filter(group -> of(root, cluster, group).holdsReplica())
+        .toList();
+  }
+
+  private boolean holdsReplica() {
+    return Files.isDirectory(ratis());
+  }
+
+  /// One rename takes the replica away, so a crash can't leave what looks like a damaged one. The
+  /// tombstone comes last, since the disk may be full until then.
+  public void retire(List<RaftMember> successors) throws IOException {
+    Path trash = directory.resolveSibling(group + TRASH);
+    DurableFiles.deleteTree(trash);
+    if (Files.exists(directory)) {
+      Files.move(directory, trash, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(directory.resolveSibling(""));
+    }
+    DurableFiles.deleteTree(trash);
+    DurableFiles.createDirectories(directory);
+    DurableFiles.replace(tombstone(), ReplicationJson.encode(GroupMembers.of(successors)));
+    DurableFiles.sync(directory);
+  }
+
+  /// Finishes the deletions that a crash interrupted.
+  public static void emptyTrash(Path root) throws IOException {
+    for (Path entry : DurableFiles.list(root)) {
+      if (DurableFiles.name(entry).endsWith(TRASH)) {
+        DurableFiles.deleteTree(entry);
+      }
+    }
+  }
+
+  public Optional<PeerState> retirement() {
+    try {
+      GroupMembers successors =
+          ReplicationJson.decode(Files.readAllBytes(tombstone()), GroupMembers.class);
+      return Optional.of(PeerState.withNothing(PeerState.Kind.ELSEWHERE, successors.current()));
+    } catch (IOException absentOrDamaged) {
+      return Optional.empty();
+    }
+  }
+
+  /// Also syncs the names that a killed process may have made and not synced.
+  void reopen() throws IOException {
+    Files.deleteIfExists(tombstone());
+    DurableFiles.createDirectories(log());
+    DurableFiles.deleteTree(directory.resolve("unfinished"));
+    for (Path parent : List.of(ratis(), directory, directory.resolveSibling(""))) {
+      DurableFiles.sync(parent);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package depot.raft.storage;
+
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+
+/// A replica's log while Ratis is not running it: the entries that continue its checkpoint without
+/// a gap. Whatever else is in the directory is left over from a crash or from damage.
+///
+/// No file is changed in place. One thread changes the log, and any may call [#contains].
+public final class StoredLog {
+  /// The good entries of one file.
+  ///
+  /// @param intact whether the file is closed and holds exactly these entries
+  /// @param changes the memberships among them
+  /// @param lastCommand the index of the last command among them, or -1
+  private record Stretch(
+      LogFile file,
+      LogPosition last,
+      boolean intact,
+      List<GroupMembers> changes,
+      long lastCommand) {
+    static Stretch of(LogFile file, List<LogEntryProto> entries) {
+      LogPosition last = LogPosition.of(entries.getLast());
+      return new Stretch(
+          file,
+          last,
+          file.last() == last.index() && file.path().toFile().length() == LogFile.bytesFor(entries),
+          entries.stream()
+              .filter(LogEntryProto::hasConfigurationEntry)
+              .map(entry -> GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry()))
+              .toList(),
+          entries.stream()
+              .filter(LogEntryProto::hasStateMachineLogEntry)
+              .mapToLong(LogEntryProto::getIndex)
+              .max()
+              .orElse(-1));
+    }
+
+    boolean contains(LogPosition position) {
+      return last.term() == position.term()
+          && file.first() <= position.index()
+          && position.index() <= last.index();
+    }
+  }
+
+  private final Path directory;
+  private final LogPosition checkpoint;
+  private final List<Stretch> stretches = new CopyOnWriteArrayList<>();
+  private final LogPosition written;
+
+  /// Reads every file and changes none. A file that can't be read counts as corrupt.
+  public StoredLog(Path directory, LogPosition checkpoint) throws IOException {
+    this.directory = directory;
+    this.checkpoint = checkpoint;
+    LogPosition known = LogPosition.NOWHERE;
+    long unreadableUpTo = -1;
+    for (LogFile file : LogFile.all(directory)) {
+      LogFile.Content content = file.read();
+      List<LogEntryProto> entries = content.entries();
+      long end = content.corrupt() ? file.last() : file.first() + entries.size() - 1;
+      if (entries.isEmpty()) {
+        unreadableUpTo = Math.max(unreadableUpTo, end);
+        continue;
+      }
+      // Terms never fall, so this file's also bounds those of the unreadable files before it.
+      unreadableUpTo = unreadableUpTo <= end ? -1 : unreadableUpTo;
+      if (end > checkpoint.index()) {
+        known = known.max(new LogPosition(entries.getFirst().getTerm(), end));
+      }
+      admit(Stretch.of(file, entries));
+    }
+    if (firstIndex() != checkpoint.index() + 1 && !contains(checkpoint)) {
+      stretches.clear();
+    }
+    boolean termUnknown = unreadableUpTo > last().index();
+    written = termUnknown ? new LogPosition(LogPosition.UNKNOWN.term(), unreadableUpTo) : known;
+  }
+
+  private void admit(Stretch next) {
+    long first = next.file.first();
+    boolean covered = first <= checkpoint.index() + 1;
+    // A gap that the checkpoint covers is harmless: trimming the log can leave one.
+    if (covered && !stretches.isEmpty() && last().index() + 1 < first) {
+      stretches.clear();
+    }
+    // A file where the term falls was deleted, and a power loss brought it back.
+    boolean outdated =
+        (!stretches.isEmpty() && next.last.term() < last().term())
+            || (first > checkpoint.index() && next.last.term() < checkpoint.term());
+    if (!outdated && (stretches.isEmpty() ? covered : first == last().index() + 1)) {
+      stretches.add(next);
+    }
+  }
+
+  /// An upper bound on where the log ended before any damage, judging by the files as they were
+  /// first read. The term or the index may be that of [LogPosition#UNKNOWN].
+  LogPosition written() {
+    return written.max(last());
+  }
+
+  /// Whether entries were lost that had been written in full.
+  public boolean corrupt() {
+    return last().precedes(written);
+  }
+
+  public long firstIndex() {
+    return stretches.isEmpty() ? checkpoint.index() + 1 : stretches.getFirst().file.first();
+  }
+
+  public LogPosition last() {
+    return stretches.isEmpty() ? checkpoint : stretches.getLast().last;
+  }
+
+  public boolean contains(LogPosition position) {
+    return stretches.stream().anyMatch(stretch -> stretch.contains(position));
+  }
+
+  /// The changes of members after the checkpoint, in order.
+  public List<GroupMembers> members() {
+    return stretches.stream()
+        .flatMap(stretch -> stretch.changes.stream())
+        .filter(change -> change.index() > checkpoint.index())
+        .toList();
+  }
+
+  /// The index of the last command, or -1.
+  long lastCommand() {
+    return stretches.stream().mapToLong(Stretch::lastCommand).max().orElse(-1);
+  }
+
+  /// Makes leftovers of the files that the checkpoint covers.
+  void forgetBeforeCheckpoint() {
+    stretches.removeIf(stretch -> stretch.last.index() < checkpoint.index());
+  }
+
+  /// Needs no room on the disk.
+  void setLeftoversAside() throws IOException {
+    Set<LogFile> kept = stretches.stream().map(Stretch::file).collect(Collectors.toSet());
+    for (LogFile file : LogFile.all(directory).reversed()) {
+      if (!kept.contains(file)) {
+        SetAside.move(file.path());
+      }
+    }
+    DurableFiles.sync(directory);
+  }
+
+  /// Leaves only closed, synced files that hold exactly this log.
+  public void tidy() throws IOException {
+    setLeftoversAside();
+    for (int i = 0; i < stretches.size(); i++) {
+      Stretch stretch = stretches.get(i);
+      if (!stretch.intact) {
+        stretches.set(i, rewrite(stretch, stretch.last.index()));
+      }
+    }
+  }
+
+  /// Writes the entries into a new file. To sync the old one would not do: after a failed sync,
+  /// Linux serves the lost pages from its cache and reports the next sync as a success.
+  private Stretch rewrite(Stretch stretch, long lastIndex) throws IOException {
+    LogFile old = stretch.file;
+    LogFile.Content content = old.read();
+    int count = (int) (lastIndex - old.first() + 1);
+    if (content.entries().size() < count) {
+      throw new IOException("%s no longer holds entry %d".formatted(old.path(), lastIndex));
+    }
+    List<LogEntryProto> kept = content.entries().subList(0, count);
+    LogFile fresh = LogFile.write(directory, kept);
+    DurableFiles.sync(directory);
+    if (content.corrupt() || content.entries().size() > count) {
+      SetAside.move(old.path());
+    } else if (!fresh.equals(old)) {
+      Files.delete(old.path());
+    }
+    DurableFiles.sync(directory);
+    return Stretch.of(fresh, kept);
+  }
+
+  /// Does what a Raft follower does with entries whose predecessor it holds: skips those that it
+  /// has, and lets the others replace whatever follows.
+  public void merge(List<LogEntryProto> entries) throws IOException {
+    List<LogEntryProto> fresh =
+        entries.stream().dropWhile(e -> contains(LogPosition.of(e))).toList();
+    if (fresh.isEmpty()) {
+      return;
+    }
+    long first = fresh.getFirst().getIndex();
+    if (first <= checkpoint.index() || first > last().index() + 1) {
+      throw new IOException(
+          "entry %d does not fit a log from %s to %s".formatted(first, checkpoint, last()));
+    }
+    truncateFrom(first);
+    LogFile file = LogFile.write(directory, fresh);
+    DurableFiles.sync(directory);
+    stretches.add(Stretch.of(file, fresh));
+  }
+
+  public void truncateFrom(long index) throws IOException {
+    while (!stretches.isEmpty() && last().index() >= index) {
+      Stretch stretch = stretches.getLast();
+      if (stretch.file.first() >= index) {
+        SetAside.move(stretch.file.path());
+        stretches.removeLast();
+        DurableFiles.sync(directory);
+      } else {
+        stretches.set(stretches.size() - 1, rewrite(stretch, index - 1));
+      }
+    }
+  }
+}

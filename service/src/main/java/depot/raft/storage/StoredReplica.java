@@ -1,0 +1,261 @@
+package depot.raft.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.raft.RaftMember;
+import depot.raft.Replica;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// What a replica has on its disk, while Ratis is not running it.
+public final class StoredReplica {
+  private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
+
+  /// With less, a replica would start only to fail at its next large entry.
+  private static final long MIN_ROOM_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
+
+  private final ReplicaDirectory home;
+  private final RepairMarkers markers;
+  private final OptionalLong term;
+  private final boolean wasBlank;
+  private Optional<Checkpoint> checkpoint;
+  private Optional<CheckpointManifest> manifest = Optional.empty();
+  private Optional<String> checkpointDamage = Optional.empty();
+  private boolean suspect;
+  private volatile StoredLog log;
+
+  /// No entry after this can have been acknowledged.
+  private LogPosition reached;
+
+  /// Reads and checks the disk, and changes nothing. Damage is noted, not thrown, and a file that
+  /// can't be read is damaged.
+  public StoredReplica(ReplicaDirectory home) throws IOException {
+    this.home = home;
+    this.markers = new RepairMarkers(home);
+    suspect = markers.damaged();
+    term = readTerm();
+    checkpoint = Checkpoint.latest(home.directory());
+    log = new StoredLog(home.log(), checkpointPosition());
+    LogPosition written = log.written();
+    if (written.term() == LogPosition.UNKNOWN.term()) {
+      written = new LogPosition(term.orElse(written.term()), written.index());
+    }
+    reached = written.max(markers.mustReach());
+    if (checkpoint.isPresent()) {
+      verifyCheckpoint(false);
+    } else if (Files.exists(home.termFile()) || lostEntries()) {
+      checkpointDamage = Optional.of("there is no checkpoint in " + home.directory());
+      if (Files.exists(home.termFile()) && log.written().equals(LogPosition.NOWHERE)) {
+        reached = LogPosition.UNKNOWN;
+      }
+    }
+    wasBlank = checkpoint.isEmpty() && checkpointDamage.isEmpty();
+  }
+
+  /// Ratis keeps no checksum here. A term that is too low is raised by the gate, and one that is
+  /// too high costs an election.
+  private OptionalLong readTerm() {
+    try {
+      Matcher line = TERM.matcher(new String(Files.readAllBytes(home.termFile()), UTF_8));
+      return line.find() ? OptionalLong.of(Long.parseLong(line.group(1))) : OptionalLong.empty();
+    } catch (IOException absentOrUnreadable) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private void verifyCheckpoint(boolean largeFilesToo) {
+    try {
+      manifest = Optional.of(requireOwn(checkpoint.orElseThrow().manifest()));
+      checkpoint.orElseThrow().verify(largeFilesToo);
+    } catch (IOException e) {
+      checkpointDamage = Optional.of(e.toString());
+    }
+  }
+
+  private CheckpointManifest requireOwn(CheckpointManifest found) throws IOException {
+    if (!found.group().equals(home.id().getUuid())) {
+      throw new IOException("the checkpoint is of another cluster or group, " + found.group());
+    }
+    return found;
+  }
+
+  /// Reads the checkpoint's large files too, if damage has been reported since the last repair.
+  public void verifyIfSuspect(boolean damageReported) throws IOException {
+    if (whole() && (damageReported || suspect)) {
+      verifyCheckpoint(true);
+      if (!whole()) {
+        markers.markDamaged();
+      }
+    }
+    suspect = false;
+  }
+
+  /// Takes this process's word for how far the log went. It is exact, whereas the files only hint.
+  public void recall(LogPosition acknowledged) {
+    reached = acknowledged;
+  }
+
+  public ReplicaDirectory home() {
+    return home;
+  }
+
+  public StoredLog log() {
+    return log;
+  }
+
+  public Optional<Checkpoint> checkpoint() {
+    return checkpoint;
+  }
+
+  public LogPosition checkpointPosition() {
+    return checkpoint.map(Checkpoint::position).orElse(LogPosition.NOWHERE);
+  }
+
+  /// The files that the checkpoint should have, whether or not it does.
+  public List<CheckpointManifest.Item> items() {
+    return manifest.map(CheckpointManifest::items).orElse(List.of());
+  }
+
+  /// Whether the log lacks entries that it may have acknowledged.
+  public boolean lostEntries() {
+    return log.last().precedes(reached);
+  }
+
+  /// What is wrong with this disk, for an operator.
+  public Optional<String> damage() {
+    String lost = "the log is corrupt or missing after entry " + log.last().index();
+    return checkpointDamage.or(() -> Optional.of(lost).filter(_ -> !wasBlank && lostEntries()));
+  }
+
+  public boolean blank() {
+    return wasBlank && checkpoint.isEmpty() && !lostEntries();
+  }
+
+  /// Whether it has a checkpoint that passed its checks.
+  public boolean whole() {
+    return checkpoint.isPresent() && checkpointDamage.isEmpty();
+  }
+
+  /// Whether its checkpoint may be lent.
+  public boolean lendable() {
+    return whole() && !suspect;
+  }
+
+  /// Without a manifest it names no members, since it can't tell which list is committed.
+  public PeerState standing() {
+    LogPosition last = log.last();
+    return PeerState.holding(
+        Math.max(term.orElse(0), last.term()),
+        last,
+        reached,
+        manifest.map(CheckpointManifest::members).orElse(GroupMembers.UNKNOWN),
+        manifest.isPresent() ? log.members() : List.of(),
+        log.lastCommand(),
+        false);
+  }
+
+  /// The first change to the disk, once the peers have shown that `floor` holds every committed
+  /// entry. A replica that lost entries goes on saying so until it has reached the floor, however
+  /// often it restarts.
+  public void beginRepair(LogPosition floor) throws IOException {
+    if (lostEntries() || blank()) {
+      markers.setMustReach(floor);
+      reached = floor;
+    }
+    tidy();
+  }
+
+  /// On a disk that is nearly full this also gives up what only peers could want, and what was set
+  /// aside if nothing is missing: a replica that can't start would never trim that.
+  void tidy() throws IOException {
+    home.reopen();
+    if (whole() && !lostEntries() && home.roomBytes() < Checkpoint.MAX_REPLAY_BYTES) {
+      log.forgetBeforeCheckpoint();
+      log.setLeftoversAside();
+      checkpoint.orElseThrow().deletePredecessors(home.directory());
+      SetAside.delete(SetAside.list(home));
+    }
+    log.tidy();
+  }
+
+  public void found(List<RaftMember> members) throws IOException {
+    tidy();
+    Checkpoint.begin(home.directory());
+    install(
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
+            home.id().getUuid(),
+            LogPosition.GENESIS,
+            GroupMembers.of(members),
+            List.of()));
+  }
+
+  /// Moves in log files of committed entries that end just before this log's first.
+  public void prependLog(List<LogFile> files) throws IOException {
+    for (LogFile file : files.reversed()) {
+      Path name = home.log().resolve(DurableFiles.name(file.path()));
+      Files.move(file.path(), name, StandardCopyOption.ATOMIC_MOVE);
+    }
+    DurableFiles.sync(home.log());
+    log = rereadLog();
+  }
+
+  private StoredLog rereadLog() throws IOException {
+    var onDisk = new StoredLog(home.log(), checkpointPosition());
+    if (!onDisk.last().equals(log.last())) {
+      throw new IOException("the log now ends at %s, not %s".formatted(onDisk.last(), log.last()));
+    }
+    return onDisk;
+  }
+
+  /// Recovery rule 1: makes the verified files in [Checkpoint#begin]'s directory the checkpoint,
+  /// unless that would give up anything that may be committed. A later checkpoint holds all that is
+  /// committed before it. An earlier one must be continued by the whole of this log.
+  public void install(CheckpointManifest installed) throws IOException {
+    var continuation = new StoredLog(home.log(), requireOwn(installed).position());
+    if (installed.position().index() <= checkpointPosition().index()
+        && continuation.last().precedes(log.last())) {
+      throw new IOException(
+          "a checkpoint at %s would give up the log from %s to %s"
+              .formatted(installed.position(), continuation.last(), log.last()));
+    }
+    Checkpoint finished = Checkpoint.finish(home.directory(), installed);
+    checkpoint = Optional.of(finished);
+    manifest = Optional.of(installed);
+    checkpointDamage = Optional.empty();
+    log = continuation;
+    for (Checkpoint replaced : finished.predecessors(home.directory())) {
+      SetAside.move(replaced.directory());
+    }
+    log.tidy();
+  }
+
+  /// Writes Ratis's two unchecksummed files afresh. The vote in `floorTerm` counts as spent, since
+  /// the disk may have forgotten it.
+  public void prepareForRatis(long floorTerm, String self) throws IOException {
+    DurableFiles.deleteTree(home.incoming());
+    long room = home.roomBytes();
+    if (room < MIN_ROOM_BYTES) {
+      throw new IOException("the disk is full: %d bytes are free".formatted(room));
+    }
+    // The files may have been read long ago, and what was copied has not been read back.
+    log = rereadLog();
+    checkpoint.orElseThrow().verify(false);
+    // A start that failed half way may still hold the lock on the old file.
+    Files.deleteIfExists(home.ratis().resolve("in_use.lock"));
+    String vote = "term=" + Math.max(floorTerm, standing().term()) + "\nvotedFor=" + self + "\n";
+    DurableFiles.replace(home.termFile(), vote.getBytes(UTF_8));
+    DurableFiles.replace(
+        home.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
+    DurableFiles.sync(home.log());
+    markers.clearDamaged();
+  }
+}

@@ -1,0 +1,143 @@
+package depot.raft.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.LogPosition;
+import depot.raft.storage.PeerState;
+import depot.raft.storage.ReplicationJson;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+
+/// The gRPC calls between peers: Raft's three, and ours for replicas that are starting.
+///
+/// Ratis's own gRPC services are not used. They can't carry a secret without TLS, and would open
+/// its client and administration protocols to the network.
+public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
+  static final String SERVICE = "depot.Replication2";
+
+  /// A log file, which is one entry over its limit at most, or a large manifest.
+  static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+  /// Fixed, or gRPC would follow messages with pings to measure the link. It holds two appends.
+  static final int WINDOW_BYTES = 4 << 20;
+
+  static final Metadata.Key<byte[]> CREDENTIAL = key("credential-bin");
+  static final Metadata.Key<byte[]> CLUSTER = key("cluster-bin");
+  static final Metadata.Key<byte[]> SENDER = key("sender-bin");
+  static final Metadata.Key<byte[]> RECIPIENT = key("recipient-bin");
+
+  public record Groups(List<String> names) {}
+
+  /// Leaves out the groups that the node can't speak for just now.
+  public record Standings(Map<String, PeerState> byGroup) {}
+
+  public record Summons(String group, String leader) {}
+
+  public record EntriesAfter(String group, LogPosition position) {}
+
+  public record FileRange(String group, String digest, long offset) {}
+
+  public static final PeerMethod<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
+      of(
+              "Append",
+              proto(AppendEntriesRequestProto.getDefaultInstance()),
+              proto(AppendEntriesReplyProto.getDefaultInstance()))
+          .repeated();
+
+  /// [GroupHeartbeat]s, and a bit for each.
+  public static final PeerMethod<byte[], byte[]> PULSE = of("Pulse", bytes(), bytes()).repeated();
+
+  public static final PeerMethod<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
+      of(
+          "Vote",
+          proto(RequestVoteRequestProto.getDefaultInstance()),
+          proto(RequestVoteReplyProto.getDefaultInstance()));
+  public static final PeerMethod<StartLeaderElectionRequestProto, StartLeaderElectionReplyProto>
+      TAKE_OVER =
+          of(
+              "TakeOver",
+              proto(StartLeaderElectionRequestProto.getDefaultInstance()),
+              proto(StartLeaderElectionReplyProto.getDefaultInstance()));
+
+  public static final PeerMethod<Groups, Standings> STANDINGS =
+      of("Standings", json(Groups.class), json(Standings.class));
+
+  /// Asks a newcomer to copy the group and start. The reply says whether it is running.
+  public static final PeerMethod<Summons, Boolean> INVITE =
+      of("Invite", json(Summons.class), json(Boolean.class));
+
+  /// Tells a follower that the entries it needs are trimmed, so it must copy a checkpoint.
+  public static final PeerMethod<Summons, Boolean> OVERTAKEN =
+      of("Overtaken", json(Summons.class), json(Boolean.class));
+
+  /// The reply holds the entries, and the donor's last position in place of the previous one.
+  public static final PeerMethod<EntriesAfter, AppendEntriesRequestProto> ENTRIES =
+      of(
+          "Entries",
+          json(EntriesAfter.class),
+          proto(AppendEntriesRequestProto.getDefaultInstance()));
+
+  /// The bytes of log between a position and the donor's checkpoint.
+  public static final PeerMethod<EntriesAfter, Long> BACKLOG =
+      of("Backlog", json(EntriesAfter.class), json(Long.class));
+
+  public static final PeerMethod<String, CheckpointManifest> MANIFEST =
+      of("Manifest", json(String.class), json(CheckpointManifest.class));
+  public static final PeerMethod<FileRange, BytesValue> FILE =
+      of("File", json(FileRange.class), proto(BytesValue.getDefaultInstance()));
+
+  /// What a caller shows in place of the secret, which may guard other ports too.
+  static byte[] credential(Optional<String> secret) {
+    return CheckpointManifest.digestOf((SERVICE + ":" + secret.orElse("")).getBytes(UTF_8));
+  }
+
+  /// For a [PeerStream].
+  private PeerMethod<Q, R> repeated() {
+    return new PeerMethod<>(
+        method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build());
+  }
+
+  private static Metadata.Key<byte[]> key(String name) {
+    return Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
+  }
+
+  private static <Q, R> PeerMethod<Q, R> of(
+      String name, MethodDescriptor.Marshaller<Q> request, MethodDescriptor.Marshaller<R> reply) {
+    return new PeerMethod<>(
+        MethodDescriptor.newBuilder(request, reply)
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+            .build());
+  }
+
+  /// gRPC's own marshaller would keep a buffer of the largest message for each thread.
+  @SuppressWarnings("unchecked") // A message's parser makes messages of its type.
+  private static <T extends MessageLite> MethodDescriptor.Marshaller<T> proto(T prototype) {
+    return new CheckedMarshaller<>(
+        value -> new CheckedMarshaller.Body(value.getSerializedSize(), value::writeTo),
+        stream -> (T) prototype.getParserForType().parseFrom(stream));
+  }
+
+  private static MethodDescriptor.Marshaller<byte[]> bytes() {
+    return new CheckedMarshaller<>(CheckedMarshaller.Body::of, InputStream::readAllBytes);
+  }
+
+  private static <T> MethodDescriptor.Marshaller<T> json(Class<T> type) {
+    return new CheckedMarshaller<>(
+        value -> CheckedMarshaller.Body.of(ReplicationJson.encode(value)),
+        stream -> ReplicationJson.decode(stream.readAllBytes(), type));
+  }
+}

@@ -1,0 +1,174 @@
+package depot.raft.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import depot.raft.RaftMember;
+import depot.raft.Replica;
+import depot.raft.Replication;
+import depot.raft.storage.ReplicationJson;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.Server;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCallStreamObserver;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/// The replication port. Each call runs on a virtual thread, and may block.
+public final class PeerServer implements AutoCloseable {
+  private static final int MAX_CALLS_PER_CONNECTION = 1024;
+
+  public interface Handler<Q, R> {
+    R answer(Q request) throws IOException;
+  }
+
+  private final ServerServiceDefinition.Builder service =
+      ServerServiceDefinition.builder(PeerMethod.SERVICE);
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private @Nullable Server server;
+
+  public <Q, R> void on(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+    service.addMethod(
+        call.method(),
+        ServerCalls.asyncUnaryCall((request, reply) ->
+            threads.execute(() -> answer(handler, request, reply, reply::onCompleted))));
+  }
+
+  /// Answers a [PeerStream], one request at a time.
+  public <Q, R> void onEach(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+    onEach(call, handler, threads);
+  }
+
+  /// The same on the network's thread, for a handler that never blocks.
+  public <Q, R> void onEachInPlace(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+    onEach(call, handler, Runnable::run);
+  }
+
+  private <Q, R> void onEach(PeerMethod<Q, R> call, Handler<Q, R> handler, Executor executor) {
+    service.addMethod(
+        call.method(),
+        ServerCalls.asyncBidiStreamingCall(
+            replies -> converse(handler, executor, (ServerCallStreamObserver<R>) replies)));
+  }
+
+  private static <Q, R> StreamObserver<Q> converse(
+      Handler<Q, R> handler, Executor executor, ServerCallStreamObserver<R> replies) {
+    replies.disableAutoRequest();
+    replies.request(1);
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(Q request) {
+        executor.execute(() -> answer(handler, request, replies, () -> replies.request(1)));
+      }
+
+      @Override
+      public void onError(Throwable cancelled) {}
+
+      @Override
+      public void onCompleted() {}
+    };
+  }
+
+  private static <Q, R> void answer(
+      Handler<Q, R> handler, Q request, StreamObserver<R> reply, Runnable afterwards) {
+    try {
+      reply.onNext(handler.answer(request));
+      afterwards.run();
+    } catch (PeerRefusedException e) {
+      reply.onError(Status.FAILED_PRECONDITION.withDescription(e.getMessage()).asException());
+    } catch (IOException | RuntimeException e) {
+      reply.onError(Status.INTERNAL.withDescription(e.toString()).asException());
+    }
+  }
+
+  /// @param callers is told each caller's advertised address, so a node that moved is found again
+  public void start(
+      Replication.Settings settings, NettyResources network, Consumer<RaftMember> callers)
+      throws IOException {
+    server =
+        NettyServerBuilder.forAddress(settings.bind(), GrpcTls.forListening(settings.tls()))
+            .bossEventLoopGroup(network.loop())
+            .workerEventLoopGroup(network.loop())
+            .withChildOption(ChannelOption.ALLOCATOR, network.buffers())
+            .channelType(NioServerSocketChannel.class)
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .directExecutor()
+            .flowControlWindow(PeerMethod.WINDOW_BYTES)
+            .maxInboundMessageSize(2 * Replica.MAX_COMMAND_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .maxConnectionIdle(2, TimeUnit.MINUTES)
+            .keepAliveTime(1, TimeUnit.MINUTES)
+            .intercept(new Doorkeeper(settings, callers))
+            .addService(service.build())
+            .build()
+            .start();
+  }
+
+  /// Turns a call away on its headers, before its body is read.
+  private static final class Doorkeeper implements ServerInterceptor {
+    private final byte[] credential;
+    private final String cluster;
+    private final String self;
+    private final Consumer<RaftMember> callers;
+
+    Doorkeeper(Replication.Settings settings, Consumer<RaftMember> callers) {
+      this.credential = PeerMethod.credential(settings.secret());
+      this.cluster = settings.cluster().toString();
+      this.self = settings.self().id();
+      this.callers = callers;
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      Status status = check(headers);
+      if (status.isOk()) {
+        return next.startCall(call, headers);
+      }
+      call.close(status, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+
+    private Status check(Metadata headers) {
+      if (!MessageDigest.isEqual(credential, headers.get(PeerMethod.CREDENTIAL))) {
+        return Status.UNAUTHENTICATED.withDescription("the cluster secret is missing or wrong");
+      }
+      if (!Arrays.equals(headers.get(PeerMethod.CLUSTER), cluster.getBytes(UTF_8))) {
+        return Status.PERMISSION_DENIED.withDescription("this node belongs to cluster " + cluster);
+      }
+      byte[] sender = headers.get(PeerMethod.SENDER);
+      if (sender == null
+          || !Arrays.equals(headers.get(PeerMethod.RECIPIENT), self.getBytes(UTF_8))) {
+        return Status.PERMISSION_DENIED.withDescription("this is node " + self);
+      }
+      try {
+        callers.accept(ReplicationJson.decode(sender, RaftMember.class));
+        return Status.OK;
+      } catch (IOException e) {
+        return Status.INVALID_ARGUMENT.withDescription(e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.shutdownNow();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package depot.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class AdaptiveTimeoutTest {
+  private static final Duration USUAL = Duration.ofSeconds(1);
+
+  private long nowNanos;
+  private final AdaptiveTimeout tempo = new AdaptiveTimeout(() -> nowNanos);
+
+  private void waitFor(long millis) {
+    long askedAtNanos = nowNanos;
+    nowNanos += Duration.ofMillis(millis).toNanos();
+    tempo.noteArrival(askedAtNanos);
+  }
+
+  @Test
+  void onePauseStretchesNothingHoweverManyWaitedForIt() {
+    nowNanos = Duration.ofSeconds(5).toNanos();
+    for (int i = 0; i < 100; i++) {
+      tempo.noteArrival(i);
+      waitFor(4);
+    }
+    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL);
+  }
+
+  @Test
+  void timeoutsFollowTheThirdLongestStallUpToALimitAndComeBack() {
+    waitFor(450);
+    waitFor(5_000);
+    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL);
+    waitFor(5_000);
+    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL.multipliedBy(3));
+    waitFor(5_000);
+    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL.multipliedBy(8));
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL);
+  }
+}

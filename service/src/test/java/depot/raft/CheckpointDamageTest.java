@@ -1,0 +1,91 @@
+package depot.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.raft.recovery.CatchUpSource;
+import depot.raft.storage.Checkpoint;
+import depot.raft.storage.CheckpointManifest;
+import depot.raft.storage.LogPosition;
+import depot.raft.storage.ReplicaDirectory;
+import depot.raft.storage.StoredReplica;
+import depot.raft.transport.PeerMethod;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A flipped bit in a file that is too large to be read at every start.
+class CheckpointDamageTest {
+  private static final int FILE_BYTES = 5 << 20;
+
+  @TempDir Path root;
+  private ReplicaDirectory home;
+  private CheckpointManifest.Item item;
+
+  @BeforeEach
+  void makeDamagedCheckpoint() throws IOException {
+    home = ReplicaDirectory.of(root, new UUID(0, 0), Trial.GROUP);
+    var stored = new StoredReplica(home);
+    stored.found(List.of(new RaftMember("a", "127.0.0.1:1")));
+    Path file = Checkpoint.begin(home.directory()).resolve("large");
+    item = CheckpointManifest.Item.describe(Files.write(file, new byte[FILE_BYTES]), _ -> {});
+    Trial.flipBit(file, 100);
+    stored.install(
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
+            home.id().getUuid(),
+            new LogPosition(2, 9),
+            stored.standing().members(),
+            List.of(item)));
+  }
+
+  @Test
+  void aDonorWithholdsTheLastPieceAndReportsItsOwnDamage() throws IOException {
+    var reports = new ArrayList<String>();
+    var donor = new CatchUpSource(home, reports::add);
+    donor.manifest();
+    assertThatThrownBy(
+            () -> {
+              for (long lent = 0; lent < FILE_BYTES; ) {
+                lent +=
+                    donor.piece(new PeerMethod.FileRange(Trial.GROUP, item.digest(), lent)).size();
+              }
+            })
+        .hasMessageContaining("fails its checksum");
+    assertThat(reports).hasSize(1);
+  }
+
+  @Test
+  void damageThatWasFoundIsNotForgottenInARestart() throws IOException {
+    var first = new StoredReplica(home);
+    assertThat(first.whole()).isTrue();
+    first.verifyIfSuspect(true);
+    assertThat(first.whole()).isFalse();
+
+    var restarted = new StoredReplica(home);
+    assertThat(restarted.lendable()).isFalse();
+    restarted.verifyIfSuspect(false);
+    assertThat(restarted.whole()).isFalse();
+  }
+
+  @Test
+  void anEarlierCheckpointThatWouldCostEntriesIsRefused() throws IOException {
+    var stored = new StoredReplica(home);
+    Checkpoint.begin(home.directory());
+    var earlier =
+        new CheckpointManifest(
+            CheckpointManifest.FORMAT,
+            home.id().getUuid(),
+            new LogPosition(2, 5),
+            stored.standing().members(),
+            List.of());
+    assertThatThrownBy(() -> stored.install(earlier)).hasMessageContaining("would give up");
+    assertThat(new StoredReplica(home).log().last()).isEqualTo(new LogPosition(2, 9));
+  }
+}

@@ -1,0 +1,32 @@
+package depot.raft;
+
+import depot.raft.transport.NettyResources;
+import depot.raft.transport.PeerClient;
+import depot.raft.transport.PeerMethod;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+
+/// One harmless call at a replication port, made as a peer makes it.
+public final class Knock {
+  private Knock() {}
+
+  /// @throws IOException unless it is answered
+  public static void at(
+      RaftMember node, UUID cluster, Optional<String> secret, Optional<SSLContext> tls)
+      throws IOException {
+    var caller = new RaftMember("caller", "127.0.0.1:1");
+    var settings =
+        new Replication.Settings(
+            cluster, caller, new InetSocketAddress(0), Path.of(""), secret, tls);
+    try (NettyResources network = NettyResources.create();
+        var dialer = new PeerClient(settings, network)) {
+      dialer.locate(node);
+      dialer.call(node.id(), PeerMethod.STANDINGS, new PeerMethod.Groups(List.of()), Trial.TIMEOUT);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package depot.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// A one-way TCP relay that can be cut, for the calls of one node to another.
+public final class Link implements AutoCloseable {
+  private final ServerSocket entrance = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
+  private volatile boolean cut;
+
+  Link(Supplier<InetSocketAddress> destination) throws IOException {
+    Thread.startVirtualThread(() -> {
+      while (!entrance.isClosed()) {
+        relay(destination);
+      }
+    });
+  }
+
+  String address() {
+    return "127.0.0.1:" + entrance.getLocalPort();
+  }
+
+  private void relay(Supplier<InetSocketAddress> destination) {
+    var far = new Socket();
+    Socket near = far;
+    try {
+      near = entrance.accept();
+      sockets.addAll(List.of(near, far));
+      if (cut) {
+        throw new IOException("cut");
+      }
+      far.connect(destination.get());
+      pump(near, far);
+      pump(far, near);
+    } catch (IOException e) {
+      hangUp(near);
+      hangUp(far);
+    }
+  }
+
+  private void pump(Socket from, Socket to) throws IOException {
+    to.setTcpNoDelay(true);
+    Thread.startVirtualThread(() -> {
+      try {
+        var buffer = new byte[16 << 10];
+        for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
+          damage(buffer, length);
+          to.getOutputStream().write(buffer, 0, length);
+        }
+      } catch (IOException e) {
+        hangUp(from);
+      }
+      hangUp(to);
+    });
+  }
+
+  /// Flips a bit in this text, the next time that it passes.
+  void damageNext(String text) {
+    toDamage.set(text);
+  }
+
+  private void damage(byte[] buffer, int length) {
+    String text = toDamage.get();
+    int at = text == null ? -1 : new String(buffer, 0, length, ISO_8859_1).indexOf(text);
+    if (at >= 0) {
+      toDamage.set(null);
+      buffer[at] ^= 4;
+    }
+  }
+
+  private void hangUp(Socket socket) {
+    sockets.remove(socket);
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void cut(boolean now) {
+    cut = now;
+    if (now) {
+      sockets.forEach(this::hangUp);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    entrance.close();
+    cut(true);
+  }
+}

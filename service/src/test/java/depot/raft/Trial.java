@@ -1,0 +1,305 @@
+package depot.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.raft.storage.ReplicaDirectory;
+import depot.store.DurableFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Nodes in this process, with real sockets and disks, that host one group. Each pair is joined by
+/// a [Link] in each direction.
+public final class Trial implements AutoCloseable {
+  public static final String GROUP = "diary";
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /// Long enough for several elections, had they been possible.
+  private static final Duration A_WHILE = Duration.ofSeconds(3);
+
+  private final Map<String, Node> nodes = new TreeMap<>();
+  private final Map<List<String>, Link> links = new HashMap<>();
+  private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
+  private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
+  private final AtomicInteger serial = new AtomicInteger();
+
+  public final class Node {
+    final RaftMember peer;
+    final Path directory;
+    final Diary diary;
+    public List<RaftMember> hints = List.of();
+    UUID cluster = new UUID(0, 0);
+    Optional<String> secret = Optional.of("shared");
+    volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    private volatile @Nullable Replication replication;
+    private volatile @Nullable Replica replica;
+
+    Node(String id, Path root) {
+      peer = new RaftMember(id, "127.0.0.1:1");
+      directory = root.resolve(id);
+      diary = new Diary(root.resolve(id + "-diary"));
+    }
+
+    void listen() throws IOException {
+      for (int attempt = 0; replication == null; attempt++) {
+        try (var probe = new ServerSocket(0)) {
+          bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), probe.getLocalPort());
+        }
+        try {
+          replication =
+              Replication.start(
+                  new Replication.Settings(
+                      cluster, peer, bind, directory, secret, Optional.empty()));
+        } catch (IOException portTaken) {
+          assertThat(attempt).as("%s", portTaken).isLessThan(3);
+        }
+      }
+      for (Node other : nodes.values()) {
+        replication().locate(new RaftMember(other.id(), link(this, other).address()));
+      }
+    }
+
+    public void start() throws IOException {
+      listen();
+      replica = replication().host(GROUP, hints, diary);
+    }
+
+    public void stop() {
+      Replication running = replication;
+      replica = null;
+      replication = null;
+      if (running != null) {
+        running.close();
+      }
+    }
+
+    String id() {
+      return peer.id();
+    }
+
+    public Replication replication() {
+      return requireNonNull(replication);
+    }
+
+    public Replica replica() {
+      return requireNonNull(replica);
+    }
+
+    public ReplicaStatus.Phase phase() {
+      Replica hosted = replica;
+      return hosted == null ? ReplicaStatus.Phase.FAILED : hosted.status().phase();
+    }
+
+    public ReplicaDirectory home() {
+      return ReplicaDirectory.of(directory, cluster, GROUP);
+    }
+
+    /// Copies the disk, and returns what puts the copy back.
+    public Callable<Path> backUp() throws IOException {
+      Path copy = directory.resolveSibling(id() + "-backup");
+      copyTree(directory, copy);
+      return () -> {
+        wipe();
+        return Files.move(copy, directory);
+      };
+    }
+
+    Path wipe() throws IOException {
+      DurableFiles.deleteTree(directory);
+      return directory;
+    }
+
+    void requestCheckpoint() {
+      Optional.ofNullable(replica).ifPresent(Replica::requestCheckpoint);
+    }
+  }
+
+  /// Starts the first `members` of `count` nodes, and waits until they run.
+  public Trial(Path root, int members, int count) throws IOException {
+    for (char id = 'a'; id < 'a' + count; id++) {
+      nodes.put(String.valueOf(id), new Node(String.valueOf(id), root));
+    }
+    List<Node> founders = nodes().subList(0, members);
+    for (Node from : nodes()) {
+      from.hints = peers(founders);
+      for (Node to : nodes()) {
+        links.put(List.of(from.id(), to.id()), new Link(() -> to.bind));
+      }
+    }
+    for (Node founder : founders) {
+      founder.start();
+    }
+    eventually(() -> founders.stream().allMatch(node -> node.phase().running()));
+  }
+
+  /// Like `cp -r` on a running node: what vanishes meanwhile is left out.
+  private static void copyTree(Path from, Path to) throws IOException {
+    try {
+      Files.copy(from, to);
+    } catch (NoSuchFileException vanished) {
+      return;
+    }
+    if (Files.isDirectory(to)) {
+      for (Path entry : DurableFiles.list(from)) {
+        copyTree(entry, to.resolve(DurableFiles.name(entry)));
+      }
+    }
+  }
+
+  static void flipBit(Path path, long offset) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      int old = file.read();
+      file.seek(offset);
+      file.write(old ^ 4);
+    }
+  }
+
+  public static List<RaftMember> peers(List<Node> nodes) {
+    return nodes.stream().map(node -> node.peer).toList();
+  }
+
+  public static void eventually(Callable<Boolean> condition) {
+    await().pollInterval(Duration.ofMillis(20)).atMost(TIMEOUT).until(condition);
+  }
+
+  public static void forAWhile(Callable<Boolean> condition) throws Exception {
+    for (long end = System.nanoTime() + A_WHILE.toNanos(); System.nanoTime() < end; ) {
+      assertThat(condition.call()).isTrue();
+      Thread.sleep(20);
+    }
+  }
+
+  public List<Node> nodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  public Node node(String id) {
+    return requireNonNull(nodes.get(id));
+  }
+
+  public Link link(Node from, Node to) {
+    return requireNonNull(links.get(List.of(from.id(), to.id())));
+  }
+
+  void isolate(Node node, boolean cut) {
+    for (Node other : nodes()) {
+      link(node, other).cut(cut);
+      link(other, node).cut(cut);
+    }
+  }
+
+  public Node leader() {
+    return request(replica -> replica.submit(new byte[0], Duration.ofSeconds(2)));
+  }
+
+  void makeLeader(Node node) {
+    eventually(() -> {
+      leader().replica().transferLeadership(node.id(), Duration.ofSeconds(2)).join();
+      return leader().equals(node);
+    });
+  }
+
+  public List<Node> followers() {
+    Node leader = leader();
+    return nodes().stream().filter(n -> !n.equals(leader) && n.phase().running()).toList();
+  }
+
+  /// Repeats a request on whichever node leads, and returns the one that carried it out.
+  public Node request(Function<Replica, CompletableFuture<RaftReply>> request) {
+    var done = new AtomicReference<Node>();
+    Callable<Boolean> attempt =
+        () -> {
+          for (Node node : nodes()) {
+            Replica replica = node.replica;
+            if (replica != null && request.apply(replica).join() instanceof RaftReply.Done) {
+              done.set(node);
+              return true;
+            }
+          }
+          return false;
+        };
+    await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(20))
+        .atMost(TIMEOUT)
+        .until(attempt);
+    return requireNonNull(done.get());
+  }
+
+  void write(int lines, int paddingBytes) {
+    for (int i = 0; i < lines; i++) {
+      String line = "line" + serial.incrementAndGet();
+      byte[] command = (line + " " + "x".repeat(paddingBytes)).getBytes(UTF_8);
+      request(replica -> replica.submit(command, Duration.ofSeconds(2)));
+      acknowledged.add(line);
+      byWriter.computeIfAbsent(Thread.currentThread(), _ -> new ArrayList<>()).add(line);
+    }
+  }
+
+  public void write(int lines) {
+    write(lines, 0);
+  }
+
+  public void changeMembers(Node... members) {
+    request(replica -> replica.changeMembers(peers(List.of(members)), Duration.ofSeconds(5)));
+  }
+
+  /// The group takes a write, and then these nodes all hold the same, with every writer's
+  /// acknowledged lines in that writer's order.
+  public void assertNothingLost(List<Node> members) {
+    write(1);
+    String last = acknowledged.getLast();
+    for (Node node : members) {
+      eventually(() -> node.phase().running() && node.diary.lines().contains(last));
+      for (List<String> written : byWriter.values()) {
+        assertThat(node.diary.lines()).as(node.id()).containsSubsequence(written);
+      }
+    }
+    eventually(() -> members.stream().map(node -> node.diary.lines()).distinct().count() == 1);
+  }
+
+  public void assertNothingLost() {
+    assertNothingLost(nodes());
+  }
+
+  public void stopAll() {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes().forEach(node -> threads.execute(node::stop));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAll();
+    for (Link link : links.values()) {
+      link.close();
+    }
+  }
+}

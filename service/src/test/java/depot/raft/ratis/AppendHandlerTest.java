@@ -1,0 +1,151 @@
+package depot.raft.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.raft.Diary;
+import depot.raft.RaftMember;
+import depot.raft.Replication;
+import depot.raft.Trial;
+import depot.raft.storage.GroupMembers;
+import depot.raft.storage.LogPosition;
+import depot.raft.storage.ReplicaDirectory;
+import depot.raft.storage.StoredReplica;
+import depot.raft.transport.NettyResources;
+import depot.raft.transport.PeerClient;
+import depot.raft.transport.PeerRefusedException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Appends that come twice, late or in conflict, put to one follower by hand.
+class AppendHandlerTest {
+  private static final RaftMember SELF = new RaftMember("intake", "127.0.0.1:1");
+  private static final List<RaftMember> THREE = List.of(SELF, peer("x"), peer("y"));
+  private static final List<RaftMember> FOUR = List.of(SELF, peer("x"), peer("y"), peer("z"));
+  private static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
+
+  @TempDir Path root;
+  private final CompletableFuture<Boolean> diskMayWrite = new CompletableFuture<>();
+  private final NettyResources network = NettyResources.create();
+  private SharedRatisServer engine;
+  private RunningReplica replica;
+
+  private static RaftMember peer(String id) {
+    return new RaftMember(id, "127.0.0.1:1");
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    CodeInjectionForTesting.put(
+        LOG_WRITER_STARTS,
+        (id, _, _) -> SELF.id().equals(String.valueOf(id)) && diskMayWrite.join());
+    var settings = new Replication.Settings(SELF, new InetSocketAddress(0), root, Optional.empty());
+    engine = new SharedRatisServer(settings, new PeerClient(settings, network), network);
+    var stored = new StoredReplica(ReplicaDirectory.of(root, settings.cluster(), Trial.GROUP));
+    stored.found(THREE);
+    stored.prepareForRatis(1, SELF.id());
+    var diary = new Diary(root.resolve("state"));
+    replica =
+        new RunningReplica(
+            engine,
+            new RatisStateMachineAdapter(
+                stored.home(), diary, stored.checkpoint().orElseThrow(), () -> {}));
+  }
+
+  @AfterEach
+  void stop() {
+    diskMayWrite.complete(true);
+    replica.stop();
+    engine.close();
+    network.close();
+  }
+
+  private static LogEntryProto entry(long term, long index, List<RaftMember> members) {
+    return new GroupMembers(index, members, List.of()).toEntry().toBuilder().setTerm(term).build();
+  }
+
+  private AppendEntriesRequestProto append(LogPosition previous, LogEntryProto entry) {
+    var header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(ByteString.copyFromUtf8("x"))
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(replica.applier().home().id()));
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(header)
+        .setLeaderTerm(entry.getTerm())
+        .setPreviousLog(previous.toRatis().toProto())
+        .addEntries(entry)
+        .build();
+  }
+
+  private void accept(LogPosition previous, LogEntryProto entry) throws IOException {
+    assertThat(replica.intake().append(append(previous, entry)).getResult())
+        .isEqualTo(AppendResult.SUCCESS);
+  }
+
+  @Test
+  void anEntryThatIsSentAgainIsNotAcknowledgedBeforeItIsSynced() throws Exception {
+    AppendEntriesRequestProto request = append(LogPosition.GENESIS, entry(2, 1, THREE));
+    var first = replica.applier().getServer().join().appendEntriesAsync(request);
+    assertThatThrownBy(() -> replica.intake().append(request))
+        .isInstanceOf(PeerRefusedException.class);
+    diskMayWrite.complete(true);
+    first.join();
+    accept(LogPosition.GENESIS, entry(2, 1, THREE));
+  }
+
+  @Test
+  void aBeatIsAcceptedOnlyFromTheKnownLeaderAndWithNothingMissing() throws Exception {
+    diskMayWrite.complete(true);
+    RaftGroupId group = replica.applier().home().id();
+    assertThat(replica.intake().accept(new GroupHeartbeat(group, 1, 0)))
+        .as("before any append")
+        .isFalse();
+    // The replica has no peers here, so on a slow machine it may stand for election in between.
+    Trial.eventually(() -> {
+      accept(LogPosition.GENESIS, entry(2, 1, THREE));
+      return replica.intake().accept(new GroupHeartbeat(group, 2, 0));
+    });
+    assertThat(replica.intake().accept(new GroupHeartbeat(group, 1, 0)))
+        .as("a deposed leader")
+        .isFalse();
+    assertThat(replica.intake().accept(new GroupHeartbeat(group, 3, 0)))
+        .as("a new leader")
+        .isFalse();
+    assertThat(replica.intake().accept(new GroupHeartbeat(group, 2, 1)))
+        .as("a missed commit")
+        .isFalse();
+  }
+
+  @Test
+  void aLateDuplicateDoesNotUndoAChangeOfMembers() throws Exception {
+    diskMayWrite.complete(true);
+    accept(LogPosition.GENESIS, entry(2, 1, THREE));
+    accept(new LogPosition(2, 1), entry(2, 2, FOUR));
+    accept(LogPosition.GENESIS, entry(2, 1, THREE));
+    assertThat(replica.members().current()).isEqualTo(FOUR);
+  }
+
+  @Test
+  void aChangeOfMembersSurvivesTheTruncationThatMakesRoomForIt() throws Exception {
+    diskMayWrite.complete(true);
+    accept(LogPosition.GENESIS, entry(2, 1, THREE));
+    accept(LogPosition.GENESIS, entry(3, 1, FOUR));
+    assertThat(replica.members().current()).isEqualTo(FOUR);
+  }
+}
