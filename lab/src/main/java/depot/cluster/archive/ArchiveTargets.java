@@ -74,7 +74,7 @@ public final class ArchiveTargets {
     CertificateCsv.write(body.plan().certificate());
   }
 
-  private static List<byte[]> commands() {
+  public static List<byte[]> commands() {
     var holders = List.of("n0", "n1");
     return Stream.of(
             new PlanChainCommand.Attend("t", true, List.of(new PublicationQueue.Place("u", 1))),
@@ -91,7 +91,7 @@ public final class ArchiveTargets {
             new PlanChainCommand.ReserveName("n0", "nightly"),
             new PlanChainCommand.ReadClock(),
             new PlanChainCommand.Delete(2),
-            new PlanChainCommand.Move(1, holders, List.of("n2")),
+            new PlanChainCommand.Move(1, holders, List.of("n2"), 1),
             new PlanChainCommand.Trace("a", "note"),
             new PlanChainCommand.Close("c", "note"),
             new PlanChainCommand.Reopen("b"),

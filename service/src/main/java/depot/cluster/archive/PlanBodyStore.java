@@ -15,6 +15,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,9 @@ final class PlanBodyStore {
 
   /// For each body that the chain does not list here, the newest plan when that was first noticed.
   private final Map<String, Long> unlistedSince = new HashMap<>();
+
+  /// The keys retained since the last sweep. The next sweep's list may be older than that.
+  private final Set<String> retained = new HashSet<>();
 
   private volatile boolean scannedOnce;
   private String lastScrubbed = "";
@@ -212,6 +216,7 @@ final class PlanBodyStore {
   /// Keeps a body from the sweep for as long as a new one, because it is about to be listed here.
   synchronized void retain(String key) {
     unlistedSince.remove(key);
+    retained.add(key);
   }
 
   /// Deletes the bodies that have stayed unlisted for too long ever to be published.
@@ -222,12 +227,14 @@ final class PlanBodyStore {
     unlistedSince.keySet().removeIf(key -> listed.contains(key) || !present.contains(key));
     for (String key : present) {
       if (!listed.contains(key)
+          && !retained.contains(key)
           && newestId - unlistedSince.computeIfAbsent(key, _ -> newestId) > PlanChain.MAX_LAG) {
         Files.deleteIfExists(directory.resolve(key));
         verified.remove(key);
         damaged.remove(key);
       }
     }
+    retained.clear();
   }
 
   private static FileStamp stamp(Path file) throws IOException {

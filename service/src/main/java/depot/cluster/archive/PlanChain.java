@@ -34,8 +34,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class PlanChain implements CatalogTable {
   public static final String NAME = "plans";
 
-  /// A plan is refused if this many others were published while it was on its way. So a body that
-  /// stays unlisted for this many plans will never be listed, and can go without asking a clock.
+  /// A plan, or a move of its body, is refused if this many plans were published while it was on
+  /// its way. So a body that stays unlisted for this many plans will never be listed, and can go
+  /// without asking a clock.
   static final int MAX_LAG = 16;
 
   /// A plan is refused if its cut began longer ago than this, by the clock of the catalog's leader.
@@ -147,7 +148,7 @@ public final class PlanChain implements CatalogTable {
         || closed.contains(header.request())
         || (publish.requester() == Requester.USER && isReserved(header.name()))
         || goesBack(publish.versions())
-        || newestId - publish.newestSeen() >= MAX_LAG) {
+        || mayBeSwept(publish.newestSeen())) {
       return answer;
     }
     // Not the leader's time of day, which may have jumped since the cut began.
@@ -177,6 +178,11 @@ public final class PlanChain implements CatalogTable {
         .since(cutBegan)
         .flatMap(_ -> now.since(cutBegan))
         .filter(age -> !age.isNegative() && age.compareTo(MAX_CUT_AGE) <= 0);
+  }
+
+  /// Whether a node may have deleted an unlisted body that it stored after that plan was published.
+  private boolean mayBeSwept(long newestSeen) {
+    return newestId - newestSeen >= MAX_LAG;
   }
 
   private boolean isReserved(@Nullable String name) {
@@ -222,7 +228,7 @@ public final class PlanChain implements CatalogTable {
 
   private Optional<PlanListing> move(PlanChainCommand.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
-        .filter(old -> old.holders().equals(move.from()))
+        .filter(old -> old.holders().equals(move.from()) && !mayBeSwept(move.newestSeen()))
         .map(old -> put(old.heldBy(move.to())));
   }
 

@@ -78,8 +78,11 @@ sealed interface PlanChainCommand {
   }
 
   /// Changes a plan's holders, if they are still as expected.
+  ///
+  /// @param newestSeen the newest plan from before the body was copied; see [PlanChain#MAX_LAG]
   @JsonTypeName("move-body")
-  record Move(long id, List<String> from, List<String> to) implements PlanChainCommand {
+  record Move(long id, List<String> from, List<String> to, long newestSeen)
+      implements PlanChainCommand {
     public Move {
       from = List.copyOf(from);
       to = List.copyOf(to);

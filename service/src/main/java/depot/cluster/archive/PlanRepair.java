@@ -99,7 +99,7 @@ final class PlanRepair {
     Set<String> present = shelf.files();
     PlanChainReply held = chain.submit(new PlanChainCommand.HeldBy(self), CATALOG_TIMEOUT);
     List<PlanListing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
-    var round = new Round(plans);
+    var round = new Round(plans, held.newestId());
     owed = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
     noneListed = plans.isEmpty();
     for (PlanListing plan : plans) {
@@ -124,7 +124,11 @@ final class PlanRepair {
     /// The nodes that have failed to store a body in this round. None is asked twice.
     private final Set<String> refusing = new HashSet<>();
 
-    Round(List<PlanListing> plans) {
+    /// The newest plan in the catalog's last reply.
+    private long newestSeen;
+
+    Round(List<PlanListing> plans, long newestSeen) {
+      this.newestSeen = newestSeen;
       List<String> holders =
           plans.stream().flatMap(plan -> plan.holders().stream()).distinct().toList();
       copies = shelves.locate(holders);
@@ -177,8 +181,8 @@ final class PlanRepair {
             .limit(PlanBodyClient.COPIES - holders.size())
             .toList()
             .forEach(holders::add);
-        chain.submit(
-            new PlanChainCommand.Move(plan.id(), plan.holders(), holders), CATALOG_TIMEOUT);
+        var move = new PlanChainCommand.Move(plan.id(), plan.holders(), holders, newestSeen);
+        newestSeen = chain.submit(move, CATALOG_TIMEOUT).newestId();
       }
     }
 
