@@ -15,6 +15,7 @@ import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
 import depot.raft.storage.StoredLog;
 import depot.raft.transport.PeerMethod;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -130,7 +131,12 @@ public final class ReplicationTargets {
 
   private static void verify(byte[] json) throws IOException, ReflectiveOperationException {
     byte[] sealed = FuzzSeeds.join(CheckpointManifest.digestOf(json), json);
-    NullnessCheck.require(CheckpointManifest.decode(sealed));
+    try {
+      NullnessCheck.require(CheckpointManifest.decode(sealed));
+    } catch (UnknownFormatException unknown) {
+      // The right digest makes any JSON look intended.
+      throw new IOException(unknown);
+    }
     try (var scratch = ScratchDirectory.open()) {
       scratch.write("manifest", sealed);
       Files.createFile(scratch.directory("files").resolve(MANIFEST.items().getFirst().name()));

@@ -56,6 +56,9 @@ public final class StoreTargets {
       } finally {
         run.release();
       }
+    } catch (UnknownFormatException unknown) {
+      // The resealed checksum makes a changed format byte look intended.
+      throw new DamagedSegmentException(unknown.toString());
     }
   }
 

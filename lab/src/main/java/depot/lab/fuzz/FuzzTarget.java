@@ -1,7 +1,6 @@
 package depot.lab.fuzz;
 
 import com.sun.management.ThreadMXBean;
-import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -12,8 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /// A parser of outside or stored bytes, and its contract: it accepts an input, or throws the
-/// exception that it documents (or says that the format is unknown), and either way it allocates
-/// little.
+/// exception that it documents, and either way it allocates little.
 ///
 /// A target for a parser that its package hides lives in that package, though in this module.
 ///
@@ -60,7 +58,7 @@ public record FuzzTarget(
       parser.parse(input.clone());
       return true;
     } catch (Exception failure) {
-      if (refusal.isInstance(failure) || failure instanceof UnknownFormatException) {
+      if (refusal.isInstance(failure)) {
         return false;
       }
       throw failure;

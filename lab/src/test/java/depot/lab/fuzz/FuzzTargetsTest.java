@@ -3,7 +3,9 @@ package depot.lab.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Space;
+import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +45,14 @@ final class FuzzTargetsTest {
     assertThat(target.accepts(new byte[] {9})).isFalse();
     assertThatThrownBy(() -> target.check(new byte[0]))
         .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void anUnknownFormatIsABugWhereAnotherExceptionIsDocumented() {
+    var target =
+        new FuzzTarget(
+            "message", IOException.class, input -> JsonCodec.decode(input, String.class), List::of);
+    assertThatThrownBy(() -> target.check(new byte[0])).isInstanceOf(UnknownFormatException.class);
   }
 
   @Test

@@ -2,8 +2,10 @@ package depot.lab.faults.sabotage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.JsonCodec;
 import depot.query.PartitionQuery;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
 
 /// What a sabotaged node calls in place of its own methods. This class is copied into the node, so
 /// it may use nothing else of the lab.
@@ -70,13 +72,12 @@ public final class PlantedMethods {
   public static CompletableFuture<RaftReply> readLocally(
       Replica replica, byte[] command, Duration timeout)
       throws IOException, ReflectiveOperationException {
-    if (!isRead(command) || replica.status().phase() != Phase.LEADING) {
-      return replica.submit(command, timeout);
-    }
     Field field = replica.getClass().getDeclaredField("machine");
     field.setAccessible(true);
-    return CompletableFuture.completedFuture(
-        new RaftReply.Done(((StateMachine) field.get(replica)).apply(command)));
+    var machine = (StateMachine) field.get(replica);
+    return isRead(machine, command) && replica.status().phase() == Phase.LEADING
+        ? CompletableFuture.completedFuture(new RaftReply.Done(machine.apply(command)))
+        : replica.submit(command, timeout);
   }
 
   public static <R> R dropOne(PartitionQuery<R> survey, R left, R right) {
@@ -123,11 +124,11 @@ public final class PlantedMethods {
   }
 
   /// A partition's pin, or the catalog's command for the latest plan.
-  private static boolean isRead(byte[] command) {
-    if (command[0] != '{') {
+  static boolean isRead(StateMachine machine, byte[] command) {
+    if (!(machine instanceof CatalogState)) {
       return command.length <= MAX_PIN_BYTES;
     }
-    byte[] body = JsonMapper.shared().readTree(command).required("body").binaryValue();
-    return new String(body, UTF_8).matches("(?i)\\{\"[^\"]*\":\"[^\"]*latest\".*");
+    byte[] body = JsonCodec.decode(command, JsonNode.class).required("body").binaryValue();
+    return new String(body, UTF_8).startsWith("{\"command\":\"latest\"");
   }
 }
