@@ -14,9 +14,10 @@ import java.util.stream.Stream;
 
 /// Decides which cluster a starting node belongs to, from one round of [BootstrapMessage]s.
 ///
-/// A cluster *has a quorum* if a majority of its catalog's members hold its identity, and *runs* if
-/// its catalog also has a leader. A restarted replica must hear from all its peers, so a minority
-/// of foreign disks has no quorum, and foreign disks that are a majority do not run.
+/// A cluster *has a quorum* if a majority of its catalog's members hold its identity and it is
+/// [corroborated][#isCorroborated], and *runs* if its catalog also has a leader. A restarted
+/// replica must hear from all its peers, so a minority of foreign disks has no quorum, and foreign
+/// disks that are a majority do not run.
 ///
 /// A cluster *prevails* if it is the only one that runs. If none runs, the one that was founded
 /// last prevails, provided that it has a quorum. Only a prevailing cluster takes a disk from
@@ -68,7 +69,7 @@ record IdentityPoll(
     if (runs(stored)) {
       return new Join(stored);
     }
-    Optional<UUID> prevailing = prevailing().filter(cluster -> holders(cluster).size() > 1);
+    Optional<UUID> prevailing = prevailing();
     if (prevailing.isPresent()) {
       return new Join(prevailing.get());
     }
@@ -136,7 +137,32 @@ record IdentityPoll(
 
   private boolean hasQuorum(UUID cluster) {
     List<String> catalog = catalog(cluster);
-    return 2 * catalog.stream().filter(holders(cluster)::contains).count() > catalog.size();
+    return 2 * catalog.stream().filter(holders(cluster)::contains).count() > catalog.size()
+        && isCorroborated(cluster);
+  }
+
+  /// The map on a foreign disk can lead to a cluster that is running elsewhere, so that cluster's
+  /// own members prove nothing. Among several identities, this node's own counts unless the other
+  /// seeds hold only others. Any other needs two holders that this node knew of before it asked.
+  private boolean isCorroborated(UUID cluster) {
+    if (own.belongsTo(cluster)) {
+      List<UUID> ofSeeds =
+          seeds.stream()
+              .filter(seed -> !isOwn(seed))
+              .flatMap(seed -> seed.cluster().stream())
+              .toList();
+      return ofSeeds.isEmpty() || ofSeeds.contains(cluster);
+    }
+    return clusters().size() == 1
+        || others.stream().filter(node -> node.belongsTo(cluster) && wasKnown(node)).count() > 1;
+  }
+
+  private boolean wasKnown(BootstrapMessage node) {
+    String address = node.member().endpoint().address();
+    return seeds.contains(node)
+        || own.map().stream()
+            .flatMap(map -> map.catalog().stream())
+            .anyMatch(member -> member.address().equals(address));
   }
 
   private List<String> catalog(UUID cluster) {

@@ -85,6 +85,24 @@ class IdentityPollTest {
     }
   }
 
+  /// One disk is from cluster `y`, which still runs on other machines under the same name and
+  /// secret. Its map has led the node that decides to those machines.
+  @ParameterizedTest
+  @CsvSource({
+    "xy?, wait",
+    "xyx, x",
+    "xyX, x",
+    "yxx, wait",
+    "yx?, wait",
+    "yXx, x",
+    "-yx, wait",
+    "yy?, y",
+    "y??, y"
+  })
+  void aForeignDiskDoesNotLeadNodesIntoAClusterThatRunsElsewhere(String disks, String expected) {
+    assertThat(decide(disks, "Yyy")).isEqualTo(expected);
+  }
+
   private static long count(String disks, char kind) {
     return disks.chars().filter(disk -> disk == kind).count();
   }
@@ -98,12 +116,18 @@ class IdentityPollTest {
   }
 
   private static String decide(String disks) {
+    return decide(disks, "");
+  }
+
+  /// @param elsewhere nodes that are no seeds; if there are any, they are the catalog of `y`
+  private static String decide(String seeds, String elsewhere) {
+    String disks = seeds + elsewhere;
     List<Member> nodes =
         IntStream.range(0, disks.length())
             .mapToObj(
                 i -> new Member("n" + i, "h", 1 + i, 9, "m" + i, List.of(NodeRole.DATA), List.of()))
             .toList();
-    List<RpcEndpoint> catalog = nodes.stream().map(Member::endpoint).toList();
+    List<RpcEndpoint> endpoints = nodes.stream().map(Member::endpoint).toList();
     List<String> lost =
         IntStream.range(0, disks.length())
             .filter(i -> disks.charAt(i) == '!')
@@ -114,8 +138,12 @@ class IdentityPollTest {
     for (int i = 0; i < disks.length(); i++) {
       char disk = disks.charAt(i);
       Optional<UUID> cluster = Optional.ofNullable(CLUSTERS.get(Character.toLowerCase(disk)));
+      List<RpcEndpoint> catalog =
+          !elsewhere.isEmpty() && Character.toLowerCase(disk) == 'y'
+              ? endpoints.subList(seeds.length(), disks.length())
+              : endpoints.subList(0, seeds.length());
       if (disk == '?' || disk == '!') {
-        silent.add(catalog.get(i).address());
+        silent.add(endpoints.get(i).address());
       } else {
         answers.add(
             new BootstrapMessage(
@@ -128,7 +156,11 @@ class IdentityPollTest {
       }
     }
     var poll =
-        new IdentityPoll(answers.getFirst(), answers.subList(1, answers.size()), answers, silent);
+        new IdentityPoll(
+            answers.getFirst(),
+            answers.subList(1, answers.size()),
+            answers.subList(0, answers.size() - elsewhere.length()),
+            silent);
     return switch (poll.decide()) {
       case IdentityPoll.Join(UUID cluster) -> cluster.equals(CLUSTERS.get('x')) ? "x" : "y";
       case IdentityPoll.DrawIdentity() -> "draw";
