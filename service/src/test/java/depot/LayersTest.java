@@ -23,10 +23,12 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.DiscKernel;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
+import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
 import depot.raft.Replication;
 import depot.search.Deadline;
@@ -217,6 +219,8 @@ class LayersTest {
             Polygon.class,
             Siting.class,
             Certificate.class,
+            SolidDiscs.class,
+            DiscKernel.class,
             Points.class,
             Space.class);
     noClasses()

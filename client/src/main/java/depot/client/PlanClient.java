@@ -2,13 +2,13 @@ package depot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.formats.QuestionJson;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -130,15 +130,21 @@ public final class PlanClient {
     JsonNode tree = json(plan);
     long id = tree.get("id").asLong();
     newestSeen.accumulateAndGet(id, Math::max);
-    boolean among = tree.at("/question/sites").asString("").equals("candidates");
-    byte[] candidates = among ? file(id, PlanFiles.CANDIDATES) : new byte[0];
-    return PlanJson.read(plan.body(), file(id, PlanFiles.CERTIFICATE), () -> candidates);
+    try {
+      return PlanJson.read(plan.body(), name -> file(id, name));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
-  private byte[] file(long id, String name) throws IOException {
+  private byte[] file(long id, String name) {
     ApiRequest file =
         ApiRequest.get("/v1/plans/%s/%s".formatted(id, name)).withTimeout(FILE_TIMEOUT);
-    return connection.send(file).body();
+    try {
+      return connection.send(file).body();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /// A refusal is the request's end, and asking about it again would only repeat it.

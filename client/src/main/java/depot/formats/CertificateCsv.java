@@ -1,37 +1,124 @@
 package depot.formats;
 
 import static depot.formats.BadInputException.quote;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
+import depot.plan.SolidDiscs;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 
-/// `certificate.csv`: the coordinate columns and `weight`. The bound itself is in `plan.json`.
+/// The files of a certificate. `certificate.csv` has the coordinate columns and `weight`.
+/// `discs.csv`, if there are solid discs, has the coordinate columns, `size`, `hole` and `weight`.
+/// The bound itself is in `plan.json`.
 public final class CertificateCsv {
-  private static final String WEIGHT = "weight";
-
   private CertificateCsv() {}
+
+  /// All its files, by name.
+  public static SequencedMap<String, byte[]> files(Certificate certificate) {
+    var files = new LinkedHashMap<String, byte[]>();
+    files.put(PlanFiles.CERTIFICATE, write(certificate));
+    if (!certificate.discs().isEmpty()) {
+      files.put(PlanFiles.DISCS, write(certificate.discs()));
+    }
+    if (certificate.discs().kernelTables() != null) {
+      files.put(PlanFiles.KERNELS, certificate.discs().kernelTables().getBytes(UTF_8));
+    }
+    return files;
+  }
 
   public static byte[] write(Certificate certificate) {
     return DropCsv.write(
         certificate.rows(),
-        "," + WEIGHT,
+        ",weight",
         (row, index) -> row.append(',').append(certificate.weights()[index]));
   }
 
-  static Certificate read(byte[] csv, Space space, double lowerBound) {
-    CsvBlock block = CsvBlock.whole(csv);
-    ColumnHeader header =
-        ColumnHeader.parse(PlanFiles.CERTIFICATE, block.bytes(), ColumnMapping.USUAL)
-            .requireSpace(space, "the plan");
-    int column = header.names().indexOf(WEIGHT);
-    if (column < 0) {
-      throw new BadInputException(header.source(), 1, "there is no column 'weight'");
-    }
+  public static byte[] write(SolidDiscs discs) {
+    return DropCsv.write(
+        discs.centres(),
+        ",size,hole,weight",
+        (row, index) ->
+            row.append(
+                ",%s,%s,%s"
+                    .formatted(
+                        discs.sizes()[index], discs.holes()[index], discs.weights()[index])));
+  }
+
+  /// @param files gives the content of a file, by its name
+  static Certificate read(CertificateHeader header, Function<String, byte[]> files) {
     LongStream.Builder weights = LongStream.builder();
-    Points rows = CsvRowParser.parse(header, block, column, text -> weights.add(weight(text)));
-    return new Certificate(rows, weights.build().toArray(), lowerBound);
+    Points rows =
+        new CsvFile(PlanFiles.CERTIFICATE, files, header.space())
+            .read("weight", text -> weights.add(weight(text)));
+    return new Certificate(
+        rows,
+        weights.build().toArray(),
+        header.lowerBound(),
+        header.discs() == 0 ? SolidDiscs.none(header.space()) : readDiscs(header, files),
+        header.centres());
+  }
+
+  private static SolidDiscs readDiscs(CertificateHeader header, Function<String, byte[]> files) {
+    var csv = new CsvFile(PlanFiles.DISCS, files, header.space());
+    LongStream.Builder weights = LongStream.builder();
+    Points centres = csv.read("weight", text -> weights.add(weight(text)));
+    if (centres.size() != header.discs()) {
+      throw new BadInputException(
+          PlanFiles.DISCS,
+          "it has %s rows, but the plan has %s discs".formatted(centres.size(), header.discs()));
+    }
+    return new SolidDiscs(
+        centres,
+        csv.lengths("size"),
+        csv.lengths("hole"),
+        weights.build().toArray(),
+        header.ownKernels() ? new String(files.apply(PlanFiles.KERNELS), UTF_8) : null);
+  }
+
+  private record CsvFile(ColumnHeader header, CsvBlock block) {
+    CsvFile(String name, Function<String, byte[]> files, Space space) {
+      CsvBlock whole = CsvBlock.whole(files.apply(name));
+      this(
+          ColumnHeader.parse(name, whole.bytes(), ColumnMapping.USUAL)
+              .requireSpace(space, "the plan"),
+          whole);
+    }
+
+    /// Its points. The text of one more column goes to `values`.
+    Points read(String columnName, Consumer<String> values) {
+      int column = header.names().indexOf(columnName);
+      if (column < 0) {
+        throw new BadInputException(header.source(), 1, "there is no column '" + columnName + "'");
+      }
+      return CsvRowParser.parse(header, block, column, values);
+    }
+
+    double[] lengths(String columnName) {
+      DoubleStream.Builder lengths = DoubleStream.builder();
+      read(columnName, text -> lengths.add(length(columnName, text)));
+      return lengths.build().toArray();
+    }
+  }
+
+  private static double length(String name, String text) {
+    double length;
+    try {
+      length = Double.parseDouble(text);
+    } catch (NumberFormatException e) {
+      length = Double.NaN;
+    }
+    if (!(length >= 0) || Double.isInfinite(length)) {
+      throw new NumberFormatException(
+          "%s %s is not a finite number of at least 0".formatted(name, quote(text)));
+    }
+    return length;
   }
 
   private static long weight(String text) {

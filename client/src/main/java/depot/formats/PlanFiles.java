@@ -21,6 +21,8 @@ import java.util.SequencedMap;
 public final class PlanFiles {
   public static final String PLAN = "plan.json";
   public static final String CERTIFICATE = "certificate.csv";
+  public static final String DISCS = "discs.csv";
+  public static final String KERNELS = "kernels.txt";
   public static final String CANDIDATES = "candidate-sites.csv";
   public static final String SITES = "sites.csv";
   public static final String GEOJSON = "sites.geojson";
@@ -41,7 +43,7 @@ public final class PlanFiles {
       throws IOException {
     SequencedMap<String, byte[]> files = siteFiles(plan);
     files.putAll(companions);
-    files.put(CERTIFICATE, CertificateCsv.write(plan.certificate()));
+    files.putAll(CertificateCsv.files(plan.certificate()));
     if (plan.question().siting() instanceof Siting.Among among) {
       files.put(CANDIDATES, DropCsv.write(among.candidates()));
     }
@@ -54,9 +56,9 @@ public final class PlanFiles {
           channel.force(false);
         }
       }
-      Files.deleteIfExists(directory.resolve(PLAN));
-      Files.deleteIfExists(directory.resolve(GEOJSON));
-      Files.deleteIfExists(directory.resolve(CANDIDATES));
+      for (String name : List.of(PLAN, GEOJSON, CANDIDATES, DISCS, KERNELS)) {
+        Files.deleteIfExists(directory.resolve(name));
+      }
       for (String name : files.keySet()) {
         Files.move(draft(directory, name), directory.resolve(name), ATOMIC_MOVE);
       }
@@ -67,20 +69,18 @@ public final class PlanFiles {
     }
   }
 
-  /// @throws IOException if `plan.json` or `certificate.csv` cannot be read
-  /// @throws BadInputException if either is malformed, or contradicts itself
+  /// @throws IOException if `plan.json` cannot be read
+  /// @throws BadInputException if another file cannot, or one is malformed or contradicts itself
   public static Plan read(Path directory) throws IOException {
     return PlanJson.read(
-        Files.readAllBytes(directory.resolve(PLAN)),
-        Files.readAllBytes(directory.resolve(CERTIFICATE)),
-        () -> candidatesIn(directory));
+        Files.readAllBytes(directory.resolve(PLAN)), name -> readFile(directory.resolve(name)));
   }
 
-  private static byte[] candidatesIn(Path directory) {
+  private static byte[] readFile(Path file) {
     try {
-      return Files.readAllBytes(directory.resolve(CANDIDATES));
+      return Files.readAllBytes(file);
     } catch (IOException e) {
-      throw BadInputException.unreadable(CANDIDATES, e);
+      throw BadInputException.unreadable(file.toString(), e);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -18,8 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -64,26 +62,22 @@ public final class PlanJson {
 
   /// Fields that it does not know, such as `superseded`, are ignored.
   ///
-  /// @throws BadInputException if either document is malformed, or contradicts itself
-  public static Plan read(byte[] planJson, byte[] certificateCsv) {
-    return read(planJson, certificateCsv, () -> new byte[0]);
-  }
-
-  /// The same for a plan that may have been chosen among candidates, which are fetched only if so.
-  public static Plan read(byte[] planJson, byte[] certificateCsv, Supplier<byte[]> candidatesCsv) {
+  /// @param files gives one of the [PlanFiles] by name; only those that the plan has are asked for
+  /// @throws BadInputException if a document is malformed, or contradicts itself
+  public static Plan read(byte[] planJson, Function<String, byte[]> files) {
     return read(
         planJson,
-        (space, bound) -> CertificateCsv.read(certificateCsv, space, bound),
-        _ -> DropCsv.read(PlanFiles.CANDIDATES, candidatesCsv.get()));
+        header -> CertificateCsv.read(header, files),
+        _ -> DropCsv.read(PlanFiles.CANDIDATES, files.apply(PlanFiles.CANDIDATES)));
   }
 
   /// Reads a plan whose certificate and candidates are kept in some other form.
   ///
-  /// @param certificate makes it, given the plan's space and lower bound
+  /// @param certificate makes it, given what the plan says of it
   /// @param candidates makes them, given the plan's sites
   public static Plan read(
       byte[] planJson,
-      BiFunction<Space, Double, Certificate> certificate,
+      Function<CertificateHeader, Certificate> certificate,
       UnaryOperator<Points> candidates) {
     try {
       return new PlanJsonReader(JsonValue.parse(planJson)).read(certificate, candidates);
@@ -118,6 +112,7 @@ public final class PlanJson {
       tree.put("leftOut", plan.dropsLeftOut());
     }
     putAnswer(tree, plan);
+    putCertificate(tree.putObject("certificate"), plan.certificate());
     Plan.SiteStatistics service = plan.service();
     if (service != null) {
       ObjectNode farthest = tree.putObject("farthestDrop");
@@ -149,6 +144,14 @@ public final class PlanJson {
 
   public static String word(Question.Kind kind) {
     return kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void putCertificate(ObjectNode entry, Certificate certificate) {
+    entry.put("centres", certificate.centres().name().toLowerCase(Locale.ROOT));
+    entry.put("discs", certificate.discs().count());
+    if (certificate.discs().kernelTables() != null) {
+      entry.put("kernels", true);
+    }
   }
 
   private static void putAnswer(ObjectNode tree, Plan plan) {

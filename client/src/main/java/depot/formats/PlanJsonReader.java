@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ record PlanJsonReader(JsonValue json) {
   /// The factor may be rounded up, to as few as four decimals.
   private static final double FACTOR_ROUNDING = 1e-4;
 
-  Plan read(BiFunction<Space, Double, Certificate> certificate, UnaryOperator<Points> candidates) {
+  Plan read(
+      Function<CertificateHeader, Certificate> certificate, UnaryOperator<Points> candidates) {
     Space space = Space.named(json.get("space").text());
     List<JsonValue> sites = json.get("sites").list();
     var places = new Points.Builder(space, sites.size());
@@ -47,8 +48,7 @@ record PlanJsonReader(JsonValue json) {
             json.get("missing").list().stream().map(JsonValue::integer).toList(),
             places.build(),
             json.get("radius").number(),
-            certificate.apply(
-                space, kind == Question.Kind.PLAN ? json.get("lowerBound").number() : 0),
+            certificate.apply(certificateHeader(space, kind)),
             exact ? service(space, sites) : null,
             movement(),
             steps(),
@@ -58,6 +58,24 @@ record PlanJsonReader(JsonValue json) {
     compareDerivedFields(plan);
     compareFieldsOfTheQuestion(plan, sites);
     return plan;
+  }
+
+  private CertificateHeader certificateHeader(Space space, Question.Kind kind) {
+    JsonValue stated = json.get("certificate");
+    String centres = stated.has("centres") ? stated.get("centres").text() : "anywhere";
+    return new CertificateHeader(
+        space,
+        kind == Question.Kind.PLAN ? json.get("lowerBound").number() : 0,
+        switch (centres) {
+          case "anywhere" -> Certificate.Centres.ANYWHERE;
+          case "drops" -> Certificate.Centres.DROPS;
+          default ->
+              throw new IllegalArgumentException(
+                  "certificate.centres must be anywhere or drops, not "
+                      + BadInputException.quote(centres));
+        },
+        stated.has("discs") ? stated.get("discs").integer() : 0,
+        stated.has("kernels") && stated.get("kernels").flag());
   }
 
   private void compareDerivedFields(Plan plan) {

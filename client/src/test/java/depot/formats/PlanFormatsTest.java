@@ -11,6 +11,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.plan.SolidDiscs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +83,7 @@ class PlanFormatsTest {
     byte[] json = new String(PlanJson.write(plan), UTF_8).replace(from, to).getBytes(UTF_8);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> PlanJson.read(json, CertificateCsv.write(plan.certificate())))
+        .isThrownBy(() -> PlanJson.read(json, CertificateCsv.files(plan.certificate())::get))
         .withMessageStartingWith("plan.json: ")
         .withMessageContaining(complaint);
   }
@@ -125,6 +126,13 @@ class PlanFormatsTest {
     coordinates[0] = -0.0;
     var sites = new Points(space, coordinates);
     long[] counts = random.longs(k, 1, Long.MAX_VALUE).toArray();
+    var discs =
+        new SolidDiscs(
+            Points.of(Space.GEO, 1, 2),
+            new double[] {0.7},
+            new double[] {1 / 3.0},
+            new long[] {9},
+            exact ? null : "kernel");
     return new Plan(
         17,
         Instant.parse("2027-01-04T02:00:09.412Z"),
@@ -133,7 +141,9 @@ class PlanFormatsTest {
         List.of(2, 3),
         sites,
         3,
-        new Certificate(sites, counts, 2),
+        space == Space.GEO
+            ? new Certificate(sites, counts, 2, discs, Certificate.Centres.DROPS)
+            : new Certificate(sites, counts, 2),
         exact ? new Plan.SiteStatistics(sites.at(1), 5, counts, random.doubles(k).toArray()) : null,
         exact ? new Plan.Movement(16, 4, 0.1, 0.7) : null,
         List.of(new Plan.Step("pin", 0.013, 4_096)),

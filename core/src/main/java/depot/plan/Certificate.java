@@ -8,7 +8,17 @@ import java.util.Arrays;
 /// of that radius, centred anywhere, holds less than one k-th of their total weight.
 ///
 /// The bound is ready to publish, already rounded down.
-public record Certificate(Points rows, long[] weights, double lowerBound) {
+///
+/// @param discs more rows, which stand for areas that drops fill
+public record Certificate(
+    Points rows, long[] weights, double lowerBound, SolidDiscs discs, Centres centres) {
+  /// The centres whose balls count, where the question has no candidate sites.
+  public enum Centres {
+    ANYWHERE,
+    /// Only for sites at drops. It holds for one cut alone, since a new drop is a new centre.
+    DROPS
+  }
+
   public Certificate {
     if (weights.length != rows.size()) {
       throw new IllegalArgumentException(
@@ -20,6 +30,16 @@ public record Certificate(Points rows, long[] weights, double lowerBound) {
     if (!(lowerBound >= 0) || Double.isInfinite(lowerBound)) {
       throw new IllegalArgumentException("the lower bound is " + lowerBound);
     }
+  }
+
+  /// A certificate of drops alone, for balls centred anywhere.
+  public Certificate(Points rows, long[] weights, double lowerBound) {
+    this(rows, weights, lowerBound, SolidDiscs.none(rows.space()), Centres.ANYWHERE);
+  }
+
+  /// The same rows and discs, claiming another bound.
+  public Certificate withBound(double bound) {
+    return new Certificate(rows, weights, bound, discs, centres);
   }
 
   /// The bound of zero, which needs no proof.

@@ -2,62 +2,69 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.plan.Certificate;
-import depot.verify.CertificateCheck.Overload;
+import depot.verify.CertificateCheck.HeavyBall;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 
-/// Weighs the open ball of a certificate's radius around each candidate site.
+/// Weighs the open ball of a certificate's radius around each of some given centres: candidate
+/// sites, or drops. Safe for any number of threads.
 final class CandidateBallCheck {
   private final Certificate certificate;
-  private final Points candidates;
+  private final WeightLimit limit;
   private final ReferenceGeometry ruler;
   private final double[] rows;
-  private final double[] centres;
-  private final VantagePointTree tree;
+  private final VantagePointTree rowTree;
+  private final VantagePointTree discTree;
   private final double chord;
+  private final double discChord;
 
-  CandidateBallCheck(Certificate certificate, Points candidates) {
+  CandidateBallCheck(Certificate certificate, ScaledDiscs discs, WeightLimit limit) {
     this.certificate = certificate;
-    this.candidates = candidates;
-    ruler = new ReferenceGeometry(candidates.space());
+    this.limit = limit;
+    ruler = new ReferenceGeometry(certificate.rows().space());
     rows = ruler.vectors(certificate.rows());
-    centres = ruler.vectors(candidates);
-    tree = new VantagePointTree(rows, 2 * ruler.chordError());
+    rowTree = new VantagePointTree(rows, 2 * ruler.chordError());
+    discTree = new VantagePointTree(ruler.vectors(discs.centres()), 2 * ruler.chordError());
     chord = ruler.chord(certificate.lowerBound());
+    discChord = ruler.chord(discs.maxSupportRadius());
   }
 
   /// The first ball that holds more than is allowed.
-  Optional<Overload> overload(long allowed, int threads) {
+  Optional<HeavyBall> findHeavyBall(Points centres, int threads) {
+    double[] vectors = ruler.vectors(centres);
     try (var pool = new ForkJoinPool(threads)) {
       return pool.submit(() ->
-              IntStream.range(0, candidates.size())
+              IntStream.range(0, centres.size())
                   .parallel()
-                  .mapToObj(this::weigh)
-                  .filter(ball -> ball.weight() > allowed)
+                  .mapToObj(centre -> weigh(centres, vectors, centre))
+                  .filter(Optional::isPresent)
                   .findFirst())
-          .join();
+          .join()
+          .flatMap(ball -> ball);
     }
   }
 
-  private Overload weigh(int candidate) {
+  private Optional<HeavyBall> weigh(Points centres, double[] vectors, int centre) {
     long weight = 0;
-    int held = -1;
-    for (int row : tree.new Search(centres).within(candidate, chord)) {
-      if (holds(candidate, row)) {
-        weight += certificate.weights()[row];
-        held = row;
-      }
+    for (int row : rowTree.new Search(vectors).within(centre, chord)) {
+      weight += holds(centres, vectors, centre, row) ? certificate.weights()[row] : 0;
     }
-    return new Overload(held, weight);
+    int[] discs = discTree.new Search(vectors).within(centre, discChord);
+    double[] vector =
+        Arrays.copyOfRange(
+            vectors, centre * ReferenceGeometry.STRIDE, (centre + 1) * ReferenceGeometry.STRIDE);
+    return weight <= limit.near(vector, 0, discs).throughout()
+        ? Optional.empty()
+        : Optional.of(new HeavyBall("the centre " + Verifier.text(centres, centre), weight));
   }
 
   /// Only a row near the rim is worth measuring.
-  private boolean holds(int candidate, int row) {
-    return Math.sqrt(ReferenceGeometry.squaredChord(centres, candidate, rows, row))
+  private boolean holds(Points centres, double[] vectors, int centre, int row) {
+    return Math.sqrt(ReferenceGeometry.squaredChord(vectors, centre, rows, row))
             < 0.999 * chord - ruler.chordError()
         || !VerificationErrors.covers(
-            ruler.distance(candidates, candidate, certificate.rows(), row),
-            certificate.lowerBound());
+            ruler.distance(centres, centre, certificate.rows(), row), certificate.lowerBound());
   }
 }

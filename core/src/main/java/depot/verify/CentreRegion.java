@@ -11,6 +11,12 @@ sealed interface CentreRegion permits EuclideanBox, LatLonRectangle {
   /// Negative only if the vector at this offset is in every one of the balls.
   double outsideSome(double[] vectors, int offset);
 
+  /// The vector of a point in it.
+  double[] middle();
+
+  /// The coordinates of that point, for a message.
+  String middleText();
+
   /// A bound on the distance from its middle to any of its points.
   double reach();
 

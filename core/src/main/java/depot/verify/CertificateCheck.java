@@ -4,78 +4,170 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Siting;
+import depot.verify.ScaledDiscs.InvalidDiscException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/// Decides whether every open ball of a certificate's radius, centred anywhere, holds less than one
-/// k-th of its weight. Whether its rows are real drops is for the [Verifier].
+/// Decides whether a certificate proves its bound for k new sites: whether every centre that counts
+/// takes less than one k-th of its weight, and its discs are solid. Whether its rows are real drops
+/// is for the [Verifier].
+///
+/// Give it all the covered drops, in any order and from any number of threads, and then ask for its
+/// [#objections].
 public final class CertificateCheck {
+  /// A ball that holds too much.
+  ///
+  /// @param near the row or disc that shows where it is
+  /// @param weight of its rows
+  record HeavyBall(String near, long weight) {}
+
   /// Below this bound, the error of the sphere's vectors may be what rejects a certificate.
   private static final double SMALL_BOUND_METRES = 1;
 
   /// Outweighs the rounding of a distance and of a projection.
   private static final double PROJECTION_MARGIN = 1e-10;
 
-  private CertificateCheck() {}
+  private final Certificate certificate;
+  private final int k;
+  private final Siting siting;
+  private final @Nullable Points fixed;
 
-  /// Why the certificate does not prove its bound for k sites; empty if it does.
+  /// Why the certificate cannot be checked at all. Otherwise the fields below are set.
+  private @Nullable String malformed;
+
+  private long rowTotal;
+  private double discTotal;
+  private @Nullable ScaledDiscs discs;
+  private @Nullable HoleCheck holes;
+  private @Nullable CandidateBallCheck ballsAtDrops;
+  private volatile @Nullable String heavyBallAtDrop;
+
+  /// @param siting for sites at drops, balls centred anywhere still count unless the certificate
+  ///   says otherwise
+  public CertificateCheck(Certificate certificate, int k, Siting siting, @Nullable Points fixed) {
+    this.certificate = certificate;
+    this.k = k;
+    this.siting = siting;
+    this.fixed = fixed;
+    if (certificate.lowerBound() > 0) {
+      try {
+        malformed = prepare();
+      } catch (InvalidDiscException e) {
+        malformed = e.getMessage();
+      }
+    }
+  }
+
+  /// Why a certificate of drops alone does not prove its bound for k sites; empty if it does.
   public static Optional<String> objection(Certificate certificate, int k, int threads) {
-    return objection(certificate, k, Siting.ANYWHERE, threads);
+    return new CertificateCheck(certificate, k, Siting.ANYWHERE, null)
+        .objections(threads).stream().findFirst();
   }
 
-  /// The same for sites that may stand only where a siting says. For sites at drops, balls centred
-  /// anywhere still count.
-  public static Optional<String> objection(
-      Certificate certificate, int k, Siting siting, int threads) {
-    if (certificate.lowerBound() == 0) {
-      return Optional.empty();
+  /// Takes some of the drops that the plan covers and does not leave out.
+  public void accept(Points drops) {
+    accept(drops, new ReferenceGeometry(drops.space()).vectors(drops));
+  }
+
+  /// Why the certificate does not prove its bound; empty if it does.
+  public List<String> objections(int threads) {
+    if (discs == null || malformed != null) {
+      return malformed == null ? List.of() : List.of(notProved(malformed));
     }
-    long total;
+    var objections = new ArrayList<String>();
+    if (fixed != null) {
+      rowNearFixedDepot(fixed).ifPresent(objections::add);
+    }
+    if (holes != null) {
+      holes.objection().ifPresent(objections::add);
+    }
+    if (heavyBallAtDrop != null) {
+      objections.add(heavyBallAtDrop);
+    } else if (k > 0 && ballsAtDrops == null) {
+      findHeavyBall(discs, threads).map(this::describe).ifPresent(objections::add);
+    }
+    return objections.stream().map(this::notProved).toList();
+  }
+
+  void accept(Points drops, double[] vectors) {
+    if (holes != null) {
+      holes.accept(vectors);
+    }
+    if (ballsAtDrops != null && heavyBallAtDrop == null) {
+      ballsAtDrops.findHeavyBall(drops, 1).map(this::describe).ifPresent(this::acceptHeavyBall);
+    }
+  }
+
+  /// What was found at the drops seen so far, for a check that has seen others.
+  @Nullable String heavyBallAtDrop() {
+    return heavyBallAtDrop;
+  }
+
+  void acceptHeavyBall(@Nullable String description) {
+    if (description != null) {
+      heavyBallAtDrop = description;
+    }
+  }
+
+  /// Sets the fields, or says why the certificate is malformed.
+  private @Nullable String prepare() throws InvalidDiscException {
     try {
-      total = Arrays.stream(certificate.weights()).reduce(0, Math::addExact);
+      rowTotal = Arrays.stream(certificate.weights()).reduce(0, Math::addExact);
     } catch (ArithmeticException e) {
-      return Optional.of("the certificate's weights add up to more than " + Long.MAX_VALUE);
+      return "the certificate's weights add up to more than " + Long.MAX_VALUE;
     }
-    if (total == 0) {
-      return Optional.of(
-          "the certificate has no rows to prove the bound " + certificate.lowerBound());
+    boolean atDrops = certificate.centres() == Certificate.Centres.DROPS;
+    if (atDrops && !(siting instanceof Siting.AtDrops)) {
+      return "only centres at drops are counted, but the sites need not be drops";
     }
-    long allowed = (total - 1) / k;
-    var weights = Arrays.stream(certificate.weights()).summaryStatistics();
-    Optional<Overload> overload =
-        siting instanceof Siting.Among among
-            ? new CandidateBallCheck(certificate, among.candidates()).overload(allowed, threads)
-            : weights.getMax() <= allowed && weights.getMin() > allowed / 2
-                ? closePair(certificate)
-                : heavyBall(certificate, allowed, threads);
-    return overload.map(ball ->
-        "the bound %s is not proved: a ball of that radius by the certificate's row %s holds weight %s, which is not less than %s / %s"
-            .formatted(
-                certificate.lowerBound(),
-                Verifier.text(certificate.rows(), ball.row()),
-                ball.weight(),
-                total,
-                k));
+    var scaled = new ScaledDiscs(certificate, Runtime.getRuntime().availableProcessors());
+    discTotal = scaled.totalWeight(fixed);
+    if (rowTotal == 0 && discTotal <= 0) {
+      return "the certificate has no rows";
+    }
+    discs = scaled;
+    holes = scaled.count() == 0 ? null : new HoleCheck(scaled, certificate.lowerBound());
+    ballsAtDrops = atDrops && k > 0 ? candidateBalls(scaled) : null;
+    return null;
   }
 
-  /// A ball that holds too much, and one of the rows in it.
-  record Overload(int row, long weight) {}
-
-  private static Optional<Overload> heavyBall(Certificate certificate, long allowed, int threads) {
-    Optional<Overload> overload = new HeavyBallSearch(certificate, allowed).run(threads);
+  private Optional<HeavyBall> findHeavyBall(ScaledDiscs scaled, int threads) {
+    if (siting instanceof Siting.Among among) {
+      return candidateBalls(scaled).findHeavyBall(among.candidates(), threads);
+    }
+    long allowed = (rowTotal - 1) / k;
+    var weights = Arrays.stream(certificate.weights()).summaryStatistics();
+    if (scaled.count() == 0 && weights.getMax() > allowed) {
+      int row = Arrays.stream(certificate.weights()).boxed().toList().indexOf(weights.getMax());
+      return Optional.of(new HeavyBall(nameRow(certificate.rows(), row), weights.getMax()));
+    }
+    if (scaled.count() == 0 && weights.getMin() > allowed / 2) {
+      return closePair();
+    }
+    Optional<HeavyBall> ball =
+        new HeavyBallSearch(certificate, scaled, rowTotal, discTotal, k).run(threads);
     boolean small =
         certificate.rows().space() == Space.GEO && certificate.lowerBound() < SMALL_BOUND_METRES;
-    return overload.isPresent() && small
-        ? heavyBallInTangentPlanes(certificate, allowed)
-        : overload;
+    return ball.isPresent() && small && scaled.count() == 0
+        ? heavyBallInTangentPlanes(scaled)
+        : ball;
+  }
+
+  private CandidateBallCheck candidateBalls(ScaledDiscs scaled) {
+    var ruler = new ReferenceGeometry(certificate.rows().space());
+    double[] centres = ruler.vectors(scaled.centres());
+    var limit = new WeightLimit(scaled, centres, ruler.chordError(), rowTotal, discTotal, k);
+    return new CandidateBallCheck(certificate, scaled, limit);
   }
 
   /// A ball that holds too much holds some row, and all its rows are within a diameter of that one.
   /// Projecting them onto that row's tangent plane lengthens no distance, so a disc of the same
   /// radius holds them there. The plane's coordinates are accurate at any scale.
-  private static Optional<Overload> heavyBallInTangentPlanes(
-      Certificate certificate, long allowed) {
+  private Optional<HeavyBall> heavyBallInTangentPlanes(ScaledDiscs none) {
     Points rows = certificate.rows();
     double bound = certificate.lowerBound() * (1 + PROJECTION_MARGIN);
     var ruler = new ReferenceGeometry(Space.GEO);
@@ -94,9 +186,9 @@ public final class CertificateCheck {
         }
       }
       var local = new Certificate(projected.build(), weights.build().toArray(), bound);
-      Optional<Overload> overload = new HeavyBallSearch(local, allowed).run(1);
-      if (overload.isPresent()) {
-        return Optional.of(new Overload(row, overload.get().weight()));
+      Optional<HeavyBall> ball = new HeavyBallSearch(local, none, rowTotal, 0, k).run(1);
+      if (ball.isPresent()) {
+        return Optional.of(new HeavyBall(nameRow(rows, row), ball.get().weight()));
       }
     }
     return Optional.empty();
@@ -104,7 +196,7 @@ public final class CertificateCheck {
 
   /// For witnesses, of which a ball may hold any one and no two. Two share an open ball exactly
   /// when they are less than twice its radius apart.
-  private static Optional<Overload> closePair(Certificate certificate) {
+  private Optional<HeavyBall> closePair() {
     Points rows = certificate.rows();
     var ruler = new ReferenceGeometry(rows.space());
     double[] vectors = ruler.vectors(rows);
@@ -115,10 +207,45 @@ public final class CertificateCheck {
         if (!VerificationErrors.covers(
             ruler.distance(rows, row, rows, other), 2 * certificate.lowerBound())) {
           return Optional.of(
-              new Overload(row, certificate.weights()[row] + certificate.weights()[other]));
+              new HeavyBall(
+                  nameRow(rows, row), certificate.weights()[row] + certificate.weights()[other]));
         }
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<String> rowNearFixedDepot(Points depots) {
+    Points rows = certificate.rows();
+    var ruler = new ReferenceGeometry(rows.space());
+    VantagePointTree.Search search =
+        new VantagePointTree(ruler.vectors(depots), 2 * ruler.chordError())
+        .new Search(ruler.vectors(rows));
+    for (int row = 0; row < rows.size(); row++) {
+      for (int depot : search.nearest(row, -1)) {
+        double distance = ruler.distance(rows, row, depots, depot);
+        if (!VerificationErrors.covers(distance, certificate.lowerBound())) {
+          return Optional.of(
+              "%s is only %s from a fixed depot".formatted(nameRow(rows, row), distance));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  static String nameRow(Points rows, int row) {
+    return "the certificate's row " + Verifier.text(rows, row);
+  }
+
+  private String describe(HeavyBall ball) {
+    return certificate.discs().isEmpty()
+        ? "a ball of that radius by %s holds weight %s, which is not less than %s / %s"
+            .formatted(ball.near(), ball.weight(), rowTotal, k)
+        : "a ball of that radius by %s holds weight %s, which with that of the discs is not less than %s / %s"
+            .formatted(ball.near(), ball.weight(), (long) (rowTotal + discTotal), k);
+  }
+
+  private String notProved(String reason) {
+    return "the bound %s is not proved: %s".formatted(certificate.lowerBound(), reason);
   }
 }

@@ -24,6 +24,12 @@ record EuclideanBox(double[] shape, double square) implements CentreRegion {
     return new EuclideanBox(shape, radius * radius);
   }
 
+  /// A square of the plane, centred at the origin, with at least this half-width.
+  static EuclideanBox aboutOrigin(double halfWidth, double radius) {
+    double half = Math.scalb(2.0, Math.getExponent(halfWidth));
+    return new EuclideanBox(new double[] {0, 0, 0, 0, half, half, 0, 0}, radius * radius);
+  }
+
   /// Moves the vectors to the origin, and narrows every gap along an axis to at most three radii.
   ///
   /// No ball spans such a gap, before or after, so the same sets share a ball. But n vectors now
@@ -77,6 +83,16 @@ record EuclideanBox(double[] shape, double square) implements CentreRegion {
       sum += far * far;
     }
     return sum - square;
+  }
+
+  @Override
+  public double[] middle() {
+    return Arrays.copyOf(shape, AXES);
+  }
+
+  @Override
+  public String middleText() {
+    return Arrays.toString(Arrays.copyOf(shape, 2));
   }
 
   @Override

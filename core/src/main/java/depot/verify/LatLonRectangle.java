@@ -2,6 +2,8 @@ package depot.verify;
 
 import static depot.verify.ReferenceGeometry.EARTH_METRES;
 
+import java.util.Arrays;
+
 /// A rectangle of latitudes and longitudes. Its tests are the triangle inequality, on chords from
 /// its middle, so they hold for balls of any size, at the poles as anywhere.
 final class LatLonRectangle implements CentreRegion {
@@ -55,6 +57,16 @@ final class LatLonRectangle implements CentreRegion {
   @Override
   public double outsideSome(double[] vectors, int offset) {
     return squareFromMiddle(vectors, offset) - (chord - reach) * Math.abs(chord - reach);
+  }
+
+  @Override
+  public double[] middle() {
+    return new double[] {x, y, z, 0};
+  }
+
+  @Override
+  public String middleText() {
+    return Arrays.toString(new double[] {latitude.middle, longitude.middle});
   }
 
   @Override

@@ -2,6 +2,7 @@ package depot.verify;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// What one [Verifier] learnt from its share of the drops, so that many machines can check one
 /// plan. A share that is left out or given twice shows in the counts.
@@ -10,13 +11,15 @@ import java.util.Map;
 /// @param leftOut for each partition, those outside it
 /// @param rowsSeen a bit for each row of the certificate, set if it is among these drops
 /// @param sitesSeen the same for the new sites, if they must be drops
+/// @param heavyBall one that is centred at one of these drops, if only such balls count
 public record PartialVerification(
     List<Served> served,
     Map<Integer, Long> drops,
     Map<Integer, Long> leftOut,
     byte[] rowsSeen,
     byte[] sitesSeen,
-    byte[] farthestSeen) {
+    byte[] farthestSeen,
+    @Nullable String heavyBall) {
   /// Drops that have the same nearest sites, and the distance of the farthest of them.
   public record Served(List<Integer> sites, long drops, double radius) {}
 }

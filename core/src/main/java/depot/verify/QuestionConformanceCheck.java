@@ -7,12 +7,9 @@ import depot.plan.Question;
 import depot.plan.Siting;
 import java.util.stream.IntStream;
 
-/// Checks that a plan's sites are what its question allows, and that its certificate proves what it
-/// says. None of this needs the drops.
-record QuestionConformanceCheck(Plan plan, int threads) {
-  /// A closed ball lies in any larger open one. This much larger is well clear of rounding.
-  private static final double JUST_OVER = 1 + 1e-9;
-
+/// Checks that a plan's sites are what its question allows, and that it has the factor or the
+/// radius that was asked for. None of this needs the drops.
+record QuestionConformanceCheck(Plan plan) {
   void report(VerificationErrors faults) {
     checkSites(faults);
     switch (plan.question().kind()) {
@@ -57,10 +54,8 @@ record QuestionConformanceCheck(Plan plan, int threads) {
         "the factor %s is above the guaranteed %s",
         plan.radius() / plan.lowerBound(),
         guarantee);
-    checkProof(plan.certificate(), question.k(), faults);
   }
 
-  /// To need m sites is for m − 1 to leave some drop beyond the radius.
   private void checkLeastSites(VerificationErrors faults) {
     double asked = plan.question().radius();
     faults.require(
@@ -70,45 +65,8 @@ record QuestionConformanceCheck(Plan plan, int threads) {
         asked);
     Certificate stated = plan.certificate();
     faults.require(
-        plan.leastSites() == 0 || !stated.rows().isEmpty(),
+        plan.leastSites() == 0 || !stated.rows().isEmpty() || !stated.discs().isEmpty(),
         "the certificate has no rows to prove that %s sites are needed",
         plan.leastSites());
-    if (plan.leastSites() > 0) {
-      var proof = new Certificate(stated.rows(), stated.weights(), asked * JUST_OVER);
-      checkProof(proof, plan.leastSites() - 1, faults);
-    }
-  }
-
-  private void checkProof(Certificate certificate, int k, VerificationErrors faults) {
-    Points fixed = plan.question().fixed();
-    if (fixed != null) {
-      checkClearOf(fixed, certificate, faults);
-    }
-    if (k > 0) {
-      CertificateCheck.objection(certificate, k, plan.question().siting(), threads)
-          .ifPresent(objection -> faults.require(false, "%s", objection));
-    }
-  }
-
-  private static void checkClearOf(
-      Points fixed, Certificate certificate, VerificationErrors faults) {
-    Points rows = certificate.rows();
-    var ruler = new ReferenceGeometry(rows.space());
-    VantagePointTree.Search search =
-        new VantagePointTree(ruler.vectors(fixed), 2 * ruler.chordError())
-        .new Search(ruler.vectors(rows));
-    for (int row = 0; row < rows.size(); row++) {
-      for (int depot : search.nearest(row, -1)) {
-        double distance = ruler.distance(rows, row, fixed, depot);
-        if (!VerificationErrors.covers(distance, certificate.lowerBound())) {
-          faults.require(
-              false,
-              "the bound %s is not proved: the certificate's row %s is only %s from a fixed depot",
-              certificate.lowerBound(),
-              Verifier.text(rows, row),
-              distance);
-        }
-      }
-    }
   }
 }

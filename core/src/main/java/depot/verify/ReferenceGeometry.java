@@ -15,6 +15,12 @@ record ReferenceGeometry(Space space) {
   /// How far two careful computations of one distance may differ, relative to it.
   static final double ROUNDING = 1e-13;
 
+  /// Below the first radius no two points share a ball, and above the second all do. Beyond them,
+  /// squares would not be doubles.
+  static final double MIN_LENGTH = 1e-130;
+
+  static final double MAX_LENGTH = 1e30;
+
   /// A vector of the sphere is within some 5 nanometres of the ideal one.
   private static final double VECTOR_ERROR_METRES = 1e-8;
 
@@ -72,6 +78,17 @@ record ReferenceGeometry(Space space) {
     return space == Space.GEO
         ? 2 * EARTH_METRES * Math.sin(Math.min(distance / EARTH_METRES, Math.PI) / 2)
         : distance;
+  }
+
+  /// The inverse of [#chord].
+  double arc(double chord) {
+    return space == Space.GEO ? 2 * EARTH_METRES * Math.asin(chord / (2 * EARTH_METRES)) : chord;
+  }
+
+  /// The derivative of [#arc].
+  double arcSlope(double chord) {
+    double sine = space == Space.GEO ? chord / (2 * EARTH_METRES) : 0;
+    return 1 / Math.sqrt(1 - sine * sine);
   }
 
   static double squaredChord(double[] these, int a, double[] those, int b) {

@@ -2,7 +2,9 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
+import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.plan.SuspectSite;
@@ -24,6 +26,9 @@ public final class Verifier {
   /// within the errors of both programs: on the Earth, a tenth of a micrometre.
   private static final int ERRORS_IN_A_TIE = 5;
 
+  /// A closed ball lies in any larger open one. This much larger is well clear of rounding.
+  private static final double JUST_OVER = 1 + 1e-9;
+
   private final Plan plan;
   private final ReferenceGeometry ruler;
   private final VantagePointTree sites;
@@ -33,6 +38,7 @@ public final class Verifier {
   private final ClaimedDrops sitesAtDrops;
   private final ClaimedDrops farthestDrop;
   private final CoverageCheck coverage;
+  private final CertificateCheck certificate;
 
   /// One for each thread that has been here at once.
   private final Queue<NearestSiteCounts> idleTallies = new ConcurrentLinkedQueue<>();
@@ -42,6 +48,7 @@ public final class Verifier {
     ruler = new ReferenceGeometry(plan.space());
     sites = new VantagePointTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
     coverage = new CoverageCheck(plan);
+    certificate = certificateCheck(plan);
     Scope scope = plan.question().scope();
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
@@ -69,7 +76,8 @@ public final class Verifier {
     accept(partition, places, place -> counts[place]);
   }
 
-  /// Takes the drops that another verifier of the same plan has seen.
+  /// Takes the drops that another verifier of the same plan has seen. They do not count towards
+  /// filling solid discs: for those, one verifier must see the drops itself.
   public void accept(PartialVerification other) {
     var tally = new NearestSiteCounts(plan.sites().size());
     other.served().forEach(tally::add);
@@ -79,6 +87,7 @@ public final class Verifier {
     certificateRows.crossOff(other.rowsSeen());
     sitesAtDrops.crossOff(other.sitesSeen());
     farthestDrop.crossOff(other.farthestSeen());
+    certificate.acceptHeavyBall(other.heavyBall());
   }
 
   /// What has been seen so far, for another verifier to finish with.
@@ -93,7 +102,8 @@ public final class Verifier {
         coverage.leftOut(),
         certificateRows.matched(),
         sitesAtDrops.matched(),
-        farthestDrop.matched());
+        farthestDrop.matched(),
+        certificate.heavyBallAtDrop());
   }
 
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
@@ -117,7 +127,8 @@ public final class Verifier {
             faults.require(
                 false, "the site at %s is not at a covered drop", text(plan.newSites(), site)));
     checkRows(faults);
-    new QuestionConformanceCheck(plan, threads).report(faults);
+    new QuestionConformanceCheck(plan).report(faults);
+    certificate.objections(threads).forEach(objection -> faults.require(false, "%s", objection));
     return new VerificationResult(
         coverage.served().values().stream().mapToLong(drops -> drops).sum(),
         radius,
@@ -130,6 +141,21 @@ public final class Verifier {
     var faults = new VerificationErrors();
     new SuspectCheck(plan, stated).report(faults);
     return faults.lines();
+  }
+
+  /// To need m sites for a radius is for m − 1 to leave some drop beyond it.
+  static CertificateCheck certificateCheck(Plan plan) {
+    Question question = plan.question();
+    Certificate stated = plan.certificate();
+    Certificate claim =
+        switch (question.kind()) {
+          case PLAN -> stated;
+          case FEWEST ->
+              stated.withBound(plan.leastSites() > 0 ? question.radius() * JUST_OVER : 0);
+          case SCORE -> stated.withBound(0);
+        };
+    int k = question.kind() == Question.Kind.FEWEST ? plan.leastSites() - 1 : question.k();
+    return new CertificateCheck(claim, k, question.siting(), question.fixed());
   }
 
   static String text(Points points, int point) {
@@ -169,7 +195,9 @@ public final class Verifier {
   private void serve(int partition, Points places, IntToLongFunction counts) {
     NearestSiteCounts idle = idleTallies.poll();
     NearestSiteCounts tally = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
-    VantagePointTree.Search search = sites.new Search(ruler.vectors(places));
+    double[] vectors = ruler.vectors(places);
+    certificate.accept(places, vectors);
+    VantagePointTree.Search search = sites.new Search(vectors);
     long drops = 0;
     for (int place = 0; place < places.size(); place++) {
       int[] nearest = search.nearest(place, -1);

@@ -96,7 +96,8 @@ class QuestionConformanceCheckTest {
             new TreeMap<>(),
             least);
     var faults = new VerificationErrors();
-    new QuestionConformanceCheck(plan, 1).report(faults);
+    new QuestionConformanceCheck(plan).report(faults);
+    Verifier.certificateCheck(plan).objections(1).forEach(it -> faults.require(false, "%s", it));
     return faults.lines();
   }
 

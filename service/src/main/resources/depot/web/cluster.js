@@ -18,7 +18,7 @@ async function call(path, options = {}) {
 const getJson = async (path) => (await call(path)).json();
 
 function downloadsOf(plan) {
-  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv'])];
+  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : [])];
   const blobAt = (path) => async () => (await call(`/v1/plans/${plan.id}${path}`)).blob();
   return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)])]);
 }

@@ -129,6 +129,7 @@ class ApiIT {
     get(404, "/v1/plans/4");
     JsonNode lastPage = json(get(200, json(get(200, "/v1/plans?limit=2")).get("next").asString()));
     assertThat(lastPage.get("plans").findValuesAsString("id")).containsExactly("1");
+    assertThat(get(200, "/v1/plans/1/discs.csv").body()).isEqualTo("lat,lon,size,hole,weight\n");
     assertThat(get(200, "/v1/plans/1/certificate.csv").body()).startsWith("lat,lon,weight\n");
     assertThat(get(200, "/v1/plans/1/sites.csv").body().lines()).hasSize(3);
     assertThat(json(get(200, "/v1/plans/1/sites.geojson")).get("features")).hasSize(2);

@@ -46,6 +46,7 @@ class TokensIT {
       GET /v1/plans/latest read,plan,export,admin
       GET /v1/plans/1 read,plan,export,admin
       GET /v1/plans/1/certificate.csv read,plan,export,admin
+      GET /v1/plans/1/discs.csv read,plan,export,admin
       GET /v1/plans/1/candidate-sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.geojson read,plan,export,admin

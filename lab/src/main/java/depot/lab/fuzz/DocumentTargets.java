@@ -5,6 +5,7 @@ import depot.formats.BadInputException;
 import depot.formats.CertificateCsv;
 import depot.formats.DropCsv;
 import depot.formats.GeoJsonPolygons;
+import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.formats.QuestionJson;
 import depot.formats.SiteFormats;
@@ -75,7 +76,10 @@ final class DocumentTargets {
   /// `plan.json` and `certificate.csv`, as far as `depot verify` takes them.
   private static void plan(byte[] input) {
     List<byte[]> documents = FuzzSeeds.parts(input);
-    Plan plan = PlanJson.read(documents.getFirst(), documents.getLast(), () -> CANDIDATES);
+    Plan plan =
+        PlanJson.read(
+            documents.getFirst(),
+            name -> name.equals(PlanFiles.CANDIDATES) ? CANDIDATES : documents.getLast());
     var verifier = new Verifier(plan);
     verifier.accept(0, FuzzSeeds.drops(plan.space(), 12));
     verifier.finish(Set.of(0), 1);

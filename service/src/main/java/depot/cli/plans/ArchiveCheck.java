@@ -106,10 +106,13 @@ record ArchiveCheck(List<String> faults, List<String> notes) {
     if (!fields.contains("question") && !plan.question().equals(archived.question())) {
       different.add(PlanFiles.CANDIDATES);
     }
-    if (!Arrays.equals(
-        CertificateCsv.write(plan.certificate()), CertificateCsv.write(archived.certificate()))) {
-      different.add(PlanFiles.CERTIFICATE);
-    }
+    Map<String, byte[]> archivedFiles = CertificateCsv.files(archived.certificate());
+    CertificateCsv.files(plan.certificate())
+        .forEach((name, content) -> {
+          if (!Arrays.equals(content, archivedFiles.get(name))) {
+            different.add(name);
+          }
+        });
     return different;
   }
 

@@ -1,22 +1,26 @@
 package depot.cluster.archive;
 
+import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Siting;
+import depot.plan.SolidDiscs;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// A plan as the archive stores and sends it, before it has an id.
 ///
 /// ```
 /// front: format u8 | length of the JSON i32 | the plan's JSON
 /// back:  how many coordinates of candidate sites i32 | those f64...
+///        | for as many discs as the JSON says: their coordinates, sizes and holes f64..., weights i64...
 ///        | the certificate's coordinates f64... | its weights i64...
 /// ```
 ///
@@ -29,6 +33,7 @@ record PlanBody(byte[] bytes) {
 
   private static final byte FORMAT = 2;
   private static final int DIGEST_BYTES = 16;
+  private static final int WORDS_PER_DISC = 5;
   private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
   /// How much of a body is wanted.
@@ -45,14 +50,21 @@ record PlanBody(byte[] bytes) {
         plan.question().siting() instanceof Siting.Among among
             ? among.candidates().coordinates()
             : new double[0];
-    int doubles = candidates.length + coordinates.length;
+    SolidDiscs discs = plan.certificate().discs();
+    if (discs.kernelTables() != null) {
+      throw new IllegalArgumentException("the archive stores only discs with the proved kernels");
+    }
+    int words =
+        candidates.length + WORDS_PER_DISC * discs.count() + coordinates.length + weights.length;
     var bytes =
-        ByteBuffer.allocate(
-            PREFIX_BYTES + json.length + Integer.BYTES + Long.BYTES * (doubles + weights.length));
+        ByteBuffer.allocate(PREFIX_BYTES + json.length + Integer.BYTES + Long.BYTES * words);
     bytes.put(FORMAT).putInt(json.length).put(json).putInt(candidates.length);
-    bytes.asDoubleBuffer().put(candidates).put(coordinates);
-    bytes.position(bytes.position() + Double.BYTES * doubles);
-    bytes.asLongBuffer().put(weights);
+    Stream.of(candidates, discs.centres().coordinates(), discs.sizes(), discs.holes())
+        .flatMapToDouble(Arrays::stream)
+        .forEachOrdered(bytes::putDouble);
+    Arrays.stream(discs.weights()).forEachOrdered(bytes::putLong);
+    Arrays.stream(coordinates).forEachOrdered(bytes::putDouble);
+    Arrays.stream(weights).forEachOrdered(bytes::putLong);
     return new PlanBody(bytes.array());
   }
 
@@ -119,22 +131,50 @@ record PlanBody(byte[] bytes) {
     return count;
   }
 
-  private Certificate certificate(Space space, double lowerBound) {
+  private Certificate certificate(CertificateHeader header) {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
+    int discCount = 0;
     if (back.hasRemaining()) {
       int candidateBytes = Double.BYTES * candidateCoordinates(back);
       back.position(back.position() + candidateBytes);
+      discCount = header.discs();
     }
-    var weights = new long[back.remaining() / Long.BYTES / (space.axes() + 1)];
-    var coordinates = new double[weights.length * space.axes()];
-    back.asDoubleBuffer().get(coordinates);
-    back.position(back.position() + Double.BYTES * coordinates.length).asLongBuffer().get(weights);
-    var rows = new Points(space, coordinates);
-    rows.objection()
+    Space space = header.space();
+    if (discCount > back.remaining() / Long.BYTES / (space.axes() + 3)) {
+      throw new IllegalArgumentException(
+          "%s discs in %s bytes".formatted(discCount, back.remaining()));
+    }
+    var discs =
+        new SolidDiscs(
+            points(back, space, discCount),
+            doubles(back, discCount),
+            doubles(back, discCount),
+            longs(back, discCount));
+    int rows = back.remaining() / Long.BYTES / (space.axes() + 1);
+    return new Certificate(
+        points(back, space, rows), longs(back, rows), header.lowerBound(), discs, header.centres());
+  }
+
+  private static Points points(ByteBuffer in, Space space, int count) {
+    var points = new Points(space, doubles(in, count * space.axes()));
+    points
+        .objection()
         .ifPresent(objection -> {
           throw new IllegalArgumentException("in the certificate, " + objection);
         });
-    return new Certificate(rows, weights, lowerBound);
+    return points;
+  }
+
+  private static double[] doubles(ByteBuffer in, int count) {
+    var values = new double[count];
+    Arrays.setAll(values, _ -> in.getDouble());
+    return values;
+  }
+
+  private static long[] longs(ByteBuffer in, int count) {
+    var values = new long[count];
+    Arrays.setAll(values, _ -> in.getLong());
+    return values;
   }
 
   int frontLength() {

@@ -10,6 +10,7 @@ import depot.formats.DropCsv;
 import depot.formats.PlanJson;
 import depot.formats.SiteFormats;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Siting;
 import depot.server.http.HttpCall;
@@ -51,7 +52,12 @@ public final class PlanRoutes {
         .get("/v1/plans/latest", orUnavailable(call -> show(latest(call))))
         .get("/v1/plans/{id}", orUnavailable(call -> show(find(call))))
         .delete("/v1/plans/{id}", orUnavailable(this::delete))
-        .get("/v1/plans/{id}/certificate.csv", file("certificate.csv", this::certificate))
+        .get(
+            "/v1/plans/{id}/certificate.csv",
+            file("certificate.csv", plan -> certificate(plan, CertificateCsv::write)))
+        .get(
+            "/v1/plans/{id}/discs.csv",
+            file("discs.csv", plan -> certificate(plan, it -> CertificateCsv.write(it.discs()))))
         .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
         .get("/v1/plans/{id}/sites.csv", file("sites.csv", plan -> render(plan, PlanRoutes::sites)))
         .get(
@@ -135,12 +141,11 @@ public final class PlanRoutes {
     return HttpReply.json(200, page).withHeader("Cache-Control", "no-store");
   }
 
-  private HttpReply certificate(PlanListing listing) throws Exception {
+  private HttpReply certificate(PlanListing listing, Function<Certificate, byte[]> csv)
+      throws Exception {
     return budget.spend(
         CERTIFICATE_SWELL * listing.header().bodyBytes(),
-        () ->
-            HttpReply.of(
-                200, "text/csv", CertificateCsv.write(archive.read(listing).certificate())));
+        () -> HttpReply.of(200, "text/csv", csv.apply(archive.read(listing).certificate())));
   }
 
   private HttpReply candidates(PlanListing listing) throws Exception {

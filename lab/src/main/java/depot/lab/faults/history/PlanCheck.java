@@ -6,6 +6,7 @@ import static depot.lab.faults.history.Promise.NOTHING_OMITTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.BadInputException;
+import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.lab.faults.history.PlanOrderCheck.Sighting;
 import depot.lab.faults.history.SavedBatches.Batch;
@@ -71,7 +72,9 @@ final class PlanCheck {
     String noRows = String.join(",", history.space().axisNames()) + ",weight\n";
     try {
       byte[] json = firstSeen.response().getBytes(UTF_8);
-      Plan read = PlanJson.read(json, certificate.orElse(noRows).getBytes(UTF_8), this::candidates);
+      byte[] rows = certificate.orElse(noRows).getBytes(UTF_8);
+      Plan read =
+          PlanJson.read(json, name -> name.equals(PlanFiles.CANDIDATES) ? candidates() : rows);
       var verifier = new Verifier(read);
       List<String> ofSuspects =
           Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));

@@ -1,0 +1,292 @@
+package depot.verify;
+
+import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Checks that the solid discs are solid: that every point of each has a drop within its hole.
+///
+/// It sees each drop once, in any order, and keeps few. A tree of [CentreRegion]s covers the discs,
+/// and a leaf collects the drops near it. When a leaf is full, branch and bound tries to prove that
+/// they fill it. If they do, the leaf is *closed* and takes no more; otherwise it is halved. So
+/// drops are kept only around what is still empty. Nothing is rounded to a grid, and the check is
+/// exact up to the margin that a certificate must leave. Safe for any number of threads.
+final class HoleCheck {
+  private static final int LEAF_CAPACITY = 256;
+
+  /// Halving a leaf that is this many times narrower than its hole would leave most of its drops in
+  /// both halves. Such a leaf grows instead.
+  private static final double MAX_LEAVES_PER_HOLE = 4;
+
+  /// Holes must survive being smaller by L/10⁶. Regions with a reach of a quarter of that decide.
+  private static final double FINEST_REACH_PER_BOUND = 2.5e-7;
+
+  private final ScaledDiscs discs;
+  private final ReferenceGeometry ruler;
+  private final double[] centres;
+  private final double[] solidChords;
+  private final double[] holeChords;
+  private final double finestReach;
+  private final RegionNode root;
+
+  HoleCheck(ScaledDiscs discs, double lowerBound) {
+    this.discs = discs;
+    ruler = new ReferenceGeometry(discs.centres().space());
+    centres = ruler.vectors(discs.centres());
+    int[] all = IntStream.range(0, discs.count()).toArray();
+    solidChords = IntStream.of(all).mapToDouble(it -> ruler.chord(discs.solidRadius(it))).toArray();
+    holeChords = IntStream.of(all).mapToDouble(it -> ruler.chord(discs.hole(it))).toArray();
+    finestReach = FINEST_REACH_PER_BOUND * lowerBound;
+    CentreRegion everywhere =
+        ruler.space() == Space.GEO
+            ? LatLonRectangle.globe(0)
+            : EuclideanBox.aboutOrigin(
+                Arrays.stream(centres).map(Math::abs).max().orElse(0) + discs.maxSupportRadius(),
+                0);
+    root = new RegionNode(new Claims(everywhere, all));
+  }
+
+  /// Takes the vectors of some drops.
+  void accept(double[] vectors) {
+    root.add(vectors, IntStream.range(0, vectors.length / ReferenceGeometry.STRIDE).toArray());
+  }
+
+  /// A disc that the drops do not fill, once all of them have been seen.
+  Optional<String> objection() {
+    return Optional.ofNullable(root.findGap())
+        .map(gap ->
+            "%s is not solid: no covered drop is within its hole of %s of the point %s"
+                .formatted(
+                    discs.name(gap.discs[0]), discs.hole(gap.discs[0]), gap.region.middleText()));
+  }
+
+  /// What the discs claim about one region.
+  private final class Claims {
+    final CentreRegion region;
+    final double[] middle;
+
+    /// The region's reach, widened by the errors of the vectors.
+    final double reach;
+
+    /// The discs that touch the region, the smallest hole first. Any that a disc which contains the
+    /// whole region makes needless is left out.
+    final int[] discs;
+
+    /// No point of the region is claimed to have a smaller hole than the first, or needs a drop
+    /// that is farther than the second. Both are chords.
+    final double minHole;
+
+    final double maxHole;
+
+    Claims(CentreRegion region, int[] candidates) {
+      this.region = region;
+      middle = region.middle();
+      reach = region.reach() * (1 + ReferenceGeometry.ROUNDING) + ruler.chordError();
+      double containingHole = Double.POSITIVE_INFINITY;
+      int containing = -1;
+      var touching = new int[candidates.length];
+      int count = 0;
+      for (int disc : candidates) {
+        double chord = chordToMiddle(centres, disc);
+        if (chord + reach < solidChords[disc] && holeChords[disc] < containingHole) {
+          containingHole = holeChords[disc];
+          containing = disc;
+        }
+        if (chord * (1 - ReferenceGeometry.ROUNDING) - reach
+            <= solidChords[disc] * (1 + ReferenceGeometry.ROUNDING)) {
+          touching[count++] = disc;
+        }
+      }
+      int kept = 0;
+      double max = 0;
+      for (int i = 0; i < count; i++) {
+        int disc = touching[i];
+        if (disc == containing || holeChords[disc] < containingHole) {
+          max = Math.max(max, holeChords[disc]);
+          boolean smallest = kept > 0 && holeChords[disc] < holeChords[touching[0]];
+          touching[kept++] = smallest ? touching[0] : disc;
+          touching[0] = smallest ? disc : touching[0];
+        }
+      }
+      discs = Arrays.copyOf(touching, kept);
+      minHole = kept == 0 ? Double.POSITIVE_INFINITY : holeChords[discs[0]];
+      maxHole = max;
+    }
+
+    Claims half(boolean upper) {
+      return new Claims(region.half(upper), discs);
+    }
+
+    /// Whether to halve it would gain nothing, or could not be done exactly.
+    boolean isFinest() {
+      double largest = Math.max(Math.abs(middle[0]), Math.abs(middle[1]));
+      return region.reach() <= Math.max(finestReach, 8 * Math.ulp(largest) + ruler.chordError());
+    }
+
+    /// Those of some vectors that are within a chord of the middle, and a few that nearly are.
+    int[] within(double chord, double[] vectors, int[] indices) {
+      double square = chord * chord * (1 + 4 * ReferenceGeometry.ROUNDING);
+      var near = new int[indices.length];
+      int count = 0;
+      for (int index : indices) {
+        near[count] = index;
+        count += squareToMiddle(vectors, index) <= square ? 1 : 0;
+      }
+      return count == indices.length ? indices : Arrays.copyOf(near, count);
+    }
+
+    /// A part of the region that is not proved to be filled by these drops, or null if there is
+    /// none. The first disc of the result claims it.
+    @Nullable Claims findGap(double[] vectors, int[] drops) {
+      if (discs.length == 0) {
+        return null;
+      }
+      double square = Double.POSITIVE_INFINITY;
+      for (int drop : drops) {
+        square = Math.min(square, squareToMiddle(vectors, drop));
+      }
+      double nearest = Math.sqrt(square) * (1 + ReferenceGeometry.ROUNDING);
+      if (nearest + reach <= minHole * (1 - ReferenceGeometry.ROUNDING)) {
+        return null;
+      }
+      for (int disc : discs) {
+        if (nearest > holeChords[disc] && chordToMiddle(centres, disc) <= solidChords[disc]) {
+          return new Claims(region, new int[] {disc});
+        }
+      }
+      if (isFinest()) {
+        return this;
+      }
+      // The nearest drop of any point of the region is among these.
+      int[] near = within(nearest + 2 * reach, vectors, drops);
+      Claims gap = half(false).findGap(vectors, near);
+      return gap != null ? gap : half(true).findGap(vectors, near);
+    }
+
+    private double chordToMiddle(double[] vectors, int index) {
+      return Math.sqrt(squareToMiddle(vectors, index));
+    }
+
+    private double squareToMiddle(double[] vectors, int index) {
+      double x = vectors[index * ReferenceGeometry.STRIDE] - middle[0];
+      double y = vectors[index * ReferenceGeometry.STRIDE + 1] - middle[1];
+      double z = vectors[index * ReferenceGeometry.STRIDE + 2] - middle[2];
+      return x * x + y * y + z * z;
+    }
+  }
+
+  /// A node of the tree: a leaf with its drops, the parent of two halves, or closed.
+  private final class RegionNode {
+    private final Claims claims;
+
+    /// Null for a leaf. Otherwise the halves that were open when last seen: none once it is closed.
+    private volatile @Nullable List<RegionNode> children;
+
+    private double[] held = new double[0];
+    private int heldCount;
+    private int capacity = LEAF_CAPACITY;
+
+    RegionNode(Claims claims) {
+      this.claims = claims;
+      children = claims.discs.length == 0 ? List.of() : null;
+    }
+
+    boolean isClosed() {
+      List<RegionNode> halves = children;
+      return halves != null && halves.isEmpty();
+    }
+
+    void add(double[] vectors, int[] drops) {
+      if (isClosed()) {
+        return;
+      }
+      int[] near = claims.within(claims.maxHole + claims.reach, vectors, drops);
+      int taken = near.length > 0 && children == null ? addToLeaf(vectors, near) : 0;
+      List<RegionNode> halves = children;
+      if (taken < near.length && halves != null) {
+        int[] rest = taken == 0 ? near : Arrays.copyOfRange(near, taken, near.length);
+        halves.forEach(half -> half.add(vectors, rest));
+        if (halves.stream().allMatch(RegionNode::isClosed)) {
+          children = List.of();
+        }
+      }
+    }
+
+    @Nullable Claims findGap() {
+      List<RegionNode> halves = children;
+      if (halves == null) {
+        return claims.findGap(held, allHeld());
+      }
+      return halves.parallelStream()
+          .map(half -> Optional.ofNullable(half.findGap()))
+          .flatMap(Optional::stream)
+          .findFirst()
+          .orElse(null);
+    }
+
+    /// Takes drops for as long as this is a leaf, and says how many it took.
+    private synchronized int addToLeaf(double[] vectors, int[] drops) {
+      int taken = 0;
+      while (taken < drops.length && children == null) {
+        if (heldCount * ReferenceGeometry.STRIDE == held.length) {
+          held =
+              Arrays.copyOf(
+                  held, Math.clamp(2L * heldCount, 32, capacity) * ReferenceGeometry.STRIDE);
+        }
+        System.arraycopy(
+            vectors,
+            drops[taken++] * ReferenceGeometry.STRIDE,
+            held,
+            heldCount++ * ReferenceGeometry.STRIDE,
+            ReferenceGeometry.STRIDE);
+        if (heldCount == capacity) {
+          closeOrDivide();
+        }
+      }
+      return taken;
+    }
+
+    private void closeOrDivide() {
+      int[] all = allHeld();
+      var halves = new ArrayList<RegionNode>(2);
+      if (claims.findGap(held, all) != null) {
+        if (claims.isFinest() || claims.reach * MAX_LEAVES_PER_HOLE < claims.maxHole) {
+          removeRepeats();
+          capacity = Math.max(capacity, 2 * heldCount);
+          return;
+        }
+        for (boolean upper : new boolean[] {false, true}) {
+          Claims half = claims.half(upper);
+          if (half.findGap(held, all) != null) {
+            halves.add(new RegionNode(half));
+            halves.getLast().add(held, all);
+          }
+        }
+      }
+      children = List.copyOf(halves);
+      held = new double[0];
+    }
+
+    /// Drops repeat at addresses, perhaps by the million.
+    private void removeRepeats() {
+      var seen = new HashSet<List<Double>>();
+      int kept = 0;
+      for (int at = 0; at < heldCount * ReferenceGeometry.STRIDE; at += ReferenceGeometry.STRIDE) {
+        if (seen.add(List.of(held[at], held[at + 1], held[at + 2]))) {
+          System.arraycopy(
+              held, at, held, kept++ * ReferenceGeometry.STRIDE, ReferenceGeometry.STRIDE);
+        }
+      }
+      heldCount = kept;
+    }
+
+    private int[] allHeld() {
+      return IntStream.range(0, heldCount).toArray();
+    }
+  }
+}

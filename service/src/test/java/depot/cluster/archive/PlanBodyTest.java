@@ -1,0 +1,42 @@
+package depot.cluster.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.Plan;
+import depot.plan.SolidDiscs;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class PlanBodyTest {
+  @Test
+  void solidDiscsComeBackBitForBit() {
+    Points points = Points.of(Space.EUCLIDEAN_2, 1, 2, 3, 4.5);
+    var discs =
+        new SolidDiscs(points, new double[] {0.7, 2}, new double[] {0.1, 0}, new long[] {5, 6});
+    var certificate =
+        new Certificate(points, new long[] {7, 8}, 1, discs, Certificate.Centres.ANYWHERE);
+    Plan sample = SamplePlans.at(null, 1);
+    var plan =
+        new Plan(
+            0,
+            sample.issuedAt(),
+            sample.question(),
+            sample.coverage(),
+            sample.missing(),
+            sample.sites(),
+            2,
+            certificate,
+            null,
+            null,
+            sample.steps(),
+            new TreeMap<>(),
+            0);
+
+    assertThat(PlanBody.of(plan).plan().certificate())
+        .usingRecursiveComparison()
+        .isEqualTo(certificate);
+  }
+}
