@@ -1,7 +1,6 @@
 package depot.workload;
 
 import static depot.workload.UsPlaces.REGIONS;
-import static depot.workload.UsPlaces.UNITED_STATES;
 
 import depot.geometry.Space;
 import java.util.Arrays;
@@ -12,16 +11,26 @@ import java.util.stream.IntStream;
 
 /// A courier's drops: most near towns, by population, and a few scattered round every place alike.
 /// Partition p draws from the interval `[from[p], to[p])` of the [UsPlaces].
-record CourierDistribution(double[] from, double[] to, long[] dropsByPartition)
+record CourierDistribution(UsPlaces places, double[] from, double[] to, long[] dropsByPartition)
     implements DropDistribution {
+  static final UsPlaces USUAL = new UsPlaces(0.95);
+
+  /// The scattered drops decide the factor, and 667 million of these hold as many of them as 12
+  /// billion of the usual ones.
+  static final UsPlaces DENSE = new UsPlaces(0.1);
+
   /// Each partition is a run of regions or, past 600 partitions, a part of one. Its number of drops
   /// is its expected share, rounded so that the total is exact.
-  static CourierDistribution regional(long drops, int partitions) {
-    double[] cuts = partitions <= REGIONS ? joinRegions(partitions) : splitRegions(partitions);
+  static CourierDistribution regional(UsPlaces places, long drops, int partitions) {
+    double[] cuts =
+        partitions <= REGIONS ? joinRegions(places, partitions) : splitRegions(places, partitions);
     var counts = new long[partitions];
     Arrays.setAll(counts, p -> Math.round(cuts[p + 1] * drops) - Math.round(cuts[p] * drops));
     return new CourierDistribution(
-        Arrays.copyOf(cuts, partitions), Arrays.copyOfRange(cuts, 1, partitions + 1), counts);
+        places,
+        Arrays.copyOf(cuts, partitions),
+        Arrays.copyOfRange(cuts, 1, partitions + 1),
+        counts);
   }
 
   /// Each partition spans the country.
@@ -29,7 +38,7 @@ record CourierDistribution(double[] from, double[] to, long[] dropsByPartition)
     var ends = new double[deal.partitions()];
     Arrays.fill(ends, 1);
     long[] counts = IntStream.range(0, deal.partitions()).mapToLong(deal::drops).toArray();
-    return new CourierDistribution(new double[deal.partitions()], ends, counts);
+    return new CourierDistribution(USUAL, new double[deal.partitions()], ends, counts);
   }
 
   @Override
@@ -46,23 +55,23 @@ record CourierDistribution(double[] from, double[] to, long[] dropsByPartition)
   public void draw(
       int partition, long index, SplittableRandom random, double[] coordinates, int offset) {
     double position = from[partition] + random.nextDouble() * (to[partition] - from[partition]);
-    UNITED_STATES.draw(position, random, coordinates, offset);
+    places.draw(position, random, coordinates, offset);
   }
 
   /// Region r goes to partition r · P / 600.
-  private static double[] joinRegions(int partitions) {
+  private static double[] joinRegions(UsPlaces places, int partitions) {
     return IntStream.rangeClosed(0, partitions)
-        .mapToDouble(p -> UNITED_STATES.regionStart(Math.ceilDiv(p * REGIONS, partitions)))
+        .mapToDouble(p -> places.regionStart(Math.ceilDiv(p * REGIONS, partitions)))
         .toArray();
   }
 
   /// Each further partition goes to the region whose parts are then the largest.
-  private static double[] splitRegions(int partitions) {
+  private static double[] splitRegions(UsPlaces places, int partitions) {
     var parts = new int[REGIONS];
     Arrays.fill(parts, 1);
     var largestFirst =
         new PriorityQueue<>(
-            Comparator.<Integer>comparingDouble(region -> -share(region) / parts[region])
+            Comparator.<Integer>comparingDouble(region -> -share(places, region) / parts[region])
                 .thenComparingInt(region -> region));
     IntStream.range(0, REGIONS).forEach(largestFirst::add);
     for (int made = REGIONS; made < partitions; made++) {
@@ -75,14 +84,14 @@ record CourierDistribution(double[] from, double[] to, long[] dropsByPartition)
     for (int region = 0; region < REGIONS; region++) {
       for (int part = 0; part < parts[region]; part++) {
         cuts[partition++] =
-            UNITED_STATES.regionStart(region) + share(region) * part / parts[region];
+            places.regionStart(region) + share(places, region) * part / parts[region];
       }
     }
     cuts[partitions] = 1;
     return cuts;
   }
 
-  private static double share(int region) {
-    return UNITED_STATES.regionStart(region + 1) - UNITED_STATES.regionStart(region);
+  private static double share(UsPlaces places, int region) {
+    return places.regionStart(region + 1) - places.regionStart(region);
   }
 }

@@ -16,15 +16,14 @@ import java.util.SplittableRandom;
 /// one are all just intervals.
 final class UsPlaces {
   static final int REGIONS = 600;
-  static final UsPlaces UNITED_STATES = new UsPlaces(readPlaces("places-us.csv"));
-
-  private static final double TOWN_SHARE = 0.95;
+  private static final List<Place> PLACES = readPlaces("places-us.csv");
   private static final double FARTHEST_KILOMETRES = 25;
   private static final double KILOMETRES_PER_DEGREE = 111.195;
   private static final int GUIDES = 1 << 16;
 
   private record Place(double latitude, double longitude, double population, int region) {}
 
+  private final double townShare;
   private final Place[] places;
   private final double[] placeStart;
   private final double[] regionStart = new double[REGIONS + 1];
@@ -32,12 +31,14 @@ final class UsPlaces {
   /// The place at each multiple of 1/GUIDES, from which the one at any position is a step or two.
   private final int[] guide = new int[GUIDES + 1];
 
-  private UsPlaces(List<Place> sorted) {
-    places = sorted.toArray(Place[]::new);
+  /// @param townShare of the drops, placed by population; the rest scatter round every place alike
+  UsPlaces(double townShare) {
+    this.townShare = townShare;
+    places = PLACES.toArray(Place[]::new);
     placeStart = new double[places.length + 1];
-    double population = sorted.stream().mapToLong(place -> (long) place.population).sum();
+    double population = PLACES.stream().mapToLong(place -> (long) place.population).sum();
     for (int i = 0; i < places.length; i++) {
-      double share = TOWN_SHARE * places[i].population / population + ruralShareOfAPlace();
+      double share = townShare * places[i].population / population + ruralShareOfAPlace();
       placeStart[i + 1] = i + 1 == places.length ? 1 : placeStart[i] + share;
       regionStart[places[i].region + 1] = placeStart[i + 1];
     }
@@ -70,7 +71,7 @@ final class UsPlaces {
   }
 
   private double ruralShareOfAPlace() {
-    return (1 - TOWN_SHARE) / places.length;
+    return (1 - townShare) / places.length;
   }
 
   private int placeAt(double position, int from) {

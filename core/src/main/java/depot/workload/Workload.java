@@ -23,6 +23,7 @@ public final class Workload {
   public static final List<String> NAMES =
       List.of(
           "courier",
+          "courier-dense",
           "courier-mixed",
           "courier-repeat",
           "uniform-2d",
@@ -65,10 +66,14 @@ public final class Workload {
     var deal = new RoundRobinDistribution(drops, partitions);
     DropDistribution distribution =
         switch (name) {
-          case "courier" -> CourierDistribution.regional(drops, partitions);
+          case "courier" ->
+              CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions);
+          case "courier-dense" ->
+              CourierDistribution.regional(CourierDistribution.DENSE, drops, partitions);
           case "courier-mixed" -> CourierDistribution.mixed(deal);
           case "courier-repeat" ->
-              new AddressPool(CourierDistribution.regional(drops, partitions), seed);
+              new AddressPool(
+                  CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions), seed);
           case "uniform-2d", "uniform-3d", "uniform-4d" ->
               new UniformDistribution(spaceOf(name), deal);
           case "planted-2d", "planted-3d", "planted-4d" ->
