@@ -7,7 +7,7 @@ import java.util.Optional;
 ///
 /// It is a discharging argument, whose steps are numbered as in `docs/guarantees.md`. The centres
 /// and a surrounding ring of points are triangulated (1, 2). Each triangle gets a charge Z, and the
-/// charges add up to Σ g − W, for a constant W (3). No charge is negative (4), and W·K ≥ g (5).
+/// charges add up to Σ g − V, for a constant V (3). No charge is negative (4), and V·K ≥ g (5).
 /// Steps 1 to 3 are proved by hand, given the inequalities on the ring that are checked here.
 public final class CoveringLemma {
   /// Every double of the proof comes from a few hundred operations on numbers below 10, and is
@@ -42,12 +42,12 @@ public final class CoveringLemma {
             - (table.ringSides - 2) / 2.0 * table.vertexFunction.at(table.ringRadius)
             - 100 * TOLERANCE;
     if (!(ringCharge > 0.5 && ringCharge < 2)) {
-      return Optional.of("W is %s, which is out of range (step 3)".formatted(ringCharge));
+      return Optional.of("V is %s, which is out of range (step 3)".formatted(ringCharge));
     }
     return objectionToKernel(table, ringCharge);
   }
 
-  /// K ≥ 0 everywhere, and W·K(d) ≥ g(min(d, C)) up to R + 1.
+  /// K ≥ 0 everywhere, and V·K(d) ≥ g(min(d, C)) up to R + 1.
   private static Optional<String> objectionToKernel(KernelTable table, double ringCharge) {
     if (table.kernel().coefficients().stream().anyMatch(coefficient -> coefficient < 0)) {
       return Optional.of("K has a negative coefficient (step 5)");
@@ -62,7 +62,7 @@ public final class CoveringLemma {
           ringCharge * kernel.at(distance)
               - table.vertexFunction.at(Math.min(distance, table.clampRadius));
       if (!(margin >= slope * SAMPLE_STEP + TOLERANCE)) {
-        return Optional.of("W·K is below g near the distance %s (step 5)".formatted(distance));
+        return Optional.of("V·K is below g near the distance %s (step 5)".formatted(distance));
       }
     }
     return Optional.empty();
