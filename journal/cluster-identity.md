@@ -20,7 +20,7 @@ file is outvoted by the map and the replicas.
 
 **Choice: a running cluster prevails; if none runs, the one founded last, provided that a majority of its catalog holds it** (`IdentityPoll`).
 The identity is a UUID of version 7, so it carries its founding time. A rebuild erases every causal link between two clusters, so nothing but a
-clock can order them. A disk moves only for a prevailing cluster of at least two nodes, and by renaming. Everything else waits, and says who holds what.
+clock can order them. A disk moves only for a prevailing cluster that [two nodes already known to this one](attack-reviews.md) hold, and by renaming. Everything else waits, and says who holds what.
 
 An empty node needs the same quorum, or else an answer from every member of the catalog that is not declared lost. The second way keeps the
 recovery from one surviving disk.

@@ -8,6 +8,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.NodeRecord;
 import depot.raft.RaftMember;
+import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.time.Duration;
@@ -138,7 +139,17 @@ final class ReplicaReconciler {
         .flatMap(Optional::stream)
         .anyMatch(status ->
             status.phase() == Phase.LEADING
-                && status.members().stream().noneMatch(peer -> peer.id().equals(self)));
+                && status.members().stream().noneMatch(peer -> peer.id().equals(self))
+                && !isBehindOwnReplica(status, group.group()));
+  }
+
+  /// A leader that is behind may have spoken before this replica was added.
+  private boolean isBehindOwnReplica(ReplicaStatus leader, int group) {
+    return replicas
+        .get(group)
+        .map(replica -> replica.status())
+        .filter(own -> leader.term() < own.term() || leader.appliedIndex() < own.appliedIndex())
+        .isPresent();
   }
 
   private synchronized void discard(CatalogMap map, GroupAssignment group) throws IOException {

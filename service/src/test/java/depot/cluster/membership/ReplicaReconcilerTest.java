@@ -1,0 +1,96 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.cluster.rpc.JsonCodec;
+import depot.geometry.Space;
+import depot.raft.RaftMember;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
+import depot.raft.ReplicaStatus.Phase;
+import depot.raft.Replication;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaReconcilerTest {
+  private static final int GROUP = GroupAssignment.CATALOG;
+
+  /// The move to `n3` was called off, so the map does not list it. It has applied entry 20, in term
+  /// 5. `n0` says that it leads, and that `n3` is no member.
+  @ParameterizedTest
+  @CsvSource({"4, 20, false", "5, 19, false", "5, 20, true", "6, 30, true"})
+  void onlyALeaderThatIsAsAdvancedReleasesAReplica(
+      long term, long applied, boolean released, @TempDir Path directory) throws IOException {
+    var network = new FakeNetwork(4, 1);
+    List<Member> founders = network.members().subList(0, 3);
+    List<RaftMember> members = founders.stream().map(LocalReplicas::peer).toList();
+    var rpc = network.wireOf("n3");
+    var cache = new MapCache(network.members().getLast(), rpc, directory.resolve("map"));
+    var state = new CatalogState(Map.of(), cache::adopt);
+    var config = new ClusterConfig(Space.GEO, 1, 3, 3);
+    state.apply(CatalogState.founding(new MapChange.Found("identity", config, founders)));
+
+    Replica leader = replica(state, status(Phase.LEADING, members, term, applied));
+    var leadersRpc = network.wireOf("n0");
+    var _ =
+        new CatalogClient(leadersRpc, cache, Member::endpoint, state, () -> Optional.of(leader));
+    leadersRpc.handle(
+        "node.replica",
+        _ -> JsonCodec.encode(new NodeReporter.OneReplica(Optional.of(leader.status()))));
+
+    Replica own = replica(state, status(Phase.FOLLOWING, members, 5, 20));
+    var replicas = new LocalReplicas(fake(Replication.class, (_, _, _) -> own));
+    replicas.host(GROUP, members, state);
+    var parts =
+        new MembershipService.Parts(
+            rpc,
+            cache,
+            replicas,
+            state,
+            new CatalogClient(rpc, cache, Member::endpoint, state, Optional::empty),
+            new AddressAnnouncements(rpc, cache, replicas, List.of()));
+    var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
+    var reporter = new NodeReporter(rpc, cache, replicas, partitions, directory);
+
+    new ReplicaReconciler(parts, partitions, reporter).standDown();
+
+    assertThat(replicas.get(GROUP).isEmpty()).isEqualTo(released);
+  }
+
+  private static ReplicaStatus status(
+      Phase phase, List<RaftMember> members, long term, long applied) {
+    return new ReplicaStatus(phase, "", Optional.empty(), members, term, applied, List.of());
+  }
+
+  private static Replica replica(CatalogState state, ReplicaStatus status) {
+    return fake(
+        Replica.class,
+        (_, method, arguments) ->
+            method.getName().equals("submit")
+                ? CompletableFuture.completedFuture(
+                    new RaftReply.Done(state.apply((byte[]) arguments[0])))
+                : status);
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}
