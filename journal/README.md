@@ -73,5 +73,6 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [What plans reach on a cluster](reach.md) | Every target for the factor, met or missed |
 | [The fault suite](fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [An independent check](independent-check.md) | The same, for a check written from the documents alone |
+| [Reading the code as an attacker](attack-reviews.md) | What independent readings found, what they suspect, and what held |
 | [Fuzzing the parsers](fuzzing.md) | Every target, and what it found |
 | [The compiler lost an object](jit-miscompilation.md) | Why every JVM runs with one optimisation off |

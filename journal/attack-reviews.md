@@ -1,0 +1,34 @@
+# Reading the code as an attacker
+
+Independent readings of the code after the repairs of data loss, each by someone who had not written it.
+
+## Identity, membership and the archive
+
+**Read:** `Bootstrap`, `IdentityPoll`, `NodeDirectory`, the catalog's state and changes, declared losses, the moves of replicas, what the status counts, and the whole archive.
+Each finding has a test that failed before its fix. All were shown in one process, none on a running cluster.
+
+| Finding | Schedule | Fix | Test |
+|---|---|---|---|
+| **A late move lost a named plan** | Its holders are drained, the body is copied to three others, and the command that lists it there is delayed. After 17 more plans those nodes sweep it. The command arrives, and the plan cannot be read; the former holders sweep theirs in turn | A move carries the newest plan seen before the copy, and is refused by the rule that refuses a late publication | `DelayedMoveTest` |
+| A copy was swept just after it was counted | A node's list from the catalog is delayed by 17 plans. Meanwhile it confirms a copy for a move. The sweep dates the copy by the old list | A sweep skips what was retained during its round | `DelayedMoveTest` |
+| **One foreign disk could take every node into another cluster** | The disk is from a cluster with the same name and secret that still runs elsewhere. After a power cut its map leads the others there. That cluster is the only one that runs, so each sets its true disk aside and joins it. The foreign node itself joined it even while its seeds' cluster ran | Another identity needs two holders among the node's own seeds or catalog. Its own does not count against the word of all the seeds that answer | `IdentityPollTest` |
+| A deposed leader could have a member's replica deleted | A move completes in Raft and is then called off in the map. The new member asks who leads, and a leader from before the move says that it is no member | The leader's term and applied index must be at least the replica's | `ReplicaReconcilerTest` |
+| Half of the planted bug `NO_READ_THROUGH_LOG` did nothing | It looked for `{` where the catalog's commands have a format byte | It decodes the command | `PlantedMethodsTest` |
+| Every fuzz target accepted `UnknownFormatException` | So did those of messages and files that document another exception | Only the two targets that reseal a stored file accept it besides their own | `FuzzTargetsTest` |
+
+The third fix has a price: if the only seed that answers has a foreign disk, a restarted node waits and says so, where it used to start.
+
+**The limits that were already known.**
+- *Founding time decides* wrongly only if most of the catalog's disks are foreign. Nothing is deleted, but the other cluster's data is served.
+- *One old disk among emptied seeds* needs two emptied disks in a group. The groups then wait for an operator.
+- *A lone foreign log file* would be believed, and could replace acknowledged entries. It has to be put by hand into a directory that is named by the group's id. A foreign disk, or one copied over another, brings its own directory and is recognised.
+- *Foreign bodies are swept* only if `plans/` alone is foreign, or nothing else on the disk names a cluster. No plan of this cluster is touched.
+
+**Suspicions, not shown.**
+- The status lists all plans in one reply of the catalog, which is read up to 32 MiB, and named plans never expire. Some tens of thousands might keep the status `degraded` for good.
+- A delayed `trace-request` with a note reopens a request that has been closed since. A delayed `set-node-state` undoes a later one.
+- After a power cut, one disk from a cluster that was founded *later* waits for an operator, and its groups with it (`yxx` in `IdentityPollTest`).
+- A node with a foreign disk whose seeds are all silent still joins the cluster that its map leads to.
+
+**What held:** the 5 s rule and `latest` across leaders and pauses; the sweep against a late publication; declared losses across restarts and activation; the counts behind `healthy`; the raising of the
+format level. `anUnknownEntryIsNeverAppendedAndNeverSkipped` keeps the three inputs of the test that it replaced and adds two, and `SecuredClusterIT` keeps every assertion and adds one.
