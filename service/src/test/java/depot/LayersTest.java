@@ -77,7 +77,13 @@ class LayersTest {
 
   @Test
   void noLayerKnowsOneAboveIt() {
-    classes().should().resideInAnyPackage(layers(LAYERS)).check(SHIPPED);
+    classes()
+        .that()
+        .resideOutsideOfPackage("depot")
+        .should()
+        .resideInAnyPackage(layers(LAYERS))
+        .check(SHIPPED);
+    forbid(LAYERS.subList(LAYERS.indexOf("verify"), LAYERS.size()), "depot");
     for (int layer = 1; layer < LAYERS.size(); layer++) {
       forbid(LAYERS.subList(layer, layer + 1), layers(LAYERS.subList(0, layer)));
     }

@@ -136,7 +136,15 @@ class PlanFormatsTest {
     return new Plan(
         17,
         Instant.parse("2027-01-04T02:00:09.412Z"),
-        new Question(k, 0.5, 1.25, 0.3, Siting.AT_DROPS, true, true, !exact, 3, "nightly"),
+        Question.of(k, 0.5)
+            .withFactor(1.25)
+            .withEpsilon(0.3)
+            .withSiting(Siting.AT_DROPS)
+            .withAllowPartial(true)
+            .withFresh(true)
+            .withOneRound(!exact)
+            .withThreads(3)
+            .withName("nightly"),
         Coverage.of(new Coverage.Entry(0, 41, 70_000_000_000L), new Coverage.Entry(5, 0, 0)),
         List.of(2, 3),
         sites,

@@ -3,9 +3,14 @@ package depot.geometry;
 import java.util.Arrays;
 import java.util.Optional;
 
-/// Points of one space, their coordinates packed point after point. The array is shared, not
-/// copied: whoever hands it over or reads it must leave it alone.
+/// Points of one space, packed into one array. The array is shared, not copied, so do not change
+/// it.
+///
+/// @param space gives the number of coordinates of a point, and the distance between two
+/// @param coordinates point after point; for [Space#GEO], latitude and then longitude, in degrees
 public record Points(Space space, double[] coordinates) {
+
+  /// Checks that the coordinates make whole points.
   public Points {
     if (coordinates.length % space.axes() != 0) {
       throw new IllegalArgumentException(
@@ -13,11 +18,13 @@ public record Points(Space space, double[] coordinates) {
     }
   }
 
+  /// Wraps coordinates, which are listed point after point.
   public static Points of(Space space, double... coordinates) {
     return new Points(space, coordinates);
   }
 
-  /// Copies one point, in a fraction of the time that a loop or an array copy takes to start.
+  /// Copies one point between packed arrays. For so few values it is much faster than a loop or
+  /// `System.arraycopy`.
   public static void copy(double[] source, int from, double[] target, int to, int axes) {
     target[to] = source[from];
     target[to + 1] = source[from + 1];
@@ -29,19 +36,22 @@ public record Points(Space space, double[] coordinates) {
     }
   }
 
+  /// The number of points.
   public int size() {
     return coordinates.length / space.axes();
   }
 
+  /// Whether there are no points.
   public boolean isEmpty() {
     return coordinates.length == 0;
   }
 
-  /// Where a point starts in [#coordinates].
+  /// Where a point starts in [#coordinates()].
   public int offset(int point) {
     return point * space.axes();
   }
 
+  /// One coordinate of one point.
   public double coordinate(int point, int axis) {
     return coordinates[offset(point) + axis];
   }
@@ -51,10 +61,12 @@ public record Points(Space space, double[] coordinates) {
     return Arrays.copyOfRange(coordinates, offset(point), offset(point + 1));
   }
 
+  /// The distance from one of these points to one of some others.
   public double distance(int point, Points others, int other) {
     return space.distance(coordinates, offset(point), others.coordinates, others.offset(other));
   }
 
+  /// The points with these indexes, in the order given.
   public Points select(int... points) {
     var selected = new Builder(space, points.length);
     for (int point : points) {
@@ -63,11 +75,12 @@ public record Points(Space space, double[] coordinates) {
     return selected.build();
   }
 
+  /// These points followed by some more.
   public Points concat(Points more) {
     return new Builder(space, size() + more.size()).addAll(this).addAll(more).build();
   }
 
-  /// Why the space does not allow one of the coordinates, if that is so.
+  /// Describes the first coordinate that the space does not allow, if there is one.
   public Optional<String> objection() {
     for (int i = 0; i < coordinates.length; i++) {
       if (!space.allows(i % space.axes(), coordinates[i])) {
@@ -75,6 +88,17 @@ public record Points(Space space, double[] coordinates) {
       }
     }
     return Optional.empty();
+  }
+
+  /// Checks that the space allows every coordinate.
+  ///
+  /// @param name what to call these points in the message
+  /// @throws IllegalArgumentException if it does not
+  public void requireValid(String name) {
+    Optional<String> error = objection();
+    if (error.isPresent()) {
+      throw new IllegalArgumentException(name + ": " + error.get());
+    }
   }
 
   @Override
@@ -100,15 +124,18 @@ public record Points(Space space, double[] coordinates) {
     private double[] coordinates;
     private int length;
 
+    /// Starts with no points.
     public Builder(Space space) {
       this(space, 16);
     }
 
+    /// Starts with no points, and room for this many.
     public Builder(Space space, int expectedSize) {
       this.space = space;
       this.coordinates = new double[expectedSize * space.axes()];
     }
 
+    /// Adds the point whose coordinates start at an offset in an array.
     public Builder add(double[] source, int offset) {
       reserve(space.axes());
       copy(source, offset, coordinates, length, space.axes());
@@ -116,10 +143,12 @@ public record Points(Space space, double[] coordinates) {
       return this;
     }
 
+    /// Adds one of some points.
     public Builder add(Points points, int point) {
       return add(points.coordinates, points.offset(point));
     }
 
+    /// Adds all of some points.
     public Builder addAll(Points points) {
       reserve(points.coordinates.length);
       System.arraycopy(points.coordinates, 0, coordinates, length, points.coordinates.length);
@@ -127,14 +156,17 @@ public record Points(Space space, double[] coordinates) {
       return this;
     }
 
+    /// The number of points so far.
     public int size() {
       return length / space.axes();
     }
 
+    /// Removes all points.
     public void clear() {
       length = 0;
     }
 
+    /// A copy of the points so far.
     public Points build() {
       return new Points(space, Arrays.copyOf(coordinates, length));
     }

@@ -7,6 +7,8 @@ import java.util.List;
 ///
 /// @param rings the shell and then the holes, in [Space#EUCLIDEAN_2], each ending where it began
 public record Polygon(List<Points> rings) {
+
+  /// Checks that the rings are closed, but not that they are free of self-intersections.
   public Polygon {
     rings = List.copyOf(rings);
     if (rings.isEmpty()) {
@@ -23,6 +25,7 @@ public record Polygon(List<Points> rings) {
     }
   }
 
+  /// The number of positions in all the rings.
   public int vertices() {
     return rings.stream().mapToInt(Points::size).sum();
   }

@@ -3,22 +3,31 @@ package depot.geometry;
 import java.util.List;
 import java.util.Optional;
 
-/// Where drops live, and how far apart they are.
+/// The metric space that the drops lie in.
 ///
 /// A point has two forms. Its *coordinates* are what the user gave, and are never altered. Its
 /// *vector* is its image in a Euclidean space whose distance, the *chord*, grows with the true
 /// distance: for `geo` the point on a sphere in metres, otherwise the coordinates themselves.
 /// Searches compare chords; published figures come from [#distance].
 public enum Space {
+
+  /// Latitude and longitude in degrees, with great-circle distances in metres on a [Sphere].
   GEO("geo", List.of("lat", "lon")),
+
+  /// The plane.
   EUCLIDEAN_2("euclidean:2", List.of("x", "y")),
+
+  /// Euclidean space of three dimensions.
   EUCLIDEAN_3("euclidean:3", List.of("x", "y", "z")),
+
+  /// Euclidean space of four dimensions.
   EUCLIDEAN_4("euclidean:4", List.of("x", "y", "z", "w"));
 
-  /// Limits on the size of a coordinate other than zero. Between them no squared distance overflows
-  /// or underflows, so distinct points are never mistaken for one.
+  /// The largest magnitude of a coordinate. No squared distance overflows.
   public static final double LARGEST = 1e18;
 
+  /// The smallest magnitude of a coordinate other than zero. No squared distance underflows, so
+  /// distinct points are never mistaken for one.
   public static final double SMALLEST = 1e-100;
 
   private final String label;
@@ -45,10 +54,12 @@ public enum Space {
         "unknown space '%s'; expected one of %s".formatted(label, List.of(values())));
   }
 
+  /// The Euclidean space of 2, 3 or 4 dimensions.
   public static Space euclidean(int axes) {
     return named("euclidean:" + axes);
   }
 
+  /// The names of the coordinates, in order.
   public List<String> axisNames() {
     return axisNames;
   }
@@ -63,12 +74,13 @@ public enum Space {
     return this == GEO ? 3 : axes;
   }
 
+  /// Whether a point may have this coordinate on this axis.
   public boolean allows(int axis, double coordinate) {
-    double size = Math.abs(coordinate);
-    return size <= limit(axis) && (size >= SMALLEST || size == 0);
+    double magnitude = Math.abs(coordinate);
+    return magnitude <= limit(axis) && (magnitude >= SMALLEST || magnitude == 0);
   }
 
-  /// Why a coordinate is not allowed, in words that name it.
+  /// Describes why a coordinate is not allowed; empty if it is.
   public Optional<String> objection(int axis, double coordinate) {
     if (allows(axis, coordinate)) {
       return Optional.empty();
@@ -84,7 +96,7 @@ public enum Space {
     return Optional.of("%s %s %s".formatted(axisNames.get(axis), coordinate, reason));
   }
 
-  /// The largest size of a coordinate on this axis.
+  /// The largest magnitude of a coordinate on this axis.
   public double limit(int axis) {
     return this == GEO ? 90.0 * (axis + 1) : LARGEST;
   }
@@ -141,14 +153,17 @@ public enum Space {
     return distance * distance;
   }
 
+  /// Whether a squared chord is so short that the error of the embedding would show in it.
   public boolean isBlurred(double squaredChord) {
     return this == GEO && squaredChord < 1;
   }
 
+  /// The chord between two points at this distance.
   public double toChord(double distance) {
     return this == GEO ? Sphere.toChord(distance) : distance;
   }
 
+  /// The distance between two points with this chord.
   public double toDistance(double chord) {
     return this == GEO ? Sphere.toArc(chord) : chord;
   }

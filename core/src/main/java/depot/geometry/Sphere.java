@@ -2,7 +2,10 @@ package depot.geometry;
 
 /// The Earth as a sphere. Angles are in degrees and lengths in metres.
 public final class Sphere {
+  /// The Earth's mean radius.
   public static final double RADIUS_METRES = 6_371_008.8;
+
+  /// The length of one degree of a great circle.
   public static final double METRES_PER_DEGREE = Math.toRadians(RADIUS_METRES);
 
   /// A component is a product of the radius and two sines, each off by at most 3e-16, so a vector
@@ -16,11 +19,11 @@ public final class Sphere {
   static double distance(double latitudeA, double longitudeA, double latitudeB, double longitudeB) {
     double east = Math.max(longitudeA, longitudeB);
     double west = Math.min(longitudeA, longitudeB);
-    // Across the antimeridian each half of the way is exact, where east - west would be rounded.
-    double turn = east - west <= 180 ? east - west : (180 - east) + (180 + west);
+    // Across the antimeridian both differences are exact, where east - west would be rounded.
+    double longitudeGap = east - west <= 180 ? east - west : (180 - east) + (180 + west);
     double scale = cos(latitudeA) * cos(latitudeB);
-    double near = square(sin((latitudeA - latitudeB) / 2)) + scale * square(sin(turn / 2));
-    double far = square(sin((latitudeA + latitudeB) / 2)) + scale * square(cos(turn / 2));
+    double near = square(sin((latitudeA - latitudeB) / 2)) + scale * square(sin(longitudeGap / 2));
+    double far = square(sin((latitudeA + latitudeB) / 2)) + scale * square(cos(longitudeGap / 2));
     return 2 * RADIUS_METRES * Math.atan2(Math.sqrt(near), Math.sqrt(far));
   }
 
@@ -46,19 +49,19 @@ public final class Sphere {
     return 2 * RADIUS_METRES * Math.asin(Math.min(chord / (2 * RADIUS_METRES), 1));
   }
 
-  /// The sine of an angle within ±180°. Folding in degrees is exact, so every name of a pole, and
-  /// both names of the antimeridian, get one vector, and the same one on every machine.
+  /// The sine of an angle within ±180°. Folding in degrees is exact, so a pole gets one vector at
+  /// every longitude, and so do longitudes -180 and 180. The result is the same on every machine.
   public static double sin(double degrees) {
-    double size = Math.abs(degrees);
-    double folded = size <= 90 ? size : 180 - size;
+    double magnitude = Math.abs(degrees);
+    double folded = magnitude <= 90 ? magnitude : 180 - magnitude;
     return Math.copySign(folded <= 45 ? smallSin(folded) : smallCos(90 - folded), degrees);
   }
 
   /// The cosine of an angle within ±180°.
   public static double cos(double degrees) {
-    double size = Math.abs(degrees);
-    double folded = size <= 90 ? size : 180 - size;
-    return Math.copySign(folded <= 45 ? smallCos(folded) : smallSin(90 - folded), 90 - size);
+    double magnitude = Math.abs(degrees);
+    double folded = magnitude <= 90 ? magnitude : 180 - magnitude;
+    return Math.copySign(folded <= 45 ? smallCos(folded) : smallSin(90 - folded), 90 - magnitude);
   }
 
   // Taylor series up to 45°, where the first term left out is below 5e-17.

@@ -12,20 +12,29 @@ import java.util.stream.Stream;
 
 /// The exact partition versions behind a result, in order of partition.
 ///
+/// @param entries one for each partition
 /// @param openLoads the unfinished loads of which these versions hold a part. Only a pin reports
-///   them: the coverage of a survey has none
+///   them: the coverage of a query has none
 public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
+
+  /// No partitions.
   public static final Coverage NONE = new Coverage(List.of());
 
   /// One partition at one version, and how many drops it then held.
   ///
-  /// @param digest of the batches up to the version. It tells the version from one of the same
-  ///   number that was made after batches were lost. Always 0 for files, which have no history
+  /// @param partition its number
+  /// @param version how many changes had been applied to it
+  /// @param drops how many it held
+  /// @param digest a hash of the batches up to the version. It distinguishes the version from one
+  ///   of the same number that was made after batches were lost. It is 0 outside a cluster
   public record Entry(int partition, long version, long drops, long digest) {
+
+    /// An entry without a digest.
     public Entry(int partition, long version, long drops) {
       this(partition, version, drops, 0);
     }
 
+    /// Checks that no number is negative.
     public Entry {
       if (partition < 0 || version < 0 || drops < 0) {
         throw new IllegalArgumentException(
@@ -34,11 +43,13 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     }
   }
 
+  /// A coverage without open loads.
   public Coverage(List<Entry> entries) {
     this(entries, List.of());
   }
 
-  /// Even a repeat at the same version is refused: its drops would count twice.
+  /// Sorts the entries. A partition may not repeat, even at the same version: its drops would count
+  /// twice.
   public Coverage {
     entries = entries.stream().sorted(Comparator.comparingInt(Entry::partition)).toList();
     openLoads =
@@ -54,6 +65,7 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     }
   }
 
+  /// A coverage of these entries, without open loads.
   public static Coverage of(Entry... entries) {
     return new Coverage(List.of(entries));
   }
@@ -68,38 +80,43 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
         union, Stream.concat(openLoads.stream(), other.openLoads.stream()).toList());
   }
 
+  /// A copy with these open loads.
   public Coverage withOpenLoads(List<OpenLoad> loads) {
     return new Coverage(entries, loads);
   }
 
+  /// The number of drops in all the partitions.
   public long drops() {
     return entries.stream().mapToLong(Entry::drops).sum();
   }
 
+  /// The numbers of the partitions.
   public SortedSet<Integer> partitions() {
     var partitions = new TreeSet<Integer>();
     entries.forEach(entry -> partitions.add(entry.partition()));
     return partitions;
   }
 
+  /// The part that concerns these partitions.
   public Coverage restrictedTo(Set<Integer> partitions) {
     return new Coverage(
         entries.stream().filter(entry -> partitions.contains(entry.partition())).toList(),
         openLoads.stream().filter(load -> partitions.contains(load.partition())).toList());
   }
 
-  /// Whether no version of `earlier` is above its partition's here. Only the partitions can tell
-  /// that its drops are still there.
+  /// Whether every partition is at least at its version in `earlier`. This compares only numbers:
+  /// it does not prove that the earlier drops are still there.
   public boolean isNotBehind(Coverage earlier) {
     return earlier.entries.stream()
         .allMatch(entry -> entry.version() <= versionOf(entry.partition()));
   }
 
-  /// 0 for a partition that is not covered, as for an empty one.
+  /// The version of a partition; 0 if it is not covered, as for an empty one.
   public long versionOf(int partition) {
     return entryOf(partition).map(Entry::version).orElse(0L);
   }
 
+  /// The entry of a partition, if it is covered.
   public Optional<Entry> entryOf(int partition) {
     int index =
         Collections.binarySearch(

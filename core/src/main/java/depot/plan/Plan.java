@@ -11,19 +11,25 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Sites, the radius that they reach over exactly the covered drops, and proof of how good it is.
+/// An answer: the sites, the radius that they reach, and a proof of how near it is to the optimum.
 ///
 /// @param id 0 until it is published
-/// @param issuedAt when its final cut began
-/// @param coverage counts only the drops in the question's area
+/// @param issuedAt when the snapshot of the drops that it covers was begun
+/// @param question what was asked
+/// @param coverage the partition versions that it covers. It counts only the drops in the
+///   question's area
+/// @param missing the partitions that a cluster could not reach, if the question allowed that
 /// @param sites the question's fixed depots in their order, and then the new sites
+/// @param radius the distance from the farthest drop to its nearest site, rounded up
 /// @param certificate its bound is 0 unless the question gave k
-/// @param service absent from a one-round plan, whose radius is only an upper bound
-/// @param movement present if the plan started from an earlier one
+/// @param service null for a one-round plan, whose radius is only an upper bound
+/// @param movement null unless the plan started from an earlier one
+/// @param steps what each step of planning cost
 /// @param leftOut for each partition that has drops outside the question's area, how many
 /// @param leastSites if the question gave a radius, the certificate proves that it takes this many
 ///   new sites; otherwise 0
-/// @param publishedAt when it got its id; absent until then
+/// @param publishedAt when it got its id; null until then
+@SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Plan(
     long id,
     Instant issuedAt,
@@ -40,18 +46,31 @@ public record Plan(
     int leastSites,
     @Nullable Instant publishedAt) {
 
-  /// What the final audit found: the farthest drop of all, and each site's drops and radius.
+  /// What the final pass over all the drops found.
+  ///
+  /// @param farthestDrop the coordinates of the drop that is farthest from its nearest site
+  /// @param farthestPartition the partition that holds it
+  /// @param drops for each site, how many drops are nearest to it
+  /// @param radii for each site, the distance to the farthest of them
   public record SiteStatistics(
       double[] farthestDrop, int farthestPartition, long[] drops, double[] radii) {}
 
   /// How far the sites stand from the nearest site of the plan that this one started from.
   ///
-  /// @param moved the sites that are more than a tenth of the radius away
+  /// @param fromPlan the id of that plan
+  /// @param moved how many sites are more than a tenth of the radius away
+  /// @param meanDistance the mean over the sites
+  /// @param farthestDistance the maximum over the sites
   public record Movement(long fromPlan, int moved, double meanDistance, double farthestDistance) {}
 
-  /// What one of the five steps cost.
+  /// What one step of planning cost.
+  ///
+  /// @param name pin, summarise, solve, audit or issue
+  /// @param seconds the time that it took
+  /// @param bytesMoved the network traffic that it caused
   public record Step(String name, double seconds, long bytesMoved) {}
 
+  /// Copies the collections.
   public Plan {
     missing = missing.stream().sorted().toList();
     steps = List.copyOf(steps);
@@ -96,6 +115,7 @@ public record Plan(
     return fixed == null ? 0 : fixed.size();
   }
 
+  /// The sites that were chosen, without the fixed depots.
   public Points newSites() {
     return sites.select(IntStream.range(fixedSites(), sites.size()).toArray());
   }
@@ -105,26 +125,32 @@ public record Plan(
     return question.k() > 0 ? question.k() : sites.size() - fixedSites();
   }
 
+  /// How many drops lie outside the question's area.
   public long dropsLeftOut() {
     return leftOut.values().stream().mapToLong(drops -> drops).sum();
   }
 
+  /// The space of the sites and drops.
   public Space space() {
     return sites.space();
   }
 
+  /// Whether no partition is missing.
   public boolean complete() {
     return missing.isEmpty();
   }
 
+  /// A radius that no k sites can beat, as the certificate proves.
   public double lowerBound() {
     return certificate.lowerBound();
   }
 
+  /// The radius divided by the lower bound: the proved approximation ratio.
   public double factor() {
     return Rounding.factorUp(radius, lowerBound());
   }
 
+  /// A copy with an id and a time of publication.
   public Plan published(long newId, Instant at) {
     return new Plan(
         newId,

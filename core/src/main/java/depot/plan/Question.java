@@ -3,22 +3,38 @@ package depot.plan;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// What a planner asks for.
+/// What a plan is asked for. Start from [#sites(int)], [#fewestSites(double)] or [#score(Points)],
+/// and set options with the `with` methods, each of which returns a copy:
 ///
-/// @param k how many new sites; 0 if a radius is given instead, or the fixed ones are to be scored
-/// @param seconds the whole wait; 0 asks for the first plan that keeps the guarantee
+/// ```java
+/// Question.sites(50).withFixed(depots).withCandidates(towns).within(Duration.ofSeconds(2))
+/// ```
+///
+/// Each of these throws [IllegalArgumentException] for a value that is out of range, or options
+/// that cannot be combined.
+///
+/// @param k how many new sites; 0 if a radius is given instead, or the fixed depots are scored
+/// @param seconds the time limit; 0 asks for the first plan that keeps the guaranteed factor
 /// @param factor the search stops early once this is proved; 1 lets it use all its time
-/// @param fresh start from no earlier plan's sites or certificate
-/// @param oneRound use the merged summary alone, with no audit
+/// @param epsilon the ε of the guaranteed factor
+/// @param siting where a new site may stand
+/// @param allowPartial whether a cluster may leave out the partitions that it cannot reach
+/// @param fresh whether to start from no earlier plan's sites or certificate
+/// @param oneRound whether to use the merged coreset alone, with no pass over all the drops
 /// @param threads 0 leaves the number to the planner
-/// @param fixed depots that exist already, and stay
+/// @param name under which a cluster keeps the plan, or null
+/// @param fixed depots that exist already and stay, or null
 /// @param radius to be reached by the fewest new sites; 0 if k is given
+/// @param scope the drops that are to be served
+@SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Question(
     int k,
     double seconds,
@@ -33,10 +49,19 @@ public record Question(
     @Nullable Points fixed,
     double radius,
     Scope scope) {
+  /// The most new sites, and the most fixed depots.
   public static final int MAX_SITES = 100_000;
+
+  /// The longest time limit.
   public static final int MAX_SECONDS = 86_400;
+
+  /// The most threads.
   public static final int MAX_THREADS = 1_024;
+
+  /// The time limit, unless one is set.
   public static final double DEFAULT_SECONDS = 10;
+
+  /// The ε of the guaranteed factor, unless one is set.
   public static final double DEFAULT_EPSILON = 0.1;
 
   /// What is to be found.
@@ -61,11 +86,12 @@ public record Question(
     }
   }
 
+  /// Checks every field. The factories and `with` methods are easier to read.
   public Question {
     require(radius >= 0 && radius <= Space.LARGEST, "radius", radius, "above 0 and at most 1e18");
     refuse(k != 0 && radius > 0, "give either k or a radius, not both");
-    int leastK = radius > 0 || fixed != null ? 0 : 1;
-    require(k >= leastK && k <= MAX_SITES, "k", k, "from 1 to " + MAX_SITES);
+    int minK = radius > 0 || fixed != null ? 0 : 1;
+    require(k >= minK && k <= MAX_SITES, "k", k, "from 1 to " + MAX_SITES);
     require(seconds >= 0 && seconds <= MAX_SECONDS, "seconds", seconds, "from 0 to " + MAX_SECONDS);
     require(factor >= 1 && Double.isFinite(factor), "factor", factor, "at least 1");
     require(epsilon >= 1e-4 && epsilon <= 100, "epsilon", epsilon, "from 0.0001 to 100");
@@ -77,6 +103,9 @@ public record Question(
         "1 to 64 letters, digits, dots, dashes and underscores");
     int depots = fixed == null ? 1 : fixed.size();
     require(depots >= 1 && depots <= MAX_SITES, "the given depots", depots, "1 to " + MAX_SITES);
+    if (fixed != null) {
+      fixed.requireValid("the given depots");
+    }
     refuse(
         k == 0 && radius == 0 && !(siting instanceof Siting.Anywhere),
         "a score chooses no sites, so it cannot say where they may stand");
@@ -90,62 +119,101 @@ public record Question(
         "one round cannot be combined with fixed depots, candidate sites, a radius or a score");
   }
 
-  /// k sites for all the drops, with no fixed depots.
-  public Question(
-      int k,
-      double seconds,
-      double factor,
-      double epsilon,
-      Siting siting,
-      boolean allowPartial,
-      boolean fresh,
-      boolean oneRound,
-      int threads,
-      @Nullable String name) {
-    this(
-        k,
-        seconds,
-        factor,
-        epsilon,
-        siting,
-        allowPartial,
-        fresh,
-        oneRound,
-        threads,
-        name,
-        null,
-        0,
-        Scope.EVERYTHING);
+  /// Asks for the smallest radius that `k` new sites reach.
+  public static Question sites(int k) {
+    return new Fields().change(fields -> fields.k = k);
   }
 
-  /// k sites anywhere, with every other choice left at its default.
+  /// Asks for the fewest new sites that reach a radius: in metres for [Space#GEO], and otherwise in
+  /// the unit of the coordinates.
+  public static Question fewestSites(double radius) {
+    require(radius > 0, "radius", radius, "above 0 and at most 1e18");
+    return new Fields().change(fields -> fields.radius = radius);
+  }
+
+  /// Asks for the radius that existing depots reach. It chooses no sites, and so needs no time.
+  public static Question score(Points depots) {
+    return new Fields().change(fields -> fields.fixed = depots).withSeconds(0);
+  }
+
+  /// Short for `sites(k).withSeconds(seconds)`.
   public static Question of(int k, double seconds) {
-    return new Question(
-        k, seconds, 1, DEFAULT_EPSILON, Siting.ANYWHERE, false, false, false, 0, null);
+    return sites(k).withSeconds(seconds);
   }
 
-  public Question withThreads(int granted) {
-    return new Question(
-        k,
-        seconds,
-        factor,
-        epsilon,
-        siting,
-        allowPartial,
-        fresh,
-        oneRound,
-        granted,
-        name,
-        fixed,
-        radius,
-        scope);
+  /// Sets the time limit, which is 10 seconds by default. Zero asks for the first plan that keeps
+  /// the [guaranteed factor][#guaranteedFactor()].
+  public Question within(Duration limit) {
+    return withSeconds(limit.getSeconds() + limit.getNano() / 1e9);
   }
 
+  /// Sets the time limit as [#within(Duration)] does.
+  public Question withSeconds(double limit) {
+    return with(copy -> copy.seconds = limit);
+  }
+
+  /// Stops the search as soon as the radius is proved to be within this factor of the optimum.
+  public Question withFactor(double target) {
+    return with(copy -> copy.factor = target);
+  }
+
+  /// Sets the ε of the [guaranteed factor][#guaranteedFactor()], which is 0.1 by default.
+  public Question withEpsilon(double tolerance) {
+    return with(copy -> copy.epsilon = tolerance);
+  }
+
+  /// Says where a new site may stand, which is anywhere by default.
+  public Question withSiting(Siting rule) {
+    return with(copy -> copy.siting = rule);
+  }
+
+  /// Chooses the new sites among these candidates.
+  public Question withCandidates(Points candidates) {
+    return withSiting(new Siting.Among(candidates));
+  }
+
+  /// Keeps these existing depots, or none if null. They serve drops, but do not count towards k.
+  public Question withFixed(@Nullable Points depots) {
+    return with(copy -> copy.fixed = depots);
+  }
+
+  /// Restricts the question to some of the drops.
+  public Question withScope(Scope drops) {
+    return with(copy -> copy.scope = drops);
+  }
+
+  /// Sets the number of threads. The default of 0 leaves it to the planner.
+  public Question withThreads(int count) {
+    return with(copy -> copy.threads = count);
+  }
+
+  /// Says whether to ignore earlier plans, which a cluster starts from by default.
+  public Question withFresh(boolean ignoreEarlier) {
+    return with(copy -> copy.fresh = ignoreEarlier);
+  }
+
+  /// Says whether to use the coreset alone. The plan's radius is then only an upper bound.
+  public Question withOneRound(boolean coresetOnly) {
+    return with(copy -> copy.oneRound = coresetOnly);
+  }
+
+  /// Says whether a cluster may leave out the partitions that it cannot reach.
+  public Question withAllowPartial(boolean allowed) {
+    return with(copy -> copy.allowPartial = allowed);
+  }
+
+  /// Names the plan, or not if null. A cluster keeps a named plan until it is deleted.
+  public Question withName(@Nullable String planName) {
+    return with(copy -> copy.name = planName);
+  }
+
+  /// Which of the three kinds of question this is.
   public Kind kind() {
     return k > 0 ? Kind.PLAN : radius > 0 ? Kind.FEWEST : Kind.SCORE;
   }
 
-  /// The factor that every plan of k sites keeps, however little time it had.
+  /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among
+  /// candidates.
   public double guaranteedFactor() {
     return Siting.greedyFactor(siting) + epsilon;
   }
@@ -155,7 +223,8 @@ public record Question(
     return kind() == Kind.PLAN && !fresh && !oneRound;
   }
 
-  /// Whether the sites and certificate that answer one also hold for the other.
+  /// Whether both have the same k, siting, fixed depots and scope, so that the sites and
+  /// certificate that answer one also hold for the other.
   public boolean sharesSubjectWith(Question other) {
     return k == other.k
         && siting.equals(other.siting)
@@ -163,7 +232,9 @@ public record Question(
         && scope.equals(other.scope);
   }
 
-  /// @throws IllegalArgumentException if the question cannot be put to drops like these
+  /// Checks that the question can be asked of drops of this space in these partitions.
+  ///
+  /// @throws IllegalArgumentException if it has points of another space, or names another partition
   public void requireSuits(Space space, Set<Integer> partitions) {
     if (fixed != null) {
       require(fixed.space() == space, "the given depots", fixed.space(), "of space " + space);
@@ -179,12 +250,32 @@ public record Question(
     }
   }
 
+  /// The number of threads to use on this machine.
   public int threadsHere() {
     return threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
   }
 
+  /// The fixed depots, or else an empty set of points of this space.
   public Points fixedIn(Space space) {
     return fixed == null ? Points.of(space) : fixed;
+  }
+
+  private Question with(Consumer<Fields> change) {
+    var copy = new Fields();
+    copy.k = k;
+    copy.seconds = seconds;
+    copy.factor = factor;
+    copy.epsilon = epsilon;
+    copy.siting = siting;
+    copy.allowPartial = allowPartial;
+    copy.fresh = fresh;
+    copy.oneRound = oneRound;
+    copy.threads = threads;
+    copy.name = name;
+    copy.fixed = fixed;
+    copy.radius = radius;
+    copy.scope = scope;
+    return copy.change(change);
   }
 
   private static void requireOnEarth(Polygon polygon) {
@@ -208,6 +299,41 @@ public record Question(
   private static void refuse(boolean impossible, String reason) {
     if (impossible) {
       throw new IllegalArgumentException(reason);
+    }
+  }
+
+  /// A question's fields with their defaults, while one of them is being changed.
+  private static final class Fields {
+    int k;
+    double seconds = DEFAULT_SECONDS;
+    double factor = 1;
+    double epsilon = DEFAULT_EPSILON;
+    Siting siting = Siting.ANYWHERE;
+    boolean allowPartial;
+    boolean fresh;
+    boolean oneRound;
+    int threads;
+    @Nullable String name;
+    @Nullable Points fixed;
+    double radius;
+    Scope scope = Scope.EVERYTHING;
+
+    Question change(Consumer<Fields> change) {
+      change.accept(this);
+      return new Question(
+          k,
+          seconds,
+          factor,
+          epsilon,
+          siting,
+          allowPartial,
+          fresh,
+          oneRound,
+          threads,
+          name,
+          fixed,
+          radius,
+          scope);
     }
   }
 }

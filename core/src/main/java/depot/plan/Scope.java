@@ -7,15 +7,19 @@ import java.util.stream.Stream;
 
 /// The drops that a question is about. An empty list restricts nothing.
 ///
-/// @param only the partitions, in order
+/// @param only the numbers of the partitions
 /// @param within a drop must be in one of these
-/// @param exclude and in none of these
+/// @param exclude a drop must be in none of these
 public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> exclude) {
+
+  /// All the drops.
   public static final Scope EVERYTHING = new Scope(List.of(), List.of(), List.of());
 
-  /// The polygons travel with every survey, at 16 bytes a vertex.
+  /// The most vertices of all the polygons together. They are sent with every query, at 16 bytes
+  /// each.
   public static final int MAX_VERTICES = 100_000;
 
+  /// Sorts the partitions, and checks the number of vertices.
   public Scope {
     only = only.stream().distinct().sorted().toList();
     within = List.copyOf(within);
@@ -29,14 +33,23 @@ public record Scope(List<Integer> only, List<Polygon> within, List<Polygon> excl
     }
   }
 
+  /// Whether no partition is left out.
   public boolean hasAllPartitions() {
     return only.isEmpty();
   }
 
+  /// Whether a partition is in the scope.
+  public boolean includes(int partition) {
+    return only.isEmpty() || only.contains(partition);
+  }
+
+  /// Whether polygons restrict the drops.
   public boolean hasArea() {
     return !within.isEmpty() || !exclude.isEmpty();
   }
 
+  /// Checks the partitions of the scope against those that exist.
+  ///
   /// @throws IllegalArgumentException if it names a partition that does not exist
   public void requireAmong(Set<Integer> partitions) {
     for (int partition : only) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param sizes each the size of a kernel
 /// @param kernelTables the text of `kernels.txt`, if the kernels are not [DiscKernel#PROVED]
+@SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record SolidDiscs(
     Points centres, double[] sizes, double[] holes, long[] weights, @Nullable String kernelTables) {
   public SolidDiscs {

@@ -6,27 +6,30 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/// A new site that may owe its place to bad geocodes: it serves a handful of drops, and its reach
-/// touches no other site's.
+/// A new site that may exist only because of bad geocodes: it serves very few drops, and is more
+/// than twice the radius from every other site.
 ///
 /// @param site its index among the plan's sites
+/// @param drops how many it serves
 /// @param isolation the distance to the nearest other site
 public record SuspectSite(int site, long drops, double isolation) {
-  private static final long HANDFUL = 10;
+  private static final long FEW_DROPS = 10;
 
-  /// The loneliest come first. A one-round plan has none, as it counts no drops.
+  /// The suspect sites of a plan, the most isolated first. A one-round plan has none, as it counts
+  /// no drops.
   public static List<SuspectSite> of(Plan plan) {
     Plan.SiteStatistics service = plan.service();
     Points sites = plan.sites();
     if (service == null || sites.size() < 2) {
       return List.of();
     }
-    // Bad addresses repeat as good ones do; and where every site serves few, few is not odd.
-    long meanLoad = plan.coverage().drops() / sites.size();
-    long handful = Math.min(Math.max(HANDFUL, meanLoad / 1_000), meanLoad / 10);
+    // The threshold grows with the mean demand, because bad addresses repeat as good ones do. It
+    // stays below a tenth of the mean, so that a typical site is never suspect.
+    long meanDemand = plan.coverage().drops() / sites.size();
+    long maxDrops = Math.min(Math.max(FEW_DROPS, meanDemand / 1_000), meanDemand / 10);
     var nearest = new NearestNeighbourIndex(sites);
     return IntStream.range(plan.fixedSites(), sites.size())
-        .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= handful)
+        .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= maxDrops)
         .mapToObj(site -> {
           int neighbour = nearest.toExcept(sites, site, site);
           return new SuspectSite(

@@ -363,8 +363,11 @@ class FailingDropsTest {
     var aroundPartitionOne = Points.of(SPACE, 90, 90, 160, 90, 160, 160, 90, 160, 90, 90);
     var scope = new Scope(List.of(), List.of(new Polygon(List.of(aroundPartitionOne))), List.of());
     var question =
-        new Question(
-            9, seconds, 1, 0.1, Siting.AT_DROPS, true, false, false, 2, null, null, 0, scope);
+        Question.of(9, seconds)
+            .withSiting(Siting.AT_DROPS)
+            .withAllowPartial(true)
+            .withThreads(2)
+            .withScope(scope);
     unpinned.add(1);
     assertThat(ask(question, null))
         .isInstanceOfSatisfying(
@@ -426,20 +429,7 @@ class FailingDropsTest {
     Plan plan =
         issued(
             ask(
-                new Question(
-                    9,
-                    seconds,
-                    1,
-                    0.1,
-                    Siting.AT_DROPS,
-                    false,
-                    false,
-                    false,
-                    2,
-                    null,
-                    null,
-                    0,
-                    scope),
+                Question.of(9, seconds).withSiting(Siting.AT_DROPS).withThreads(2).withScope(scope),
                 null));
     assertThat(plan.complete()).isTrue();
     assertExact(plan, batches.get(0).concat(batches.get(2)));
@@ -447,7 +437,10 @@ class FailingDropsTest {
 
   private PlanOutcome ask(boolean allowPartial, @Nullable Plan earlier) {
     return ask(
-        new Question(9, seconds, 1, 0.1, Siting.AT_DROPS, allowPartial, false, false, 2, null),
+        Question.of(9, seconds)
+            .withSiting(Siting.AT_DROPS)
+            .withAllowPartial(allowPartial)
+            .withThreads(2),
         earlier);
   }
 

@@ -29,7 +29,11 @@ public final class Plans {
   }
 
   static Question question(int k, double seconds, double epsilon, Siting siting, boolean oneRound) {
-    return new Question(k, seconds, 1, epsilon, siting, false, false, oneRound, 2, null);
+    return Question.of(k, seconds)
+        .withEpsilon(epsilon)
+        .withSiting(siting)
+        .withOneRound(oneRound)
+        .withThreads(2);
   }
 
   static PlanOutcome ask(DropSource drops, Question question) {

@@ -125,8 +125,11 @@ class ScopeTest {
   }
 
   private static Question question(int k, boolean oneRound, Scope scope) {
-    return new Question(
-        k, 0, 1, 0.1, Siting.AT_DROPS, false, false, oneRound, 2, null, null, 0, scope);
+    return Question.of(k, 0)
+        .withSiting(Siting.AT_DROPS)
+        .withOneRound(oneRound)
+        .withThreads(2)
+        .withScope(scope);
   }
 
   private static Points keptBy(Area area, Points points) {

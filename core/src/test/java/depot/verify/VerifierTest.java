@@ -46,7 +46,11 @@ class VerifierTest {
       return new Plan(
           1,
           Instant.EPOCH,
-          new Question(k, 0, 1, 0.1, Siting.AT_DROPS, true, true, !exact, 0, null),
+          Question.of(k, 0)
+              .withSiting(Siting.AT_DROPS)
+              .withAllowPartial(true)
+              .withFresh(true)
+              .withOneRound(!exact),
           new Coverage(entries),
           missing,
           sites,

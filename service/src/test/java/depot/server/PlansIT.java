@@ -12,7 +12,6 @@ import depot.cluster.TestCluster;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Siting;
 import depot.verify.Verifier;
 import depot.workload.Workload;
 import java.io.IOException;
@@ -161,8 +160,7 @@ class PlansIT {
     cluster.kill("node-03");
 
     PlanClient.Pending strict = plans.ask(Question.of(SITES, 0));
-    Plan partial =
-        plans.plan(new Question(SITES, 0, 1, 0.1, Siting.ANYWHERE, true, false, false, 0, null));
+    Plan partial = plans.plan(Question.of(SITES, 0).withAllowPartial(true));
     assertThat(verified(partial).missing()).isEqualTo(lost);
     assertThatExceptionOfType(ClusterException.class)
         .isThrownBy(() -> strict.await(_ -> {}))

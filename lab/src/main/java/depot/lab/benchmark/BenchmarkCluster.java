@@ -13,7 +13,6 @@ import depot.geometry.Points;
 import depot.lab.DepotProcess;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Siting;
 import depot.store.DurableFiles;
 import depot.verify.VerificationResult;
 import depot.verify.Verifier;
@@ -270,17 +269,7 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   private Question fresh(double seconds) {
-    return new Question(
-        setting.k,
-        seconds,
-        1,
-        Question.DEFAULT_EPSILON,
-        Siting.ANYWHERE,
-        false,
-        true,
-        false,
-        0,
-        null);
+    return Question.of(setting.k, seconds).withFresh(true);
   }
 
   private static double secondsSince(long startNanos) {

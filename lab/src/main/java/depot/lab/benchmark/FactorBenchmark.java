@@ -76,17 +76,10 @@ public final class FactorBenchmark implements Callable<Integer> {
     }
     Siting siting = kind.equals("drops") ? Siting.AT_DROPS : Siting.ANYWHERE;
     return bench.ask(
-        new Question(
-            setting.k,
-            seconds,
-            1,
-            Question.DEFAULT_EPSILON,
-            siting,
-            false,
-            !kind.equals("warm"),
-            false,
-            kind.equals("two") ? 2 : threads,
-            null));
+        Question.of(setting.k, seconds)
+            .withSiting(siting)
+            .withFresh(!kind.equals("warm"))
+            .withThreads(kind.equals("two") ? 2 : threads));
   }
 
   private void print(String asked, Timed timed, double verifySeconds) {

@@ -65,17 +65,12 @@ public final class FactorCurve implements Runnable {
     DropSource drops = GeneratedDrops.drops(Workload.named(workload, points, partitions, seed, k));
     for (double seconds : waits) {
       var question =
-          new Question(
-              k,
-              seconds,
-              1,
-              epsilon,
-              atDrops ? Siting.AT_DROPS : Siting.ANYWHERE,
-              false,
-              true,
-              oneRound,
-              threads,
-              null);
+          Question.of(k, seconds)
+              .withEpsilon(epsilon)
+              .withSiting(atDrops ? Siting.AT_DROPS : Siting.ANYWHERE)
+              .withFresh(true)
+              .withOneRound(oneRound)
+              .withThreads(threads);
       var deadline = Deadline.after(seconds, System::nanoTime);
       PlanOutcome outcome =
           new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), seed++)

@@ -10,9 +10,8 @@ import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.planner.LocalPlanner;
 import depot.planner.PlanOutcome;
-import depot.planner.PlanPublisher;
-import depot.planner.Planner;
 import depot.query.DensityQuery;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
@@ -20,7 +19,6 @@ import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,14 +80,13 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                       .toList())
               .join();
       requireDrops(holdings);
-      var drops = new LocalDropSource(space, holdings, pool);
       PlanOutcome outcome =
-          new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), System.nanoTime())
+          new LocalPlanner(space, holdings)
               .answer(
                   question,
-                  Deadline.after(question.seconds(), System::nanoTime),
                   null,
                   progress -> terminal.progress(PlanSummaryText.of(space, progress)));
+      var drops = new LocalDropSource(space, holdings, pool);
       return new Answer(
           outcome,
           MapPage.toJson(DensityQuery.picture(drops, Deadline.after(0, System::nanoTime))));

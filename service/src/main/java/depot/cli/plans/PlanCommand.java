@@ -124,21 +124,20 @@ public final class PlanCommand implements Callable<Integer> {
               .formatted(Question.MAX_SITES));
     }
     Optional<DistanceLiteral> reach = Optional.ofNullable(radius).map(DistanceLiteral::parse);
-    var question =
-        new Question(
-            k == null ? 0 : k,
-            seconds,
-            factor,
-            epsilon,
-            QuestionFiles.siting(sites),
-            allowPartial,
-            fresh,
-            oneRound,
-            threads.asked(),
-            name,
-            fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES),
-            reach.map(DistanceLiteral::value).orElse(0.0),
-            scope.scope());
+    Question goal =
+        k != null ? Question.sites(k) : Question.fewestSites(reach.orElseThrow().value());
+    Question question =
+        goal.withSeconds(seconds)
+            .withFactor(factor)
+            .withEpsilon(epsilon)
+            .withSiting(QuestionFiles.siting(sites))
+            .withAllowPartial(allowPartial)
+            .withFresh(fresh)
+            .withOneRound(oneRound)
+            .withThreads(threads.asked())
+            .withName(name)
+            .withFixed(fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES))
+            .withScope(scope.scope());
     PlanOutput.requireRoom(spec, out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {

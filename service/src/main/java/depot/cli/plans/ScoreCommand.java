@@ -5,7 +5,6 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.plan.Question;
-import depot.plan.Siting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,20 +64,11 @@ public final class ScoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var question =
-        new Question(
-            0,
-            0,
-            1,
-            Question.DEFAULT_EPSILON,
-            Siting.ANYWHERE,
-            allowPartial,
-            false,
-            false,
-            threads.asked(),
-            name,
-            QuestionFiles.sites(sites, Question.MAX_SITES),
-            0,
-            scope.scope());
+        Question.score(QuestionFiles.sites(sites, Question.MAX_SITES))
+            .withAllowPartial(allowPartial)
+            .withThreads(threads.asked())
+            .withName(name)
+            .withScope(scope.scope());
     if (out != null) {
       PlanOutput.requireRoom(spec, out);
     }

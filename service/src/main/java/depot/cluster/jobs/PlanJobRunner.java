@@ -8,7 +8,6 @@ import depot.cut.NetCache;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
-import depot.plan.Siting;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
@@ -47,7 +46,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         .publisherFor("dry-run", Requester.USER)
         .awaitTurn(now.fromNow(1))
         .ifPresent(PlanPublisher.Turn::close);
-    var question = new Question(k, 0, 1, NO_REPAIRS, Siting.ANYWHERE, false, true, false, 0, null);
+    var question = Question.of(k, 0).withEpsilon(NO_REPAIRS).withFresh(true);
     var scratch = new NetCache();
     PlanOutcome outcome =
         new Planner(tree.drops(), PlanPublisher.ALONE, scratch, DRY_HEAP_BYTES, calendar, 0)

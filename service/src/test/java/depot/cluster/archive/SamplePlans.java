@@ -8,7 +8,6 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.Siting;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.time.Instant;
@@ -51,7 +50,7 @@ public final class SamplePlans {
     var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 8, 8, 9, 8, 9, 9, 8, 8)));
     var scope = new Scope(List.of(), List.of(), List.of(triangle));
     var question =
-        new Question(1, 0, 1, 0.1, Siting.ANYWHERE, true, false, true, 0, name, null, 0, scope);
+        Question.of(1, 0).withAllowPartial(true).withOneRound(true).withName(name).withScope(scope);
     return copy(plan, plan.issuedAt(), question, new TreeMap<>(Map.of(0, 1L)));
   }
 
@@ -82,7 +81,7 @@ public final class SamplePlans {
     return new Plan(
         0,
         Instant.ofEpochSecond(made.incrementAndGet()),
-        new Question(1, 0, 1, 0.1, Siting.ANYWHERE, true, false, true, 0, name),
+        Question.of(1, 0).withAllowPartial(true).withOneRound(true).withName(name),
         new Coverage(covered),
         IntStream.range(0, versions.length).filter(p -> versions[p] == MISSING).boxed().toList(),
         Points.of(Space.EUCLIDEAN_2, 0.1, 0.2),

@@ -197,7 +197,7 @@ class PlanRequestsTest {
   @Test
   void aLargeQuestionOutlivesItsPlannerThoughOnlyOneNodeHasIt() throws Exception {
     var among = new Siting.Among(new Points(Space.GEO, new double[20_000]));
-    start(3, "a", new Question(5, 60, 1, 0.1, among, false, false, false, 0, null));
+    start(3, "a", Question.of(5, 60).withSiting(among));
     awaitState(4, new RequestState.Working("n0", PROGRESS));
     network.dead.add("n0");
     job("a on n1");
@@ -273,7 +273,7 @@ class PlanRequestsTest {
   @Test
   void onlyAnAdministratorAsksUnderTheSchedulesNameOrCancelsSuchARequest() throws Exception {
     archives.getFirst().reserveName("nightly");
-    var named = new Question(5, 600, 1, 0.1, Siting.ANYWHERE, false, false, false, 0, "nightly");
+    var named = Question.of(5, 600).withName("nightly");
     PlanRequests node = nodes.get(4);
     assertThatThrownBy(() -> node.start(new PlanRequests.Submission("a", false, named, USER)))
         .isInstanceOf(NotPermittedException.class);
@@ -363,7 +363,7 @@ class PlanRequestsTest {
   @Test
   void aPartialPlanIsSeatedWhileOthersFillThePlanner() throws InterruptedException {
     var capacity = new PlannerCapacity(16, 0);
-    var partial = new Question(5, 1, 1, 0.1, Siting.ANYWHERE, true, false, false, 0, null);
+    var partial = Question.of(5, 1).withAllowPartial(true);
     assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isPresent();
     assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isEmpty();
     assertThat(capacity.await(partial, USER, after(1), after(0))).isPresent();

@@ -1,0 +1,2 @@
+/// The library's entry point, [depot.KCenter].
+package depot;

@@ -1,0 +1,102 @@
+package depot.planner;
+
+import depot.cut.NetCache;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Plan;
+import depot.plan.PlanProgress;
+import depot.plan.Question;
+import depot.query.LocalDropSource;
+import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Plans over drops that this process holds. The library and the command line both use it.
+public record LocalPlanner(Space space, List<PartitionSnapshot> partitions) {
+  /// Segments are built and queried in parallel, so a large partition is split into several.
+  private static final int MAX_DROPS_PER_SEGMENT = 1 << 22;
+
+  /// The size of the nets follows the heap, so a reproducible plan must not use the real one.
+  private static final long REPRODUCIBLE_HEAP_BYTES = 1L << 30;
+
+  public LocalPlanner {
+    partitions = List.copyOf(partitions);
+  }
+
+  /// Indexes the partitions, and numbers them from 0.
+  ///
+  /// @throws IllegalArgumentException unless they are valid points of one space
+  public static LocalPlanner of(List<Points> partitions) {
+    if (partitions.isEmpty()) {
+      throw new IllegalArgumentException("give at least one partition of drops");
+    }
+    Space space = partitions.getFirst().space();
+    return new LocalPlanner(
+        space,
+        IntStream.range(0, partitions.size())
+            .parallel()
+            .mapToObj(partition -> index(partition, partitions.get(partition), space))
+            .toList());
+  }
+
+  /// The points in consecutive slices, as a parallel stream that copies each when it is needed.
+  public static Stream<Points> inParallel(Points points, int sliceSize) {
+    return IntStream.range(0, Math.ceilDiv(points.size(), sliceSize))
+        .parallel()
+        .mapToObj(slice -> {
+          int from = points.offset(slice * sliceSize);
+          int to = points.offset(Math.min((slice + 1) * sliceSize, points.size()));
+          return new Points(points.space(), Arrays.copyOfRange(points.coordinates(), from, to));
+        });
+  }
+
+  /// Answers within the question's time limit, which starts now.
+  public PlanOutcome answer(
+      Question question, @Nullable Plan earlier, Consumer<PlanProgress> progress) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return answer(question, earlier, progress, System.nanoTime(), System::nanoTime, heapBytes);
+  }
+
+  /// Answers on one thread and a [WorkClock], so that the plan depends on the seed alone.
+  public PlanOutcome answerReproducibly(
+      Question question, @Nullable Plan earlier, Consumer<PlanProgress> progress, long seed) {
+    return answer(
+        question.withThreads(1), earlier, progress, seed, new WorkClock(), REPRODUCIBLE_HEAP_BYTES);
+  }
+
+  private PlanOutcome answer(
+      Question question,
+      @Nullable Plan earlier,
+      Consumer<PlanProgress> progress,
+      long seed,
+      LongSupplier clock,
+      long heapBytes) {
+    try (var pool = new ForkJoinPool(question.threadsHere())) {
+      var drops = new LocalDropSource(space, partitions, pool);
+      return new Planner(
+              drops, PlanPublisher.ALONE, new NetCache(), heapBytes, InstantSource.system(), seed)
+          .answer(question, Deadline.after(question.seconds(), clock), earlier, progress);
+    }
+  }
+
+  private static PartitionSnapshot index(int partition, Points drops, Space space) {
+    if (drops.space() != space) {
+      throw new IllegalArgumentException(
+          "partition %s is of space %s, but partition 0 is of space %s"
+              .formatted(partition, drops.space(), space));
+    }
+    drops.requireValid("partition " + partition);
+    List<Segment> segments = inParallel(drops, MAX_DROPS_PER_SEGMENT).map(Segment::of).toList();
+    return PartitionSnapshot.of(partition, drops.isEmpty() ? 0 : 1, segments);
+  }
+}

@@ -1,0 +1,92 @@
+package depot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Uses the packaged jar as a user would: as a module, with nothing else.
+class LibraryIT {
+  private static final Path ROOT = Path.of(System.getProperty("depot.root"));
+
+  @TempDir private Path directory;
+
+  private record Result(int exitCode, String output) {}
+
+  @Test
+  void theReadmesExampleRunsOnTheModulePathWithTheJarAlone() throws Exception {
+    var example =
+        Pattern.compile("## As a Java library\n.*?```java\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(ROOT.resolve("README.md")));
+    assertThat(example.find()).as("the README has an example in Java").isTrue();
+
+    Result result = launch(example.group(1));
+
+    assertThat(result.output())
+        .matches("50 sites reach .* km, within a factor of 1\\.\\d+ .*\n\\[]\n");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void theInternalsAreNotExported() throws Exception {
+    assertThat(launch("depot.planner.Planner planner; void main() {}").output())
+        .contains("package depot.planner is not visible");
+  }
+
+  /// The check for missing tags is off: it would demand `@return` on every accessor.
+  @Test
+  void theJavadocBuildsWithoutWarnings() throws Exception {
+    Result result =
+        run(
+            "javadoc",
+            "-quiet",
+            "-Werror",
+            "-Xdoclint:all,-missing",
+            "--module-path=" + jarOf(Nullable.class),
+            "--source-path=" + ROOT.resolve("core/src/main/java"),
+            "--module=depot.core",
+            "-d",
+            directory.toString());
+
+    assertThat(result).isEqualTo(new Result(0, ""));
+    assertThat(directory.resolve("depot.core/depot/KCenter.html")).exists();
+  }
+
+  private Result launch(String source) throws Exception {
+    Path file = Files.writeString(directory.resolve("Example.java"), source);
+    return run(
+        "java",
+        "-Duser.language=en",
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:-ReduceAllocationMerges",
+        "--module-path=" + jarOf(KCenter.class),
+        "--add-modules=depot.core",
+        file.toString());
+  }
+
+  private static Path jarOf(Class<?> type) throws URISyntaxException {
+    Path jar = Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+    assertThat(jar).hasExtension("jar");
+    return jar;
+  }
+
+  private Result run(String tool, String... arguments) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of(arguments));
+    command.addFirst(Path.of(System.getProperty("java.home"), "bin", tool).toString());
+    var builder =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
+    builder.environment().keySet().removeAll(List.of("CLASSPATH", "JAVA_TOOL_OPTIONS"));
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Result(process.waitFor(), output);
+  }
+}
