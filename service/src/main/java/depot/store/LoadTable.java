@@ -66,10 +66,11 @@ final class LoadTable {
     if (known != null && (known.isOpen() || known.hasAllRows())) {
       return known;
     }
-    // A restore that was closed early may have been followed by anything, so it cannot resume.
-    if (manifest.restore() && (version > 0 || openRestore.isPresent())) {
+    // A restore that was closed early may have been followed by anything, so it cannot resume. A
+    // load that has saved nothing counts too: the backup may hold it, cut into other batches.
+    if (manifest.restore() && (version > 0 || !all.isEmpty())) {
       throw new RefusedException(
-          "partition %s has other drops; restore into a new cluster".formatted(partition));
+          "partition %s has other drops or loads; restore into a new cluster".formatted(partition));
     }
     requireNoRestore();
     if (open.size() >= MAX_OPEN_LOADS) {

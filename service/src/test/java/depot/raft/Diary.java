@@ -1,6 +1,7 @@
 package depot.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import depot.store.DurableFiles;
 import depot.store.UnknownFormatException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /// A state machine that keeps every command. A checkpoint adds one immutable file and links the
 /// earlier ones, as a partition does. The empty command changes nothing.
@@ -27,6 +29,9 @@ public final class Diary implements StateMachine {
   /// Whether it can parse no command, like an older version of the program.
   volatile boolean outdated;
 
+  /// Is called once, during the next restore.
+  volatile Callable<?> duringNextRestore = () -> true;
+
   public Diary(Path directory) {
     this.directory = directory;
   }
@@ -41,6 +46,8 @@ public final class Diary implements StateMachine {
       faultInNextRestore = false;
       throw new InternalError("a fault occurred in an unsafe memory access operation");
     }
+    assertThatCode(duringNextRestore::call).doesNotThrowAnyException();
+    duringNextRestore = () -> true;
     DurableFiles.deleteTree(directory);
     Files.createDirectories(directory);
     lines.clear();

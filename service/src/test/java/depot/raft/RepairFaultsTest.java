@@ -162,6 +162,75 @@ class RepairFaultsTest {
     }
   }
 
+  /// The old log ends at a higher index than the one that it replaces, but in an earlier term.
+  @Test
+  void anOldDiskWithALongerLogIsNoticedByARunningReplica() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      Node a = trial.node("a");
+      trial.makeLeader(a);
+      trial.assertNothingLost();
+      trial.isolate(a, true);
+      for (int i = 0; i < 40; i++) {
+        var _ = a.replica().submit("uncommitted".getBytes(UTF_8), BRIEFLY);
+      }
+      Trial.eventually(() -> lastOnDisk(a).index() > 40);
+      Callable<Path> oldDisk = a.backUp();
+      trial.write(1);
+      trial.isolate(a, false);
+      trial.assertNothingLost();
+
+      assertWaitsForTheOtherHolder(
+          trial,
+          () -> {
+            oldDisk.call();
+            a.replica().reportDamage("a scrub found it");
+            return true;
+          });
+    }
+  }
+
+  @Test
+  void aLogFileThatIsLostBetweenTheLastCheckAndTheStartIsNoticed() throws Exception {
+    try (var trial = new Trial(root, 3, 3)) {
+      Node a = trial.node("a");
+      trial.assertNothingLost();
+
+      assertWaitsForTheOtherHolder(
+          trial,
+          () -> {
+            var deleted = new CompletableFuture<Boolean>();
+            Path directory = a.home().log();
+            a.diary.duringNextRestore =
+                () ->
+                    deleted.complete(Files.deleteIfExists(LogFile.all(directory).getLast().path()));
+            a.replica().reportDamage("a false alarm");
+            return deleted.get();
+          });
+    }
+  }
+
+  /// Only `a` and `c` hold the last entries when `a`'s disk fails, and only `b` can be reached.
+  private static void assertWaitsForTheOtherHolder(Trial trial, Callable<Boolean> fault)
+      throws Exception {
+    Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c");
+    trial.makeLeader(c);
+    trial.assertNothingLost();
+    trial.isolate(b, true);
+    trial.write(3);
+    trial.isolate(c, true);
+
+    assertThat(fault.call()).isTrue();
+    trial.link(a, b).cut(false);
+    trial.link(b, a).cut(false);
+
+    Trial.eventually(() -> {
+      assertThat(List.of(a.phase(), b.phase())).doesNotContain(Phase.LEADING);
+      return a.replica().status().detail().startsWith("waiting for [c]");
+    });
+    trial.isolate(c, false);
+    trial.assertNothingLost();
+  }
+
   /// Ends with three entries that `behind` lacks, and with the given logs trimmed past its
   /// checkpoint.
   private static void leaveBehind(Trial trial, Node behind, List<Node> trimmed) throws Exception {

@@ -70,6 +70,15 @@ class LoadsInStoreTest {
     }
   }
 
+  /// The backup may hold the same load, cut into other batches. Its rows would then count twice.
+  @Test
+  void aRestoreIsRefusedWhereALoadWasOpenedThoughItSavedNothing() throws IOException {
+    try (var fresh = new StoreRig(Space.GEO, StoreRig.TINY)) {
+      fresh.store.openLoad(DAY);
+      assertThatThrownBy(() -> fresh.store.openLoad(RESTORE)).hasMessageContaining("new cluster");
+    }
+  }
+
   @Test
   void aLoadThatWasCompletedAfterTheBackupsVersionIsRestoredOpen() throws IOException {
     try (var old = new StoreRig(Space.GEO, StoreRig.TINY);

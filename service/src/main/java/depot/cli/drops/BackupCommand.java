@@ -11,6 +11,7 @@ import depot.formats.LoadJson;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
+import depot.load.Load;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import java.io.IOException;
@@ -77,12 +78,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private BackupManifest.Part copy(
       PartitionClient client, LoadClient loads, Space space, int partition) throws IOException {
-    if (loads.listOpen(OptionalInt.of(partition)).stream()
-        .anyMatch(it -> it.manifest().restore())) {
-      throw new IOException(
-          "partition %s is being restored; finish that with 'depot restore --resume' first"
-              .formatted(partition));
-    }
+    List<Load> restores = restores(loads, partition);
     Path file = BackupManifest.fileOf(directory, partition);
     var drops = new LongAdder();
     long version;
@@ -96,6 +92,11 @@ public final class BackupCommand implements Callable<Integer> {
                 drops.add(page.drops());
               });
     }
+    // A restore that began meanwhile would leave drops here without their batch ids.
+    if (!restores.equals(restores(loads, partition))) {
+      throw new IOException(
+          "partition %s was restored during the backup; take it again".formatted(partition));
+    }
     return new BackupManifest.Part(
         partition,
         version,
@@ -103,6 +104,20 @@ public final class BackupCommand implements Callable<Integer> {
         BackupManifest.sha256(file),
         BackupManifest.sha256(copyReceipts(loads, partition, version)),
         BackupManifest.sha256(copyLoads(loads, partition)));
+  }
+
+  /// @throws IOException if one of them is unfinished
+  private static List<Load> restores(LoadClient client, int partition) throws IOException {
+    List<Load> restores =
+        client.listAll(OptionalInt.of(partition)).stream()
+            .filter(load -> load.manifest().restore())
+            .toList();
+    if (restores.stream().anyMatch(Load::isOpen)) {
+      throw new IOException(
+          "partition %s is being restored; finish that with 'depot restore --resume' first"
+              .formatted(partition));
+    }
+    return restores;
   }
 
   private Path copyReceipts(LoadClient client, int partition, long version) throws IOException {

@@ -65,6 +65,11 @@ public final class LoadsCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "there is no load '%s'; 'depot loads' lists the open ones".formatted(id));
     }
+    if (loads.stream().anyMatch(load -> load.isOpen() && load.manifest().restore())) {
+      throw new IllegalArgumentException(
+          "load '%s' is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'; if the backup is gone, start a new cluster"
+              .formatted(id));
+    }
     for (Load load : loads) {
       terminal.result(describe(load.isOpen() ? client.close(load.partition(), id) : load));
     }

@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -122,7 +123,12 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IOException(
           "partition %s is unavailable; wait until the cluster is healthy".formatted(partition));
     }
+    Optional<BackupManifest.Part> part =
+        backup.partitions().stream().skip(partition).findFirst().filter(held -> held.drops() > 0);
     if (group.version().get() == 0) {
+      if (part.isPresent()) {
+        requireNoOtherLoad(client, part.get());
+      }
       return;
     }
     if (!resume) {
@@ -130,12 +136,21 @@ public final class RestoreCommand implements Callable<Integer> {
           "partition %s has drops already; restore into a new cluster, or --resume an interrupted restore"
               .formatted(partition));
     }
-    Optional<BackupManifest.Part> part =
-        backup.partitions().stream().skip(partition).findFirst().filter(held -> held.drops() > 0);
     if (part.isPresent() && client.find(partition, manifestOf(part.get()).id()).isEmpty()) {
       throw new IllegalArgumentException(
           "partition %s has drops that no restore of this backup put there, so there is nothing to resume; nothing was sent"
               .formatted(partition));
+    }
+  }
+
+  private static void requireNoOtherLoad(LoadClient client, BackupManifest.Part part)
+      throws IOException {
+    for (Load load : client.listAll(OptionalInt.of(part.partition()))) {
+      if (!load.id().equals(manifestOf(part).id())) {
+        throw new IllegalArgumentException(
+            "partition %s has the load '%s' already, so nothing was sent; restore into a new cluster"
+                .formatted(part.partition(), load.id()));
+      }
     }
   }
 

@@ -107,7 +107,7 @@ final class ReplicaReconciler {
   /// at version 0 as if nothing had been saved.
   private List<String> whomToAsk(GroupAssignment group) {
     List<String> others = group.replicas().stream().filter(node -> !node.equals(self)).toList();
-    return group.founded() && !others.isEmpty() ? others : group.replicas();
+    return group.founded() ? others : group.replicas();
   }
 
   /// Data is deleted only when the group's leader and the catalog's log both have no more use for

@@ -1,6 +1,7 @@
 package depot.raft.ratis;
 
 import depot.raft.AdaptiveTimeout;
+import depot.raft.storage.LogPosition;
 import depot.raft.transport.PeerRefusedException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -35,6 +36,7 @@ public final class AppendHandler {
   private final ReentrantLock turn = new ReentrantLock();
 
   private volatile Contact lastContact = new Contact(-1, System.nanoTime());
+  private volatile LogPosition acknowledged = LogPosition.NOWHERE;
 
   AppendHandler(
       RaftServer.Division division, RatisStateMachineAdapter applier, AdaptiveTimeout tempo) {
@@ -52,7 +54,12 @@ public final class AppendHandler {
         AppendEntriesReplyProto reply = appendNew(withoutStoredEntries(request));
         if (reply.getResult() == AppendResult.SUCCESS) {
           noteContact(request.getLeaderTerm());
-          withholdUntilSynced(request.getPreviousLog().getIndex() + request.getEntriesCount());
+          LogPosition last =
+              request.getEntriesCount() == 0
+                  ? LogPosition.of(TermIndex.valueOf(request.getPreviousLog()))
+                  : LogPosition.of(request.getEntriesList().getLast());
+          withholdUntilSynced(last.index());
+          acknowledged = acknowledged.max(last);
         }
         return reply;
       } finally {
@@ -61,6 +68,11 @@ public final class AppendHandler {
     } catch (InterruptedException e) {
       throw new InterruptedIOException();
     }
+  }
+
+  /// The most advanced entry that a leader has been told is synced here.
+  LogPosition acknowledged() {
+    return acknowledged;
   }
 
   /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,

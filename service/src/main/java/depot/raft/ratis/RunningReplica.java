@@ -32,12 +32,20 @@ public final class RunningReplica {
   private static final int MAX_DRAIN_STEPS = 250;
 
   /// @param syncedIndex the last entry that this run may have acknowledged
-  public record Ending(long term, long syncedIndex) {
-    /// The most that was promised. If the log, read again, ends too early, the term of its last
-    /// synced entry is not known, but is at most the replica's own.
-    public RecoveryTarget floor(LogPosition last) {
+  /// @param confirmed the most advanced entry that this run is known to have acknowledged or
+  ///   applied
+  public record Ending(long term, long syncedIndex, LogPosition confirmed) {
+    /// The most that was promised. The log, read again, may end too early, or be an older one that
+    /// is longer. The term of the last synced entry is then not known, but is at most the replica's
+    /// own.
+    ///
+    /// @param atStart what had been promised before this run
+    public RecoveryTarget floor(RecoveryTarget atStart, LogPosition last) {
+      LogPosition known = confirmed.max(atStart.entry());
+      boolean intact = last.index() >= syncedIndex && !last.precedes(known);
       return new RecoveryTarget(
-          term, last.index() >= syncedIndex ? last : new LogPosition(term, syncedIndex));
+          Math.max(term, atStart.term()),
+          intact ? last : known.max(new LogPosition(term, syncedIndex)));
     }
   }
 
@@ -55,6 +63,18 @@ public final class RunningReplica {
     RatisInternals.wakeOnlyForCommits(division);
     this.intake = new AppendHandler(division, applier, engine.dialer.tempo());
     this.requests = new RatisRequests(engine, division, this::leader);
+  }
+
+  /// Ratis reads the files for itself, and takes a missing end of the log for a torn write.
+  ///
+  /// @throws IOException if it has found less than was there when they were last checked
+  public void requireLoaded(RecoveryTarget checked) throws IOException {
+    LogPosition last = checked.entry();
+    if (division.getInfo().getCurrentTerm() < checked.term()
+        || !(last.equals(applier.checkpoint().position()) || log().contains(last.toRatis()))) {
+      throw new IOException(
+          "the term or the log in %s was damaged during the start".formatted(applier.home().log()));
+    }
   }
 
   public RatisStateMachineAdapter applier() {
@@ -184,6 +204,9 @@ public final class RunningReplica {
         && division.getInfo().getLastAppliedIndex() < log().getLastCommittedIndex()
         && ++steps < MAX_DRAIN_STEPS);
     engine.stop(applier.home());
-    return new Ending(division.getInfo().getCurrentTerm(), log().getFlushIndex());
+    return new Ending(
+        division.getInfo().getCurrentTerm(),
+        log().getFlushIndex(),
+        intake.acknowledged().max(LogPosition.of(applier.getLastAppliedTermIndex())));
   }
 }

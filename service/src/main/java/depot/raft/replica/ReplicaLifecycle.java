@@ -14,7 +14,6 @@ import depot.raft.ratis.SharedRatisServer;
 import depot.raft.recovery.RecoveryTarget;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.GroupMembers;
-import depot.raft.storage.LogPosition;
 import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
@@ -95,7 +94,7 @@ public final class ReplicaLifecycle implements Replica {
       try {
         RatisStateMachineAdapter applier = recover(rest);
         rest = Duration.ZERO;
-        run(applier, remembered.orElseThrow().entry());
+        run(applier, remembered.orElseThrow());
       } catch (UnknownFormatException e) {
         halt(e);
         return;
@@ -155,7 +154,8 @@ public final class ReplicaLifecycle implements Replica {
   private StoredReplica readDisk() throws IOException {
     try {
       var stored = new StoredReplica(home);
-      ending.ifPresent(ended -> remembered = Optional.of(ended.floor(stored.log().last())));
+      ending.ifPresent(ended ->
+          remembered = remembered.map(atStart -> ended.floor(atStart, stored.log().last())));
       ending = Optional.empty();
       remembered.map(RecoveryTarget::entry).ifPresent(stored::recall);
       return stored;
@@ -208,13 +208,14 @@ public final class ReplicaLifecycle implements Replica {
     return new RatisStateMachineAdapter(home, machine, checkpoint, news::release);
   }
 
-  private void run(RatisStateMachineAdapter applier, LogPosition storedUpTo)
+  private void run(RatisStateMachineAdapter applier, RecoveryTarget checked)
       throws IOException, InterruptedException {
     overtaken = false;
     facade.conceal();
     var running = new RunningReplica(engine, applier);
     try {
-      RatisInternals.allowEviction(running.log(), storedUpTo.index());
+      running.requireLoaded(checked);
+      RatisInternals.allowEviction(running.log(), checked.entry().index());
       facade.open(running);
       RatisWatchdog watchdog = running.newWatchdog();
       var trimmer = new CheckpointPolicy(applier, running.log(), facade.donor());

@@ -69,10 +69,13 @@ final class ReplicaRecovery {
     }
     if (gate.members().current().isEmpty()) {
       List<String> ids = hints.stream().map(RaftMember::id).toList();
-      if (stored.blank()) {
-        return waiting(ids + " to found the group, or one that holds it");
+      if (ids.stream().allMatch(self::equals)) {
+        return noOtherCopy("");
       }
-      return ids.equals(List.of(self)) ? noOtherCopy("") : waiting("a copy from one of " + ids);
+      return waiting(
+          stored.blank()
+              ? ids + " to found the group, or one that holds it"
+              : "a copy from one of " + ids);
     }
     LogPosition floor = gate.floor().entry();
     boolean forgotNothing = remembered.filter(it -> !floor.precedes(it.entry())).isPresent();

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,36 @@ class BackupManifestIT {
             .returns(MANY.size() + 4L, Coverage::drops)
             .returns(List.of(), Coverage::openLoads);
       }
+    }
+  }
+
+  /// Both ways once ended with rows that counted twice.
+  @Test
+  void aRestoreNeitherFollowsAnOpenedLoadNorIsClosedByHand() throws IOException {
+    var hasher = new RowHasher();
+    hasher.add(REPEATED);
+    String sha256 = hasher.finish();
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 2, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "batch", REPEATED);
+      var loads = new LoadClient(connection);
+      loads.open(1, new LoadManifest("day", 2, 1, sha256, false));
+      loads.save(1, "day", 1, REPEATED.select(1));
+      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+    try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy");
+        ClusterConnection connection = fresh.connect()) {
+      var loads = new LoadClient(connection);
+      loads.open(1, new LoadManifest("day", 2, 2, sha256, false));
+      Run.depot("restore", backup, "--url", fresh.url())
+          .complains("load 'day'", "nothing was sent");
+      assertThat(loads.listAll(OptionalInt.of(0))).isEmpty();
+
+      loads.open(0, new LoadManifest("interrupted", 2, 2, sha256, true));
+      loads.save(0, "interrupted", 0, REPEATED);
+      Run.depot("loads", "--close=interrupted", "--url", fresh.url()).complains("--resume");
+      assertThat(loads.listOpen(OptionalInt.of(0))).hasSize(1);
     }
   }
 

@@ -73,6 +73,26 @@ class ComingBackIT {
     }
   }
 
+  @Test
+  void aPartitionWhoseOnlyCopyIsDeletedDoesNotBeginAgainAsEmpty() throws IOException {
+    try (var cluster = TestCluster.up(directory, 1, PARTITIONS, "--single-copy")) {
+      new Deliveries(cluster, PARTITIONS).saveRound();
+      cluster.awaitHealthy();
+      cluster.killAll();
+      DurableFiles.deleteTree(directory.resolve("node-00/groups/partition-1"));
+      cluster.start("node-00");
+
+      cluster.awaitStatus(status -> {
+        assertThat(status.partitions().getFirst().state()).isEqualTo("healthy");
+        assertThat(status.partitions().get(1).replicas())
+            .singleElement()
+            .matches(copy -> !copy.phase().equals("waiting"));
+      });
+      assertThat(cluster.status().partitions().get(1).replicas())
+          .allMatch(copy -> copy.phase().equals("failed"), "failed");
+    }
+  }
+
   private static void restartAndCheck(TestCluster cluster, Deliveries deliveries)
       throws IOException {
     cluster.start("node-00", "node-01", "node-02");
