@@ -89,7 +89,7 @@ final class PlanningServices implements AutoCloseable {
     var _ =
         tending.scheduleWithFixedDelay(
             () -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
-    planRepair = new PeriodicTask("repairing-plans", Duration.ofSeconds(1), archive::tendIfDue);
+    planRepair = new PeriodicTask("repairing-plans", Duration.ofSeconds(1), archive::maintainIfDue);
   }
 
   DropSource drops() {

@@ -77,7 +77,7 @@ public final class ArchiveTargets {
   public static List<byte[]> commands() {
     var holders = List.of("n0", "n1");
     return Stream.of(
-            new PlanChainCommand.Attend("t", true, List.of(new PublicationQueue.Place("u", 1))),
+            new PlanChainCommand.JoinQueue("t", true, List.of(new PublicationQueue.Place("u", 1))),
             new PlanChainCommand.Publish(
                 header("a", null), Requester.USER, TIME, new long[] {1, -1}, holders, 0, 100),
             new PlanChainCommand.Publish(
@@ -99,7 +99,7 @@ public final class ArchiveTargets {
             new PlanChainCommand.Earlier("2", null),
             new PlanChainCommand.Before(9, null, 1),
             new PlanChainCommand.HeldBy("n0"),
-            new PlanChainCommand.Leave("u"))
+            new PlanChainCommand.LeaveQueue("u"))
         .map(JsonMapper.shared()::writeValueAsBytes)
         .toList();
   }

@@ -22,7 +22,8 @@ public final class CatalogTargets {
   private static final MapChange.Found FOUNDING =
       new MapChange.Found("id", new ClusterConfig(Space.GEO, 2, 3, 3), NODES.subList(0, 3));
   private static final CatalogMap FORMED =
-      new MapChange.Aim(PlacementPolicy.next(FOUNDING.firstMap())).applyTo(FOUNDING.firstMap());
+      new MapChange.PlaceGroups(PlacementPolicy.next(FOUNDING.firstMap()))
+          .applyTo(FOUNDING.firstMap());
 
   private CatalogTargets() {}
 
@@ -72,23 +73,23 @@ public final class CatalogTargets {
   }
 
   private static List<byte[]> logs() {
-    var move = new MapChange.Aim.Step(0, 2, List.of("n3", "n1", "n2"));
-    var first = new MapChange.Aim(PlacementPolicy.next(FOUNDING.firstMap()));
+    var move = new MapChange.PlaceGroups.Step(0, 2, List.of("n3", "n1", "n2"));
+    var first = new MapChange.PlaceGroups(PlacementPolicy.next(FOUNDING.firstMap()));
     return List.of(
         log(
             FOUNDING,
             first,
             new MapChange.Founded(List.of(0, 1)),
-            new MapChange.Away("n1", 1),
+            new MapChange.MarkAway("n1", 1),
             new MapChange.Confirm(0, 3)),
         log(
             FOUNDING,
             first,
             new MapChange.Join(NODES.getLast()),
-            new MapChange.Aim(List.of(move)),
+            new MapChange.PlaceGroups(List.of(move)),
             new MapChange.Moved(0, 4),
-            new MapChange.Rule("n0", NodeState.DRAINING),
-            new MapChange.Rule("n2", NodeState.LOST)),
+            new MapChange.SetNodeState("n0", NodeState.DRAINING),
+            new MapChange.SetNodeState("n2", NodeState.LOST)),
         FuzzSeeds.rest(CatalogState.founding(FOUNDING)));
   }
 

@@ -21,21 +21,22 @@ import org.slf4j.LoggerFactory;
 public final class ArchivePublisher implements PlanPublisher {
   private static final Logger log = LoggerFactory.getLogger(ArchivePublisher.class);
 
-  /// Outlasts an election in the catalog.
-  private static final double MAX_SECONDS = 6;
+  /// Longer than an election in the catalog.
+  private static final double MAX_COMMIT_SECONDS = 6;
 
-  /// For a plan whose patience is spent.
-  private static final double MIN_SECONDS = 2;
+  /// The commit's timeout when the plan's deadline has already passed.
+  private static final double MIN_COMMIT_SECONDS = 2;
 
-  /// A time from the start of a turn is used for a cut that begins this soon, which saves a round
-  /// trip. An earlier time is always safe, and only leaves less of the five seconds.
+  /// The leader's time from the start of a turn is reused for a cut that begins within this many
+  /// seconds, which saves a round trip. An earlier time is always safe: it only leaves less of the
+  /// five seconds.
   private static final double TURN_TIME_REUSE_SECONDS = 0.02;
 
   private record TurnStart(LeaderTime time, Deadline reusable) {}
 
   private final PlanArchive archive;
   private final PlanChainClient chain;
-  private final PlanBodyClient shelves;
+  private final PlanBodyClient bodies;
   private final String request;
   private final Requester requester;
   private final String ticketPrefix;
@@ -49,14 +50,14 @@ public final class ArchivePublisher implements PlanPublisher {
   ArchivePublisher(
       PlanArchive archive,
       PlanChainClient chain,
-      PlanBodyClient shelves,
+      PlanBodyClient bodies,
       String request,
       Requester requester,
       String ticketPrefix,
       long unnamedLimitBytes) {
     this.archive = archive;
     this.chain = chain;
-    this.shelves = shelves;
+    this.bodies = bodies;
     this.request = request;
     this.requester = requester;
     this.ticketPrefix = ticketPrefix;
@@ -64,14 +65,14 @@ public final class ArchivePublisher implements PlanPublisher {
   }
 
   @Override
-  public Optional<Turn> awaitTurn(Deadline patience) {
+  public Optional<Turn> awaitTurn(Deadline deadline) {
     var ticket = new PublicationTicket(chain, ticketPrefix + "/" + turnsTaken++);
     try {
-      PlanChainReply start = ticket.await(patience).orElse(null);
+      PlanChainReply start = ticket.await(deadline).orElse(null);
       if (start != null) {
         turnStart =
-            Optional.of(new TurnStart(start.time(), patience.fromNow(TURN_TIME_REUSE_SECONDS)));
-        return Optional.of(new HeldTurn(ticket, start.newestId(), patience));
+            Optional.of(new TurnStart(start.time(), deadline.fromNow(TURN_TIME_REUSE_SECONDS)));
+        return Optional.of(new HeldTurn(ticket, start.newestId(), deadline));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -99,7 +100,7 @@ public final class ArchivePublisher implements PlanPublisher {
     }
   }
 
-  /// Where the plan stands in the chain, once it is published.
+  /// The plan's entry in the chain, once it is published.
   public Optional<PlanListing> listing() {
     return listing;
   }
@@ -118,11 +119,11 @@ public final class ArchivePublisher implements PlanPublisher {
 
   private final class HeldTurn implements Turn {
     private final PublicationTicket ticket;
-    private final Deadline patience;
+    private final Deadline deadline;
     private long newestSeen;
 
-    HeldTurn(PublicationTicket ticket, long newestSeen, Deadline patience) {
-      this.patience = patience;
+    HeldTurn(PublicationTicket ticket, long newestSeen, Deadline deadline) {
+      this.deadline = deadline;
       this.ticket = ticket;
       this.newestSeen = newestSeen;
     }
@@ -139,7 +140,7 @@ public final class ArchivePublisher implements PlanPublisher {
       try {
         PlanBody body = PlanBody.of(plan);
         PlanHeader header = PlanHeader.of(request, plan, body);
-        Optional<List<String>> holders = shelves.save(body, header.body());
+        Optional<List<String>> holders = bodies.save(body, header.body());
         if (holders.isPresent()) {
           return list(plan, header, began, holders.get());
         }
@@ -156,8 +157,8 @@ public final class ArchivePublisher implements PlanPublisher {
     private Optional<Plan> list(
         Plan plan, PlanHeader header, LeaderTime began, List<String> holders)
         throws ArchiveUnavailableException {
-      double seconds = Math.clamp(patience.secondsLeft(), MIN_SECONDS, MAX_SECONDS);
-      PlanChainReply findings =
+      double seconds = Math.clamp(deadline.secondsLeft(), MIN_COMMIT_SECONDS, MAX_COMMIT_SECONDS);
+      PlanChainReply reply =
           chain.submit(
               new PlanChainCommand.Publish(
                   header,
@@ -168,13 +169,13 @@ public final class ArchivePublisher implements PlanPublisher {
                   newestSeen,
                   unnamedLimitBytes),
               Duration.ofMillis((long) (1e3 * seconds)));
-      newestSeen = findings.newestId();
-      listing = findings.first();
+      newestSeen = reply.newestId();
+      listing = reply.first();
       if (listing.isEmpty()) {
         log.info(
             "The catalog refused a plan for request {}, whose cut began {}",
             request,
-            findings
+            reply
                 .time()
                 .since(began)
                 .map(age -> age.toMillis() + " ms ago")

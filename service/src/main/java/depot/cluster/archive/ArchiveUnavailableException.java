@@ -2,7 +2,7 @@ package depot.cluster.archive;
 
 import java.io.IOException;
 
-/// The catalog, or every holder of a body, is out of reach for now.
+/// The catalog, or every holder of a body, is currently unreachable.
 public final class ArchiveUnavailableException extends IOException {
   ArchiveUnavailableException(String message) {
     super(message);

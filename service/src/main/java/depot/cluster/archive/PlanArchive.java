@@ -16,27 +16,27 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// The published plans, from any node: their order is in the catalog, and their bodies are on the
-/// shelves of three machines.
+/// The published plans, from any node: their order is in the catalog, and their bodies are stored
+/// on three machines.
 public final class PlanArchive {
-  /// Outlasts an election in the catalog.
+  /// Longer than an election in the catalog.
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
-  /// An earlier plan is only a hint, and is not worth waiting for.
-  private static final Duration TIMEOUT_FOR_A_HINT = Duration.ofMillis(500);
+  /// An earlier plan is only a warm start, so it is not worth a long wait.
+  private static final Duration WARM_START_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
 
-  private record Remembered(String key, PlanBody front) {}
+  private record CachedFront(String key, PlanBody front) {}
 
   private final Topology topology;
   private final PlanChainClient chain;
-  private final PlanBodyClient shelves;
+  private final PlanBodyClient bodies;
   private final PlanRepair repair;
   private final long unnamedLimitBytes;
 
   /// Nearly every read is of the latest plan.
-  private volatile @Nullable Remembered lastRead;
+  private volatile @Nullable CachedFront lastRead;
 
   /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
   public PlanArchive(
@@ -46,19 +46,18 @@ public final class PlanArchive {
       FailureDetector suspects,
       Path directory,
       long unnamedLimitBytes) {
-    var shelf = new PlanBodyStore(directory);
+    var store = new PlanBodyStore(directory);
     this.topology = topology;
     this.chain = new PlanChainClient(catalog);
-    this.shelves = new PlanBodyClient(shelf, topology, wire, suspects);
-    this.repair = new PlanRepair(topology, chain, shelf, shelves, System::nanoTime);
+    this.bodies = new PlanBodyClient(store, topology, wire, suspects);
+    this.repair = new PlanRepair(topology, chain, store, bodies, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
   }
 
   /// Publishes at most one plan for a request, however many planners work on it.
   public ArchivePublisher publisherFor(String request, Requester requester) {
     String ticket = request + "@" + topology.self().id();
-    return new ArchivePublisher(
-        this, chain, shelves, request, requester, ticket, unnamedLimitBytes);
+    return new ArchivePublisher(this, chain, bodies, request, requester, ticket, unnamedLimitBytes);
   }
 
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
@@ -67,7 +66,7 @@ public final class PlanArchive {
     return chain.submit(new PlanChainCommand.Latest(name), TIMEOUT);
   }
 
-  /// Removes a plan from the chain. Its body is swept as that of an expired plan is.
+  /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
   public void delete(long id) throws ArchiveUnavailableException {
     chain.submit(new PlanChainCommand.Delete(id), TIMEOUT);
   }
@@ -85,8 +84,8 @@ public final class PlanArchive {
     return chain.submit(new PlanChainCommand.Before(id, name, limit), TIMEOUT);
   }
 
-  /// The plan that answered a request, and the note that goes with the request. Only the notes on
-  /// the most recent requests are kept.
+  /// The plan that answered a request, and the note stored with the request. Only the notes on the
+  /// most recent requests are kept.
   ///
   /// @param note replaces the note, if given
   public PlanChainReply trace(String request, @Nullable String note)
@@ -103,8 +102,8 @@ public final class PlanArchive {
     }
   }
 
-  /// Ends a request with a last note, so that no plan is published for it afterwards. Finds the
-  /// plan or the last note that came first, if any did.
+  /// Ends a request with a final note, so that no plan is published for it afterwards. Returns the
+  /// plan or final note that was recorded earlier, if there is one.
   public PlanChainReply close(String request, String note) throws ArchiveUnavailableException {
     return chain.submit(new PlanChainCommand.Close(request, note), TIMEOUT);
   }
@@ -130,11 +129,11 @@ public final class PlanArchive {
         .published(listing.id(), listing.publishedAt());
   }
 
-  /// The plan from which a question should start, if there is one at hand.
+  /// A plan from which a question can warm-start, if one can be read quickly.
   public Optional<Plan> earlier(Question question) {
     try {
       var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
-      List<PlanListing> found = chain.submit(earlier, TIMEOUT_FOR_A_HINT).listings();
+      List<PlanListing> found = chain.submit(earlier, WARM_START_TIMEOUT).listings();
       return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
     } catch (ArchiveUnavailableException _) {
       return Optional.empty();
@@ -154,23 +153,25 @@ public final class PlanArchive {
             .distinct()
             .filter(nodes::contains)
             .toList();
-    return shelves.locate(holders).summarize(plans);
+    return bodies.locate(holders).summarize(plans);
   }
 
-  /// Why this node is not ready: it is once it has a sound copy of each plan that is listed on it.
+  /// Why this node is not ready, if it is not. It is ready once it has a sound copy of each plan
+  /// that is listed on it.
   public Optional<String> problem() {
     return repair.problem();
   }
 
-  /// Takes a plan through the formats of publication, on a chain of its own that is thrown away.
+  /// Warms up the JIT compiler: publishes a plan to a temporary chain in memory.
   public static PlanListing rehearse(Plan plan) throws ArchiveUnavailableException {
-    var ledger = new PlanChain();
+    var table = new PlanChain();
     var chain =
-        new PlanChainClient((_, command, _) -> Optional.of(ledger.apply(command, LeaderTime.NONE)));
+        new PlanChainClient((_, command, _) -> Optional.of(table.apply(command, LeaderTime.NONE)));
     PlanBody body = PlanBody.of(plan);
     var header = PlanHeader.of("rehearsal", body.plan(), body);
     chain.submit(
-        new PlanChainCommand.Attend("", true, List.of(new PublicationQueue.Place("", 0))), TIMEOUT);
+        new PlanChainCommand.JoinQueue("", true, List.of(new PublicationQueue.Place("", 0))),
+        TIMEOUT);
     return chain
         .submit(
             new PlanChainCommand.Publish(
@@ -180,28 +181,29 @@ public final class PlanArchive {
         .orElseThrow();
   }
 
-  /// Scrubs, repairs and sweeps, if a round is due. Call it about once a second, from one thread.
-  public void tendIfDue() throws IOException {
+  /// Verifies stored bodies, repairs missing copies and deletes unlisted bodies, if a round is due.
+  /// Call it about once a second, from one thread.
+  public void maintainIfDue() throws IOException {
     repair.runIfDue();
   }
 
-  /// One such round, now.
-  void tend() throws IOException {
+  /// Runs one round of maintenance now.
+  void maintain() throws IOException {
     repair.run();
   }
 
   private PlanBody front(PlanListing listing) throws ArchiveUnavailableException {
-    Remembered remembered = lastRead;
-    if (remembered == null || !remembered.key().equals(listing.header().body())) {
-      remembered = new Remembered(listing.header().body(), load(listing, PlanBody.Extent.FRONT));
-      lastRead = remembered;
+    CachedFront cached = lastRead;
+    if (cached == null || !cached.key().equals(listing.header().body())) {
+      cached = new CachedFront(listing.header().body(), load(listing, PlanBody.Extent.FRONT));
+      lastRead = cached;
     }
-    return remembered.front();
+    return cached.front();
   }
 
   private PlanBody load(PlanListing listing, PlanBody.Extent extent)
       throws ArchiveUnavailableException {
-    return shelves
+    return bodies
         .load(listing, extent)
         .orElseThrow(() ->
             new ArchiveUnavailableException(

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 /// ```
 ///
 /// The back can be a hundred times the front, and most readers want only the front. So each has its
-/// own checksum, and the two together are the body's name: a file or a reply proves itself.
+/// own checksum, and the two together are the body's key, so any file or reply can be verified
+/// against the key alone.
 ///
 /// @param bytes both parts, or the front alone
 record PlanBody(byte[] bytes) {
@@ -79,7 +80,7 @@ record PlanBody(byte[] bytes) {
     return key;
   }
 
-  /// Where the front ends, by a prefix that may be damaged: never beyond `available`.
+  /// Where the front ends, according to a prefix that may be damaged: never beyond `available`.
   static int frontLength(byte[] prefix, long available) {
     long claimed =
         prefix.length < PREFIX_BYTES ? 0 : PREFIX_BYTES + (long) ByteBuffer.wrap(prefix).getInt(1);
@@ -103,7 +104,7 @@ record PlanBody(byte[] bytes) {
     return PlanJson.read(json(), this::certificate, this::candidates);
   }
 
-  /// Its id is 0.
+  /// The plan's JSON, in which the id is 0.
   byte[] json() {
     if (frontLength() < PREFIX_BYTES || bytes[0] != FORMAT) {
       throw new IllegalArgumentException(

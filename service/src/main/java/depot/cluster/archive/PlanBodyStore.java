@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /// stops counting until [#put] renames a sound one over it.
 final class PlanBodyStore {
   private static final Logger log = LoggerFactory.getLogger(PlanBodyStore.class);
-  private static final String DRAFT_PREFIX = "draft";
+  private static final String TEMPORARY_PREFIX = "draft";
 
   /// The JDK copies a heap buffer to native memory of the same size, and keeps that for the thread.
   private static final int CHUNK_BYTES = 256 << 10;
@@ -43,14 +43,15 @@ final class PlanBodyStore {
   /// With a round every 5 s, this reads back 2 GiB in about 11 minutes.
   private static final long SCRUB_BYTES_PER_ROUND = 16 << 20;
 
-  /// What a file looked like when it was last known to be sound.
+  /// A file's size and modification time when it was last verified.
   private record FileStamp(long bytes, FileTime modified) {}
 
   private final Path directory;
   private final Map<String, FileStamp> verified = new ConcurrentHashMap<>();
   private final Set<String> damaged = ConcurrentHashMap.newKeySet();
 
-  /// For each body that the chain does not list here, the newest plan when that was first noticed.
+  /// For each body that the chain does not list here, the id of the newest plan when that was first
+  /// noticed.
   private final Map<String, Long> unlistedSince = new HashMap<>();
 
   /// The keys retained since the last sweep. The next sweep's list may be older than that.
@@ -63,7 +64,7 @@ final class PlanBodyStore {
     this.directory = directory.toAbsolutePath();
     try {
       for (Path file : DurableFiles.list(directory)) {
-        if (DurableFiles.name(file).startsWith(DRAFT_PREFIX)) {
+        if (DurableFiles.name(file).startsWith(TEMPORARY_PREFIX)) {
           Files.delete(file);
         }
       }
@@ -76,19 +77,19 @@ final class PlanBodyStore {
   String put(PlanBody body) throws IOException {
     String key = body.key();
     createDirectory();
-    Path draft = Files.createTempFile(directory, DRAFT_PREFIX, "");
+    Path temporary = Files.createTempFile(directory, TEMPORARY_PREFIX, "");
     try {
-      try (var file = FileChannel.open(draft, WRITE)) {
+      try (var file = FileChannel.open(temporary, WRITE)) {
         byte[] bytes = body.bytes();
         for (int at = 0; at < bytes.length; ) {
           at += file.write(ByteBuffer.wrap(bytes, at, Math.min(CHUNK_BYTES, bytes.length - at)));
         }
         file.force(true);
       }
-      install(draft, key);
+      install(temporary, key);
       return key;
     } finally {
-      Files.deleteIfExists(draft);
+      Files.deleteIfExists(temporary);
     }
   }
 
@@ -101,12 +102,12 @@ final class PlanBodyStore {
   }
 
   /// If the directory's sync fails, the file is left marked as damaged, and so is written again.
-  private synchronized void install(Path draft, String key) throws IOException {
+  private synchronized void install(Path temporary, String key) throws IOException {
     unlistedSince.remove(key);
     if (!holds(key)) {
       damaged.add(key);
-      FileStamp stamp = stamp(draft);
-      Files.move(draft, directory.resolve(key), ATOMIC_MOVE);
+      FileStamp stamp = stamp(temporary);
+      Files.move(temporary, directory.resolve(key), ATOMIC_MOVE);
       DurableFiles.sync(directory);
       verified.put(key, stamp);
       damaged.remove(key);
@@ -153,12 +154,13 @@ final class PlanBodyStore {
     return verified.keySet().stream().filter(this::holds).collect(Collectors.toSet());
   }
 
-  /// Whether the files that were here at the start have been read, so that [#soundKeys] is whole.
+  /// Whether the files that were here at the start have been read, so that [#soundKeys] is
+  /// complete.
   boolean scannedOnce() {
     return scannedOnce;
   }
 
-  /// Whether this node has never had a body, or has swept them all.
+  /// Whether this node has never had a body, or has deleted them all.
   boolean unused() {
     return scannedOnce && verified.isEmpty() && damaged.isEmpty();
   }
@@ -213,7 +215,7 @@ final class PlanBodyStore {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /// Keeps a body from the sweep for as long as a new one, because it is about to be listed here.
+  /// Restarts a body's grace period before deletion, because it is about to be listed on this node.
   synchronized void retain(String key) {
     unlistedSince.remove(key);
     retained.add(key);

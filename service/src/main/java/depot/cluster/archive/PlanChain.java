@@ -26,23 +26,25 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The order of all published plans, kept in the catalog. Along it no partition's version falls.
+/// The order of all published plans, kept in the catalog. No partition's version decreases from one
+/// plan to the next.
 ///
-/// The *latest* plan of a name is the newest that is complete, covers all partitions and is no
-/// score. The latest of all must also leave no drop out, unless the schedule made it. Their ids are
-/// recorded when they are published, so the removal of one never makes an older plan the latest.
+/// The *latest* plan of a name is the newest that is complete, covers all partitions and does not
+/// merely score given sites. The latest of all must also leave no drop out, unless the schedule
+/// made it. Their ids are recorded when they are published, so the removal of one never makes an
+/// older plan the latest.
 public final class PlanChain implements CatalogTable {
   public static final String NAME = "plans";
 
-  /// A plan, or a move of its body, is refused if this many plans were published while it was on
-  /// its way. So a body that stays unlisted for this many plans will never be listed, and can go
-  /// without asking a clock.
+  /// A plan, or a move of its body, is refused if this many plans were published while it was in
+  /// progress. So a body that stays unlisted for this many plans will never be listed, and can be
+  /// deleted without consulting a clock.
   static final int MAX_LAG = 16;
 
   /// A plan is refused if its cut began longer ago than this, by the clock of the catalog's leader.
   static final Duration MAX_CUT_AGE = Duration.ofSeconds(5);
 
-  /// In place of a name, which is never empty.
+  /// The key for the latest plan of any name. No real name is empty.
   private static final String ANY_NAME = "";
 
   private static final int FORMAT = 1;
@@ -76,10 +78,10 @@ public final class PlanChain implements CatalogTable {
   /// The latest time of any command so far.
   private LeaderTime now = LeaderTime.NONE;
 
-  /// By name, and for [#ANY_NAME].
+  /// The id of the latest plan of each name, and of [#ANY_NAME].
   private SortedMap<String, Long> latestIds = new TreeMap<>();
 
-  /// By planner.
+  /// The name reserved for each planner's schedule.
   private SortedMap<String, String> scheduleNames = new TreeMap<>();
 
   private NavigableMap<Long, PlanListing> listings = new TreeMap<>();
@@ -89,7 +91,7 @@ public final class PlanChain implements CatalogTable {
 
   private SequencedMap<String, String> notes = new LinkedHashMap<>();
 
-  /// The noted requests whose clients may have been told that there will be no plan.
+  /// The requests with a note whose clients may have been told that there will be no plan.
   private SortedSet<String> closed = new TreeSet<>();
 
   private PublicationQueue turns = new PublicationQueue(List.of());
@@ -131,8 +133,8 @@ public final class PlanChain implements CatalogTable {
         closed.remove(request);
         yield found(Stream.empty());
       }
-      case PlanChainCommand.Attend attend -> findings(0, List.of(), turns.attend(attend), null);
-      case PlanChainCommand.Leave(String ticket) -> {
+      case PlanChainCommand.JoinQueue attend -> reply(0, List.of(), turns.attend(attend), null);
+      case PlanChainCommand.LeaveQueue(String ticket) -> {
         turns.leave(ticket);
         yield found(Stream.empty());
       }
@@ -147,7 +149,7 @@ public final class PlanChain implements CatalogTable {
         || age.isEmpty()
         || closed.contains(header.request())
         || (publish.requester() == Requester.USER && isReserved(header.name()))
-        || goesBack(publish.versions())
+        || lowersAVersion(publish.versions())
         || mayBeSwept(publish.newestSeen())) {
       return answer;
     }
@@ -189,7 +191,7 @@ public final class PlanChain implements CatalogTable {
     return name != null && scheduleNames.containsValue(name);
   }
 
-  private boolean goesBack(long[] versions) {
+  private boolean lowersAVersion(long[] versions) {
     return IntStream.range(0, Math.min(versions.length, floors.length))
         .anyMatch(partition -> versions[partition] >= 0 && versions[partition] < floors[partition]);
   }
@@ -241,14 +243,14 @@ public final class PlanChain implements CatalogTable {
       }
     }
     List<PlanListing> answer = answerTo(trace.request()).stream().toList();
-    return findings(0, answer, List.of(), notes.get(trace.request()));
+    return reply(0, answer, List.of(), notes.get(trace.request()));
   }
 
   private PlanChainReply close(PlanChainCommand.Close close) {
     String note = closed.contains(close.request()) ? null : close.note();
-    PlanChainReply findings = trace(new PlanChainCommand.Trace(close.request(), note));
+    PlanChainReply reply = trace(new PlanChainCommand.Trace(close.request(), note));
     closed.add(close.request());
-    return findings;
+    return reply;
   }
 
   private Optional<PlanListing> answerTo(String request) {
@@ -257,7 +259,7 @@ public final class PlanChain implements CatalogTable {
 
   private PlanChainReply latest(@Nullable String name) {
     long id = latestIds.getOrDefault(Objects.requireNonNullElse(name, ANY_NAME), 0L);
-    return findings(id, Stream.ofNullable(listings.get(id)).toList(), List.of(), null);
+    return reply(id, Stream.ofNullable(listings.get(id)).toList(), List.of(), null);
   }
 
   private Optional<PlanListing> newest(Predicate<PlanHeader> wanted) {
@@ -276,10 +278,10 @@ public final class PlanChain implements CatalogTable {
   }
 
   private PlanChainReply found(Stream<PlanListing> found) {
-    return findings(0, found.toList(), List.of(), null);
+    return reply(0, found.toList(), List.of(), null);
   }
 
-  private PlanChainReply findings(
+  private PlanChainReply reply(
       long latestId,
       List<PlanListing> found,
       List<PublicationQueue.Place> ahead,

@@ -17,7 +17,8 @@ sealed interface PlanChainCommand {
     return FormatLevels.FIRST;
   }
 
-  /// Appends a plan, unless it is stale or its request is answered or closed; finds the answer.
+  /// Appends a plan, unless it is stale or its request is answered or closed; returns the request's
+  /// plan.
   ///
   /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
   /// @param cutBegan the chain's time from before the plan's cut was pinned
@@ -42,7 +43,7 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Finds only what every reply has, such as the time.
+  /// Returns only what every reply has, such as the time.
   @JsonTypeName("read-clock")
   record ReadClock() implements PlanChainCommand {}
 
@@ -98,8 +99,8 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Replaces a request's note with its last, and takes no plan for it from now on; unless it is
-  /// closed already. Finds what [Trace] does.
+  /// Stores a request's final note and refuses any later plan for it, unless it is closed already.
+  /// Returns the same as [Trace].
   @JsonTypeName("close-request")
   record Close(String request, String note) implements PlanChainCommand {
     public Close {
@@ -108,7 +109,7 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Takes a plan for a request again.
+  /// Allows a plan to be published for a closed request again.
   @JsonTypeName("reopen-request")
   record Reopen(String request) implements PlanChainCommand {
     public Reopen {
@@ -116,16 +117,16 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Joins the queue for turns, or shows that a ticket is alive; evicts the stalled.
+  /// Joins the publication queue, or sends a ticket's heartbeat. Also evicts the stalled tickets.
   @JsonTypeName("join-queue")
-  record Attend(String ticket, boolean join, List<PublicationQueue.Place> stalled)
+  record JoinQueue(String ticket, boolean join, List<PublicationQueue.Place> stalled)
       implements PlanChainCommand {
-    public Attend {
+    public JoinQueue {
       Objects.requireNonNull(ticket, "ticket");
       stalled = List.copyOf(stalled);
     }
   }
 
   @JsonTypeName("leave-queue")
-  record Leave(String ticket) implements PlanChainCommand {}
+  record LeaveQueue(String ticket) implements PlanChainCommand {}
 }

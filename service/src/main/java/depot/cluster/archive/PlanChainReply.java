@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// @param time of the catalog's leader, from before this reply was made
 /// @param scheduleNames the names that are reserved for the schedule, in order
 /// @param latestId for a search for the latest plan, its id even if it is gone; otherwise 0
-/// @param ahead the places before the one that attended
+/// @param ahead the places in the publication queue before the caller's
 public record PlanChainReply(
     long newestId,
     LeaderTime time,

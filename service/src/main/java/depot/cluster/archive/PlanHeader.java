@@ -64,7 +64,7 @@ public record PlanHeader(
     return complete && !scoped && kind != Question.Kind.SCORE;
   }
 
-  /// A clash would cost only a warm start: the planner compares the questions themselves.
+  /// A hash collision costs only a warm start: the planner compares the questions themselves.
   static String subjectOf(Question question) {
     return "%s %s %x"
         .formatted(

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 
-/// A published plan's place in the chain.
+/// A published plan's entry in the chain.
 ///
 /// @param publishedAt when the catalog's leader accepted it
 /// @param holders the nodes that have its body, or are about to

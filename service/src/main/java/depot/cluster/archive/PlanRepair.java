@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A node fetches the bodies that it lacks. For each plan, the first holder with a sound copy also
 /// has the other holders fetch theirs, and replaces those that cannot. A node that holds no plan
-/// asks the catalog once, at its start, and then costs it nothing.
+/// asks the catalog once, at its start, and not again.
 final class PlanRepair {
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
 
-  /// Outlasts a restart, which should not move all of a node's plans.
+  /// Longer than a restart, which should not move all of a node's plans.
   private static final Duration SILENCE_BEFORE_REPLACING = Duration.ofSeconds(20);
 
   private static final Comparator<PlanListing> NAMED_THEN_NEWEST =
@@ -37,41 +37,41 @@ final class PlanRepair {
 
   private final Topology topology;
   private final PlanChainClient chain;
-  private final PlanBodyStore shelf;
-  private final PlanBodyClient shelves;
+  private final PlanBodyStore store;
+  private final PlanBodyClient bodies;
   private final LongSupplier nanoClock;
   private final String self;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private long nextRoundNanos;
   private boolean noneListed;
 
-  /// The plans that this node should hold, but for those of which no copy is left anywhere. Null
+  /// The plans that this node should hold, except those of which no copy is left anywhere. Null
   /// until the catalog has answered this process.
-  private volatile @Nullable List<PlanListing> owed;
+  private volatile @Nullable List<PlanListing> assignedPlans;
 
   PlanRepair(
       Topology topology,
       PlanChainClient chain,
-      PlanBodyStore shelf,
-      PlanBodyClient shelves,
+      PlanBodyStore store,
+      PlanBodyClient bodies,
       LongSupplier nanoClock) {
     this.topology = topology;
     this.chain = chain;
-    this.shelf = shelf;
-    this.shelves = shelves;
+    this.store = store;
+    this.bodies = bodies;
     this.nanoClock = nanoClock;
     this.self = topology.self().id();
     this.nextRoundNanos = nanoClock.getAsLong();
   }
 
-  /// Why this node is not ready, as far as plans go.
+  /// Which plans keep this node from being ready, if any do.
   Optional<String> problem() {
-    List<PlanListing> plans = owed;
+    List<PlanListing> plans = assignedPlans;
     if (plans == null) {
       return Optional.of("checking its copies of plans against the catalog's list");
     }
     List<PlanListing> lacking =
-        plans.stream().filter(plan -> !shelf.holds(plan.header().body())).toList();
+        plans.stream().filter(plan -> !store.holds(plan.header().body())).toList();
     return lacking.stream()
         .findFirst()
         .map(first ->
@@ -92,20 +92,20 @@ final class PlanRepair {
 
   /// One round. Call it from one thread.
   void run() throws IOException {
-    if (noneListed && shelf.unused()) {
+    if (noneListed && store.unused()) {
       return;
     }
-    shelf.scrub();
-    Set<String> present = shelf.files();
+    store.scrub();
+    Set<String> present = store.files();
     PlanChainReply held = chain.submit(new PlanChainCommand.HeldBy(self), CATALOG_TIMEOUT);
     List<PlanListing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
     var round = new Round(plans, held.newestId());
-    owed = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
+    assignedPlans = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
     noneListed = plans.isEmpty();
     for (PlanListing plan : plans) {
       round.repair(plan);
     }
-    shelf.sweep(
+    store.sweep(
         present,
         plans.stream().map(plan -> plan.header().body()).collect(Collectors.toSet()),
         held.newestId());
@@ -131,7 +131,7 @@ final class PlanRepair {
       this.newestSeen = newestSeen;
       List<String> holders =
           plans.stream().flatMap(plan -> plan.holders().stream()).distinct().toList();
-      copies = shelves.locate(holders);
+      copies = bodies.locate(holders);
       List<String> silent = holders.stream().filter(node -> !copies.answered(node)).toList();
       silentSinceNanos.keySet().retainAll(silent);
       silent.forEach(node -> silentSinceNanos.putIfAbsent(node, nanoClock.getAsLong()));
@@ -148,9 +148,10 @@ final class PlanRepair {
       }
     }
 
-    /// With no sound copy in reach, one whose read or sync failed only once is the last hope.
+    /// If no sound copy is reachable, reads this node's own file again: its read or sync may have
+    /// failed only once.
     private void rereadOwnCopy(PlanListing plan) {
-      if (shelf.get(plan.header().body(), PlanBody.Extent.WHOLE).isPresent()) {
+      if (store.get(plan.header().body(), PlanBody.Extent.WHOLE).isPresent()) {
         copyTo(self, plan);
       }
     }
@@ -174,7 +175,8 @@ final class PlanRepair {
         }
       }
       if (holders.size() > staying) {
-        // A holder is struck off only in exchange for a new one, and one with a copy goes last.
+        // A holder is removed only in exchange for a new one, and holders with a copy are removed
+        // last.
         plan.holders().stream()
             .filter(node -> !holders.contains(node))
             .sorted(Comparator.comparing(node -> !sound.contains(node)))
@@ -198,12 +200,12 @@ final class PlanRepair {
     }
 
     private List<Member> spares(List<String> holders) {
-      return shelves.candidates(
+      return bodies.candidates(
           holders, node -> !refusing.contains(node) && !silentSinceNanos.containsKey(node));
     }
 
     private boolean copyTo(String node, PlanListing plan) {
-      boolean copied = !refusing.contains(node) && shelves.copyTo(node, plan);
+      boolean copied = !refusing.contains(node) && bodies.copyTo(node, plan);
       if (!copied) {
         refusing.add(node);
       }

@@ -7,18 +7,18 @@ import java.util.Objects;
 /// The queue of planners that want to publish; the first has the turn.
 ///
 /// It has no clock, since a replicated state may not read one and the nodes' clocks may jump.
-/// Instead each ticket counts its signs of life, and those behind it evict it when the count stops.
+/// Instead each ticket counts its heartbeats, and those behind it evict it when the count stops.
 public final class PublicationQueue {
-  private static final int MAX_QUEUE = 256;
+  private static final int MAX_QUEUE_LENGTH = 256;
 
-  /// A ticket in the queue, and how many signs of life it has given.
+  /// A ticket in the queue, and how many heartbeats it has sent.
   public record Place(String ticket, long beats) {
     public Place {
       Objects.requireNonNull(ticket, "ticket");
     }
 
-    /// Stands for this ticket however lively it is.
-    Place regardless() {
+    /// Matches this ticket for eviction, whatever its count of heartbeats.
+    Place anyHeartbeats() {
       return new Place(ticket, Long.MAX_VALUE);
     }
   }
@@ -34,7 +34,7 @@ public final class PublicationQueue {
   }
 
   /// Returns the places ahead: all of them, for a ticket that is not in the queue.
-  List<Place> attend(PlanChainCommand.Attend attend) {
+  List<Place> attend(PlanChainCommand.JoinQueue attend) {
     for (Place stalled : attend.stalled()) {
       queue.removeIf(
           place -> place.ticket().equals(stalled.ticket()) && place.beats() <= stalled.beats());
@@ -44,7 +44,7 @@ public final class PublicationQueue {
     int position = ahead.size();
     if (position < queue.size()) {
       queue.set(position, new Place(attend.ticket(), queue.get(position).beats() + 1));
-    } else if (attend.join() && position < MAX_QUEUE) {
+    } else if (attend.join() && position < MAX_QUEUE_LENGTH) {
       queue.add(new Place(attend.ticket(), 0));
     }
     return ahead;

@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/// One planner's place in the queue of [PublicationQueue], from joining to leaving.
+/// One planner's place in the [PublicationQueue], from joining to leaving.
 ///
-/// It judges those ahead by the time that it has itself slept between looks. So a spell without a
-/// catalog, in which nobody could give a sign of life, counts against nobody.
+/// It measures the silence of the tickets ahead by the time that it has itself slept between polls.
+/// So an outage of the catalog, during which no ticket can send a heartbeat, causes no eviction.
 final class PublicationTicket implements AutoCloseable {
-  private static final long BEAT_MILLIS = 200;
-  private static final long SILENCE_MILLIS = 1_200;
+  private static final long HEARTBEAT_MILLIS = 200;
+  private static final long MAX_SILENCE_MILLIS = 1_200;
 
   /// A planner must pin again after five seconds anyway.
   private static final long MAX_TURN_MILLIS = 6_000;
 
-  private static final long PAUSE_FOR_EACH_AHEAD_MILLIS = 20;
+  private static final long POLL_MILLIS_PER_PLACE = 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final PlanChainClient chain;
@@ -36,23 +36,23 @@ final class PublicationTicket implements AutoCloseable {
     this.name = name;
   }
 
-  /// Waits for the turn, and keeps it until closed. Gives the chain's reply that began the turn.
-  Optional<PlanChainReply> await(Deadline patience) throws InterruptedException {
+  /// Waits for the turn, and keeps it until closed. Returns the chain's reply that began the turn.
+  Optional<PlanChainReply> await(Deadline deadline) throws InterruptedException {
     List<PublicationQueue.Place> stalled = List.of();
-    while (!patience.passed()) {
+    while (!deadline.passed()) {
       try {
-        var attend = new PlanChainCommand.Attend(name, true, stalled);
-        PlanChainReply findings = chain.submit(attend, patience.timeLeft());
-        if (findings.ahead().isEmpty()) {
-          Thread.startVirtualThread(this::beatUntilClosed);
-          return Optional.of(findings);
+        var attend = new PlanChainCommand.JoinQueue(name, true, stalled);
+        PlanChainReply reply = chain.submit(attend, deadline.timeLeft());
+        if (reply.ahead().isEmpty()) {
+          Thread.startVirtualThread(this::sendHeartbeats);
+          return Optional.of(reply);
         }
-        stalled = stalledAmong(findings.ahead());
-        long pause = Math.min(BEAT_MILLIS, PAUSE_FOR_EACH_AHEAD_MILLIS * findings.ahead().size());
+        stalled = stalledAmong(reply.ahead());
+        long pause = Math.min(HEARTBEAT_MILLIS, POLL_MILLIS_PER_PLACE * reply.ahead().size());
         Thread.sleep(pause);
         sleptMillis += pause;
       } catch (ArchiveUnavailableException _) {
-        Thread.sleep(BEAT_MILLIS);
+        Thread.sleep(HEARTBEAT_MILLIS);
       }
     }
     return Optional.empty();
@@ -62,7 +62,7 @@ final class PublicationTicket implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    Thread.startVirtualThread(() -> tell(new PlanChainCommand.Leave(name)));
+    Thread.startVirtualThread(() -> tell(new PlanChainCommand.LeaveQueue(name)));
   }
 
   private List<PublicationQueue.Place> stalledAmong(List<PublicationQueue.Place> ahead) {
@@ -71,7 +71,7 @@ final class PublicationTicket implements AutoCloseable {
     for (PublicationQueue.Place place : ahead) {
       long sinceMillis = seenSinceMillis.getOrDefault(place, sleptMillis);
       seen.put(place, sinceMillis);
-      if (sleptMillis - sinceMillis > SILENCE_MILLIS) {
+      if (sleptMillis - sinceMillis > MAX_SILENCE_MILLIS) {
         stalled.add(place);
       }
     }
@@ -80,17 +80,17 @@ final class PublicationTicket implements AutoCloseable {
       first = ahead.getFirst().ticket();
       firstSinceMillis = sleptMillis;
     } else if (sleptMillis - firstSinceMillis > MAX_TURN_MILLIS) {
-      stalled.add(ahead.getFirst().regardless());
+      stalled.add(ahead.getFirst().anyHeartbeats());
     }
     return stalled;
   }
 
-  private void beatUntilClosed() {
+  private void sendHeartbeats() {
     try {
-      Thread.sleep(BEAT_MILLIS);
+      Thread.sleep(HEARTBEAT_MILLIS);
       while (!closed) {
-        tell(new PlanChainCommand.Attend(name, false, List.of()));
-        Thread.sleep(BEAT_MILLIS);
+        tell(new PlanChainCommand.JoinQueue(name, false, List.of()));
+        Thread.sleep(HEARTBEAT_MILLIS);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -101,7 +101,7 @@ final class PublicationTicket implements AutoCloseable {
     try {
       chain.submit(command, TIMEOUT);
     } catch (ArchiveUnavailableException _) {
-      // The worst that follows is an eviction, which costs a turn and no more.
+      // At worst the ticket is evicted, which only costs its turn.
     }
   }
 }

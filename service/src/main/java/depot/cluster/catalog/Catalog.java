@@ -3,10 +3,11 @@ package depot.cluster.catalog;
 import java.time.Duration;
 import java.util.Optional;
 
-/// The catalog's log, from any node. Reads are commands too, so they are never stale.
+/// Submits commands to the catalog's log, from any node. Reads are commands too, so they are never
+/// stale.
 public interface Catalog {
   /// Finds the catalog's leader, commits a command to the named [CatalogTable] and returns its
   /// reply; or empty if none came in time, and then the command may yet apply. It is retried within
   /// the timeout and so may apply more than once: make it idempotent. At most 256 KiB.
-  Optional<byte[]> submit(String ledger, byte[] command, Duration timeout);
+  Optional<byte[]> submit(String table, byte[] command, Duration timeout);
 }

@@ -12,11 +12,13 @@ import java.util.stream.Collectors;
 
 /// The whole [ClusterMap], as the catalog keeps it.
 ///
-/// Each record bears the epoch of its last change and none is ever deleted, so the difference
-/// between any two epochs is a filter, and nobody keeps a history.
+/// Each record carries the epoch of its last change and none is ever deleted, so the changes since
+/// any epoch are found by filtering the records, and no history is kept.
 public final class CatalogMap implements ClusterMap {
   /// The records that changed after the epoch `since`; all of them if that is 0.
   ///
+  /// @param charter the configuration that was fixed when the cluster was founded
+  /// @param enrolments the nodes' records
   /// @param identity drawn at random when the cluster was founded
   public record Update(
       String identity,
@@ -80,23 +82,24 @@ public final class CatalogMap implements ClusterMap {
         assignments.values().stream().filter(record -> record.epoch() > known).toList());
   }
 
-  /// The next epoch's map, with records that bear that epoch; or this one if there are none.
+  /// The next epoch's map, with records that carry that epoch; or this one if there are none.
   ///
   /// @throws IllegalArgumentException if a group would have two replicas on one machine
-  CatalogMap with(List<NodeRecord> enrolled, List<GroupAssignment> assigned) {
-    if (enrolled.isEmpty() && assigned.isEmpty()) {
+  CatalogMap with(List<NodeRecord> records, List<GroupAssignment> assigned) {
+    if (records.isEmpty() && assigned.isEmpty()) {
       return this;
     }
     CatalogMap next =
-        updatedBy(new Update(identity, charter, formatLevel, epoch, epoch + 1, enrolled, assigned));
-    assigned.forEach(next::requireApart);
-    enrolled.forEach(record -> assignmentsOf(record.member().id()).forEach(next::requireApart));
+        updatedBy(new Update(identity, charter, formatLevel, epoch, epoch + 1, records, assigned));
+    assigned.forEach(next::requireDistinctMachines);
+    records.forEach(
+        record -> assignmentsOf(record.member().id()).forEach(next::requireDistinctMachines));
     return next;
   }
 
-  private void requireApart(GroupAssignment group) {
+  private void requireDistinctMachines(GroupAssignment group) {
     for (List<String> nodes : List.of(group.replicas(), group.target())) {
-      if (nodes.stream().map(node -> enrolled(node).member().machine()).distinct().count()
+      if (nodes.stream().map(node -> requireNode(node).member().machine()).distinct().count()
           < nodes.size()) {
         throw new IllegalArgumentException(
             "two of %s, which hold group %s, would share a machine"
@@ -105,8 +108,8 @@ public final class CatalogMap implements ClusterMap {
     }
   }
 
-  /// Whether a group of these nodes cannot commit on one machine alone. Every list through which a
-  /// group passes as it moves must be such, unless the cluster keeps single copies.
+  /// Whether no single machine holds a majority of these nodes. Every configuration through which a
+  /// group passes during a move must satisfy this, unless the cluster keeps single copies.
   public boolean majoritySpansMachines(List<String> nodes) {
     return charter.replicas() == 1
         || nodes.stream()
@@ -141,16 +144,16 @@ public final class CatalogMap implements ClusterMap {
     return assignments.size() == charter.partitions() + 1;
   }
 
-  /// Removed nodes included.
+  /// The records of all nodes, including removed ones.
   public Collection<NodeRecord> enrolments() {
     return Collections.unmodifiableCollection(enrolments.values());
   }
 
-  public Optional<NodeRecord> enrolment(String id) {
+  public Optional<NodeRecord> nodeRecord(String id) {
     return Optional.ofNullable(enrolments.get(id));
   }
 
-  /// The catalog's first.
+  /// The assignments of all groups, starting with the catalog's.
   public Collection<GroupAssignment> assignments() {
     return Collections.unmodifiableCollection(assignments.values());
   }
@@ -167,7 +170,7 @@ public final class CatalogMap implements ClusterMap {
   }
 
   /// The record of a node that an assignment names.
-  public NodeRecord enrolled(String id) {
+  public NodeRecord requireNode(String id) {
     return Objects.requireNonNull(enrolments.get(id), id);
   }
 
@@ -209,13 +212,13 @@ public final class CatalogMap implements ClusterMap {
 
   @Override
   public Optional<Member> member(String id) {
-    return enrolment(id).map(NodeRecord::member);
+    return nodeRecord(id).map(NodeRecord::member);
   }
 
   @Override
   public List<Member> replicas(int partition) {
     return assignment(partition).map(GroupAssignment::hosts).orElse(List.of()).stream()
-        .map(id -> enrolled(id).member())
+        .map(id -> requireNode(id).member())
         .toList();
   }
 }

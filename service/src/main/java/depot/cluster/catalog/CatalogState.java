@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /// The catalog's replicated state: the [CatalogMap], and the [CatalogTable]s beside it.
 public final class CatalogState implements StateMachine {
-  /// In place of a ledger's name, for a [MapChange].
+  /// Used instead of a table's name for a [MapChange].
   static final String MAP = "map";
 
   /// An entry of the log.
   ///
   /// @param identity the cluster's, as the sender knows it. A catalog founded anew on emptied seeds
   ///   thus refuses the old cluster's nodes, instead of showing them an empty chain of plans.
+  /// @param ledger the name of a [CatalogTable], or [#MAP]
   /// @param time when the leader received it
   record Command(String identity, String ledger, byte[] body, LeaderTime time) {
     Command(String identity, String ledger, byte[] body) {
@@ -38,23 +39,23 @@ public final class CatalogState implements StateMachine {
   /// @param epoch of the map after the command
   record Verdict(Optional<String> refusal, long epoch, byte[] reply) {}
 
-  private final Map<String, Supplier<CatalogTable>> emptyLedgers;
+  private final Map<String, Supplier<CatalogTable>> tableFactories;
   private final Consumer<CatalogMap> onChange;
-  private final Map<String, CatalogTable> ledgers = new TreeMap<>();
+  private final Map<String, CatalogTable> tables = new TreeMap<>();
 
   /// By file name: the digests of what the last checkpoint wrote.
   private final Map<String, byte[]> written = new ConcurrentHashMap<>();
 
   private @Nullable CatalogMap map;
 
-  /// @param onChange hears of each map once it is committed, though perhaps more than once
+  /// @param onChange is called with each map once it is committed, though perhaps more than once
   public CatalogState(
-      Map<String, Supplier<CatalogTable>> emptyLedgers, Consumer<CatalogMap> onChange) {
-    this.emptyLedgers = emptyLedgers;
+      Map<String, Supplier<CatalogTable>> tableFactories, Consumer<CatalogMap> onChange) {
+    this.tableFactories = tableFactories;
     this.onChange = onChange;
   }
 
-  /// The command that founds a cluster, unless one has been.
+  /// The command that founds a cluster. It has no effect if one has been founded already.
   public static byte[] founding(MapChange.Found found) {
     return JsonCodec.encode(new Command(found.identity(), MAP, JsonCodec.encode(found)));
   }
@@ -75,7 +76,7 @@ public final class CatalogState implements StateMachine {
     int level =
         command.ledger().equals(MAP)
             ? JsonCodec.decodeStored(command.body(), MapChange.class).formatLevel()
-            : named(emptyLedgers, command.ledger()).get().validate(command.body());
+            : named(tableFactories, command.ledger()).get().validate(command.body());
     if (level > clusterLevel) {
       throw new IllegalArgumentException(FormatLevels.notReached(level, clusterLevel));
     }
@@ -98,9 +99,9 @@ public final class CatalogState implements StateMachine {
 
   private byte[] apply(Command command) {
     if (!command.ledger().equals(MAP)) {
-      CatalogTable ledger = named(ledgers, command.ledger());
+      CatalogTable table = named(tables, command.ledger());
       mapOf(command.identity());
-      return ledger.apply(command.body(), command.time());
+      return table.apply(command.body(), command.time());
     }
     MapChange change = JsonCodec.decodeStored(command.body(), MapChange.class);
     if (map == null && change instanceof MapChange.Found found) {
@@ -118,10 +119,10 @@ public final class CatalogState implements StateMachine {
     return map;
   }
 
-  private static <T> T named(Map<String, T> byLedger, String ledger) {
-    T found = byLedger.get(ledger);
+  private static <T> T named(Map<String, T> byTable, String table) {
+    T found = byTable.get(table);
     if (found == null) {
-      throw new UnknownFormatException("the catalog has no ledger '%s'".formatted(ledger));
+      throw new UnknownFormatException("the catalog has no table '%s'".formatted(table));
     }
     return found;
   }
@@ -137,8 +138,8 @@ public final class CatalogState implements StateMachine {
       return;
     }
     write(directory.resolve(MAP), JsonCodec.encodeChecked(map.since(0)));
-    for (var ledger : ledgers.entrySet()) {
-      write(directory.resolve(ledger.getKey()), ledger.getValue().save());
+    for (var table : tables.entrySet()) {
+      write(directory.resolve(table.getKey()), table.getValue().save());
     }
   }
 
@@ -158,15 +159,15 @@ public final class CatalogState implements StateMachine {
   @Override
   public void restore(Path checkpoint) throws IOException {
     map = null;
-    emptyLedgers.forEach((name, empty) -> ledgers.put(name, empty.get()));
+    tableFactories.forEach((name, empty) -> tables.put(name, empty.get()));
     List<String> files = DurableFiles.list(checkpoint).stream().map(DurableFiles::name).toList();
     if (files.isEmpty()) {
       return;
     }
-    // A ledger that is newer than the checkpoint has no file, and starts empty.
+    // A table that is newer than the checkpoint has no file, and starts empty.
     for (String file : files) {
       if (!file.equals(MAP)) {
-        named(ledgers, file).restore(Files.readAllBytes(checkpoint.resolve(file)));
+        named(tables, file).restore(Files.readAllBytes(checkpoint.resolve(file)));
       }
     }
     byte[] stored = Files.readAllBytes(checkpoint.resolve(MAP));

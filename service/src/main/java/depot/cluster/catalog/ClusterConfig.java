@@ -16,11 +16,12 @@ public record ClusterConfig(Space space, int partitions, int replicas, int nodes
     }
     if ((replicas != 1 && replicas != 3) || nodesToForm < replicas) {
       throw new IllegalArgumentException(
-          "%s data nodes cannot keep %s replicas apart".formatted(nodesToForm, replicas));
+          "%s data nodes cannot hold %s replicas: use 3 replicas or 1, and at least as many nodes"
+              .formatted(nodesToForm, replicas));
     }
   }
 
-  /// Whether a node started with the other charter may serve in this cluster.
+  /// Whether a node started with the other configuration may serve in this cluster.
   public boolean admits(ClusterConfig other) {
     return space == other.space && partitions == other.partitions && replicas == other.replicas;
   }

@@ -4,8 +4,9 @@ import depot.geometry.Space;
 import java.util.List;
 import java.util.Optional;
 
-/// The cluster's shape at one epoch. Immutable. A node's copy may be behind the catalog's, so it
-/// says whom to ask and never what is true: the space and the number of partitions alone are final.
+/// The cluster's nodes and the placement of its replicas, at one epoch. Immutable. A node's copy
+/// may be behind the catalog's, so use it for routing only. Only the space and the number of
+/// partitions never change.
 public interface ClusterMap {
   /// Rises with every change.
   long epoch();
@@ -19,8 +20,8 @@ public interface ClusterMap {
   /// Partitions are numbered from 0 up to this, exclusive.
   int partitions();
 
-  /// The machines on which something must be before it counts as saved: 2, or 1 in a cluster whose
-  /// operator gave up that promise.
+  /// The number of machines on which something must be before it counts as saved: 2, or 1 in a
+  /// cluster whose operator gave up that promise.
   int copiesToSave();
 
   /// The nodes, in order of id. Some may be down.

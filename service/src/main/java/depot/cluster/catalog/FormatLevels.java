@@ -16,12 +16,13 @@ public record FormatLevels(int oldest, int newest) {
     }
   }
 
-  /// Those of this program. A version that adds a level must still support the one before it.
+  /// The levels that this program supports. A version that adds a level must still support the one
+  /// before it.
   public static FormatLevels supported() {
     return new FormatLevels(1, 1);
   }
 
-  /// The highest level that none of these nodes is too old for.
+  /// The highest level that is not too new for any of these nodes.
   public static int newestCommonTo(Collection<Member> nodes) {
     return nodes.stream().mapToInt(node -> node.formatLevels().newest()).min().orElse(FIRST);
   }

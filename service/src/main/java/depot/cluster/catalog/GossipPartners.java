@@ -6,25 +6,27 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/// Chooses with whom a node compares maps.
+/// Chooses the nodes with which this node exchanges maps.
 ///
-/// The members stand on three rings, in three scrambled orders, and a node's partners are the next
-/// on each. So every node calls three and is called by three, however large the cluster, and over
-/// the same links all day. News goes to one in each round, and reaches n nodes in about log n
-/// rounds. The catalog takes no more calls than any other node. See journal/many-machines.md.
+/// The members are arranged on three rings, each in a different pseudo-random order, and a node's
+/// partners are its successors on the rings. So every node calls three nodes and is called by
+/// three, however large the cluster, and connections are reused. A new map is sent to one partner
+/// in each round, and reaches n nodes in about log n rounds. The catalog's members receive no more
+/// calls than other nodes. See journal/many-machines.md.
 public final class GossipPartners {
   private static final int RINGS = 3;
 
-  /// Without news a node still asks one partner now and then, in case it was not told.
-  private static final int QUIET_ROUNDS = 4;
+  /// While the map is unchanged, a node still calls one partner every this many rounds, in case it
+  /// missed an update.
+  private static final int ROUNDS_BETWEEN_IDLE_EXCHANGES = 4;
 
   private final MapCache cache;
   private final RandomGenerator random;
   private List<Member> partners = List.of();
   private long newestEpoch;
-  private int untold;
+  private int partnersToUpdate;
   private int turn;
-  private int quietRounds;
+  private int idleRounds;
 
   public GossipPartners(MapCache cache, RandomGenerator random) {
     this.cache = cache;
@@ -33,23 +35,26 @@ public final class GossipPartners {
 
   /// Call it about once a second, from one thread.
   public void round() {
-    if (cache.takeDoubt() && !exchangeWithOneOf(cache.map().replicas(GroupAssignment.CATALOG))) {
+    if (cache.takeRefreshRequest()
+        && !exchangeWithOneOf(cache.map().replicas(GroupAssignment.CATALOG))) {
       exchangeWithOneOf(cache.map().members());
     }
     CatalogMap map = cache.map();
     if (map.epoch() > newestEpoch) {
       newestEpoch = map.epoch();
       partners = partnersIn(map);
-      untold = partners.size();
+      partnersToUpdate = partners.size();
     }
-    if (!partners.isEmpty() && (untold > 0 || ++quietRounds % QUIET_ROUNDS == 0)) {
-      untold = Math.max(0, untold - 1);
+    if (!partners.isEmpty()
+        && (partnersToUpdate > 0 || ++idleRounds % ROUNDS_BETWEEN_IDLE_EXCHANGES == 0)) {
+      partnersToUpdate = Math.max(0, partnersToUpdate - 1);
       turn = (turn + 1) % partners.size();
       exchangeWith(partners.get(turn));
     }
   }
 
-  /// Anyone stands in for a silent partner, so no set of failures cuts a node off for good.
+  /// Falls back to a random member if the partner does not answer, so that no set of failures
+  /// isolates a node permanently.
   private void exchangeWith(Member partner) {
     if (!cache.exchange(partner.endpoint())) {
       exchangeWithOneOf(cache.map().members());
@@ -75,9 +80,9 @@ public final class GossipPartners {
   }
 
   private Optional<Member> next(List<Member> candidates, int ring) {
-    long own = cache.self().scatter(ring);
+    long own = cache.self().saltedHash(ring);
     return candidates.stream()
-        .min(Comparator.comparing(node -> node.scatter(ring) - own, Long::compareUnsigned));
+        .min(Comparator.comparing(node -> node.saltedHash(ring) - own, Long::compareUnsigned));
   }
 
   private List<Member> others(List<Member> members) {

@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 ///
 /// @param group a partition, or [#CATALOG]
 /// @param replicas those known to hold it
-/// @param target those that should, the preferred leader first; other nodes during a move
+/// @param target those that should, the preferred leader first; differs from `replicas` during a
+///   move
 /// @param founded the group has had a leader, so empty disks must never found it again
 /// @param epoch when this record last changed
 public record GroupAssignment(
@@ -40,13 +41,13 @@ public record GroupAssignment(
     return replicas.stream().filter(node -> !target.contains(node)).toList();
   }
 
-  /// Every node that should host the group now: the replicas, then any newcomer.
+  /// Every node that should host the group now: the replicas, then any node that is joining.
   public List<String> hosts() {
     return Stream.concat(replicas.stream(), target.stream()).distinct().toList();
   }
 
-  /// A change of order alone takes effect at once.
-  GroupAssignment aimedAt(List<String> nodes, long now) {
+  /// This assignment with a new target. A change of order alone takes effect at once.
+  GroupAssignment withTarget(List<String> nodes, long now) {
     return new GroupAssignment(group, sameNodes(nodes) ? nodes : replicas, nodes, founded, now);
   }
 

@@ -8,11 +8,12 @@ import java.util.Optional;
 /// A reading of the clock of the catalog's leader. The leader writes one into each entry before it
 /// appends it, so every replica applies the entry with the same time.
 ///
-/// @param process drawn when the leader's process started: `nanos` has no meaning in another
+/// @param process a random id chosen when the leader's process started: `nanos` has no meaning in
+///   another
 /// @param nanos of the monotonic clock, which alone measures durations
-/// @param timeOfDay only for showing, since it may be wrong or jump
+/// @param timeOfDay only for display, since it may be wrong or jump
 public record LeaderTime(long term, String process, long nanos, Instant timeOfDay) {
-  /// Of an entry that no leader has stamped.
+  /// The time of an entry that no leader has stamped.
   public static final LeaderTime NONE = new LeaderTime(-1, "", 0, Instant.EPOCH);
 
   public LeaderTime {

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /// A node's copy of the [CatalogMap], kept on disk and spread by [GossipPartners].
 ///
-/// Only committed maps exist, so of two the newer is simply the better. Two nodes compare epochs,
-/// and whichever is ahead sends the difference.
+/// Only committed maps exist, so a newer map always replaces an older one. Two nodes compare
+/// epochs, and whichever is ahead sends the difference.
 public final class MapCache implements Topology {
   private static final Logger log = LoggerFactory.getLogger(MapCache.class);
   private static final String METHOD = "map.exchange";
@@ -36,7 +36,7 @@ public final class MapCache implements Topology {
   private final RpcTransport wire;
   private final Path file;
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
-  private final AtomicBoolean doubted = new AtomicBoolean(true);
+  private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long savedEpoch;
 
@@ -76,7 +76,7 @@ public final class MapCache implements Topology {
     return self;
   }
 
-  /// Only once a map is [#known].
+  /// The cached map. Call it only once a map is [#known].
   @Override
   public CatalogMap map() {
     return Objects.requireNonNull(map.get(), "this node has not found its cluster yet");
@@ -92,7 +92,7 @@ public final class MapCache implements Topology {
 
   @Override
   public void doubt() {
-    doubted.set(true);
+    refreshRequested.set(true);
   }
 
   /// The listener runs after each change, on any thread, and must not block.
@@ -116,9 +116,9 @@ public final class MapCache implements Topology {
     }
   }
 
-  /// Whether the map has been in doubt since this was last asked.
-  boolean takeDoubt() {
-    return doubted.getAndSet(false);
+  /// Whether [#doubt] was called since the last call of this method.
+  boolean takeRefreshRequest() {
+    return refreshRequested.getAndSet(false);
   }
 
   /// Leaves this node and another with the newer of their maps. Returns whether it answered.

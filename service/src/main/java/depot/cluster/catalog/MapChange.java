@@ -22,12 +22,12 @@ public sealed interface MapChange {
   record Found(String identity, ClusterConfig charter, List<Member> founders) implements MapChange {
     public CatalogMap firstMap() {
       List<String> ids = founders.stream().map(Member::id).toList();
-      List<NodeRecord> enrolled =
+      List<NodeRecord> records =
           founders.stream().map(node -> new NodeRecord(node, NodeState.ACTIVE, false, 1)).toList();
       var catalog = new GroupAssignment(GroupAssignment.CATALOG, ids, ids, true, 1);
       int level = FormatLevels.newestCommonTo(founders);
       return CatalogMap.of(
-          new CatalogMap.Update(identity, charter, level, 0, 1, enrolled, List.of(catalog)));
+          new CatalogMap.Update(identity, charter, level, 0, 1, records, List.of(catalog)));
     }
 
     @Override
@@ -36,33 +36,35 @@ public sealed interface MapChange {
     }
   }
 
-  /// A node says that it is here: new, back, or changed.
+  /// Registers a node that is new, has returned, or has changed its description.
   @JsonTypeName("join")
   record Join(Member member) implements MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       member.formatLevels().require(map.formatLevel(), member.id());
       NodeState standing =
-          map.enrolment(member.id()).map(NodeRecord::standing).orElse(NodeState.ACTIVE);
-      return enrol(map, member, standing, false);
+          map.nodeRecord(member.id()).map(NodeRecord::standing).orElse(NodeState.ACTIVE);
+      return withNode(map, member, standing, false);
     }
   }
 
   /// A group's leader asks that a silent node be replaced.
   ///
-  /// @param seenEpoch of the node's record; a report made before it last joined is void
+  /// @param seenEpoch of the node's record; a report made before it last joined is ignored
   @JsonTypeName("mark-away")
-  record Away(String node, long seenEpoch) implements MapChange {
+  record MarkAway(String node, long seenEpoch) implements MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       NodeRecord known = known(map, node);
-      return known.epoch() == seenEpoch ? enrol(map, known.member(), known.standing(), true) : map;
+      return known.epoch() == seenEpoch
+          ? withNode(map, known.member(), known.standing(), true)
+          : map;
     }
   }
 
-  /// The operator's word on a node.
+  /// Sets a node's state, at the operator's request.
   @JsonTypeName("set-node-state")
-  record Rule(String node, NodeState standing) implements MapChange {
+  record SetNodeState(String node, NodeState standing) implements MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       NodeRecord known = known(map, node);
@@ -75,36 +77,36 @@ public sealed interface MapChange {
         throw new IllegalArgumentException("%s is already %s".formatted(node, known.standing()));
       }
       if (standing == NodeState.DRAINING) {
-        PlacementPolicy.requireRoomWithout(map, node);
+        PlacementPolicy.requirePlacementWithout(map, node);
       }
-      return enrol(map, known.member(), standing, known.away() || standing == NodeState.LOST);
+      return withNode(map, known.member(), standing, known.away() || standing == NodeState.LOST);
     }
   }
 
-  /// Places groups, starts moves or calls them off. A step made from an outdated record is skipped.
+  /// Places groups, starts moves or cancels them. A step made from an outdated record is skipped.
   @JsonTypeName("place-groups")
-  record Aim(List<Step> steps) implements MapChange {
+  record PlaceGroups(List<Step> steps) implements MapChange {
     /// @param seenEpoch of the group's record; 0 if it has none
     public record Step(int group, long seenEpoch, List<String> target) {}
 
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       long now = map.epoch() + 1;
-      var aimed = new ArrayList<GroupAssignment>();
+      var assigned = new ArrayList<GroupAssignment>();
       for (Step step : steps) {
         step.target().forEach(node -> known(map, node));
         Optional<GroupAssignment> current = map.assignment(step.group());
         if (current.isEmpty() && step.group() < map.partitions()) {
-          aimed.add(new GroupAssignment(step.group(), step.target(), step.target(), false, now));
+          assigned.add(new GroupAssignment(step.group(), step.target(), step.target(), false, now));
         } else if (current.isPresent() && current.get().epoch() == step.seenEpoch()) {
-          aimed.add(current.get().aimedAt(step.target(), now));
+          assigned.add(current.get().withTarget(step.target(), now));
         }
       }
-      return map.with(List.of(), aimed);
+      return map.with(List.of(), assigned);
     }
   }
 
-  /// A leader says that these groups have come to life.
+  /// A leader reports that these groups have elected their first leader.
   @JsonTypeName("groups-founded")
   record Founded(List<Integer> groups) implements MapChange {
     @Override
@@ -134,7 +136,7 @@ public sealed interface MapChange {
     }
   }
 
-  /// Changes nothing, and is refused unless the node stands declared lost.
+  /// Changes nothing, and is refused unless the node is still declared lost.
   @JsonTypeName("confirm-lost")
   record ConfirmLost(String node) implements MapChange {
     @Override
@@ -146,7 +148,7 @@ public sealed interface MapChange {
     }
   }
 
-  /// A leader says that its group now consists of the target in the record seen.
+  /// A leader reports that its group now consists of the target in the record seen.
   @JsonTypeName("group-moved")
   record Moved(int group, long seenEpoch) implements MapChange {
     @Override
@@ -175,13 +177,14 @@ public sealed interface MapChange {
   }
 
   private static NodeRecord known(CatalogMap map, String node) {
-    return map.enrolment(node)
+    return map.nodeRecord(node)
         .orElseThrow(() -> new IllegalArgumentException("there is no node '%s'".formatted(node)));
   }
 
-  private static CatalogMap enrol(CatalogMap map, Member member, NodeState standing, boolean away) {
+  private static CatalogMap withNode(
+      CatalogMap map, Member member, NodeState standing, boolean away) {
     boolean same =
-        map.enrolment(member.id())
+        map.nodeRecord(member.id())
             .filter(known -> known.equals(new NodeRecord(member, standing, away, known.epoch())))
             .isPresent();
     var record = new NodeRecord(member, standing, away, map.epoch() + 1);

@@ -6,9 +6,9 @@ import java.util.regex.Pattern;
 
 /// A node, as it describes itself.
 ///
-/// @param port serves the API and the wire
+/// @param port serves the API and the calls between nodes
 /// @param machine nodes with the same label fail together, so they never share a group
-/// @param homes the partitions that it holds, and leads when it can
+/// @param homes the partitions that are pinned to it: it holds them, and leads them when it can
 /// @param formatLevels those that its program supports
 public record Member(
     String id,
@@ -52,7 +52,7 @@ public record Member(
   }
 
   /// A hash of the name. Each salt puts the nodes in another order, unrelated to their names.
-  long scatter(int salt) {
+  long saltedHash(int salt) {
     long mixed = (((long) salt << 32) + id.hashCode()) * 0x9E3779B97F4A7C15L;
     return (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
   }

@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 /// The catalog's record of a node.
 ///
+/// @param standing the state that the operator has set
 /// @param away a group reported it silent, and it has not joined since
 /// @param epoch when this record last changed
 public record NodeRecord(Member member, NodeState standing, boolean away, long epoch) {

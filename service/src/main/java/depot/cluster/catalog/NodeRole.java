@@ -7,7 +7,7 @@ public enum NodeRole {
   /// Holds replicas of partitions.
   @JsonProperty("data")
   DATA,
-  /// Solves plans, and so has the cores and the heap for it.
+  /// Computes plans, so it needs enough cores and heap for that.
   @JsonProperty("planner")
   PLANNER,
   /// Is chosen before others when the catalog needs a new member.

@@ -7,7 +7,7 @@ import java.util.Locale;
 public enum NodeState {
   @JsonProperty("active")
   ACTIVE,
-  /// Hands its replicas to others, and stays a member.
+  /// Its replicas are moved to other nodes. It stays a member.
   @JsonProperty("draining")
   DRAINING,
   /// No longer a member. It is remembered, so that it does not join again by itself.

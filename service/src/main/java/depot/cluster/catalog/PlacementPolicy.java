@@ -1,19 +1,20 @@
 package depot.cluster.catalog;
 
-import depot.cluster.catalog.MapChange.Aim.Step;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/// Where replicas should be: each of a group on a different machine, at its homes, in even numbers,
-/// with the leaders spread. A pure function of the map, which the catalog's leader evaluates
-/// outside the log, so that the policy can change without changing how old entries replay.
+/// Where replicas should be: a group's replicas on different machines, each partition on its home
+/// nodes, and replicas and leaders spread evenly over the nodes. A pure function of the map, which
+/// the catalog's leader evaluates outside the log, so that the policy can change without changing
+/// how old entries replay.
 public final class PlacementPolicy {
   private PlacementPolicy() {}
 
-  /// The next steps towards that; none if the map is as good as it can be for now.
+  /// The next steps towards that placement; none if the map cannot be improved now.
   public static List<Step> next(CatalogMap map) {
     if (map.formed()) {
       return new ReplicaMovePlanner(map).plan();
@@ -24,57 +25,59 @@ public final class PlacementPolicy {
     boolean enough =
         joined >= map.charter().nodesToForm()
             && nodes.stream().map(Member::machine).distinct().count() >= map.charter().replicas();
-    return enough ? first(map) : List.of();
+    return enough ? initialPlacement(map) : List.of();
   }
 
-  /// Deals every partition its leader before any gets a follower, so leaders are spread as evenly
-  /// as replicas. Homes are dealt first in each round, so that the rest can make up for them.
-  private static List<Step> first(CatalogMap map) {
-    var loads = new ReplicaCounts(map);
-    Map<Integer, List<String>> dealt = new TreeMap<>();
+  /// Assigns every partition its leader before any gets a follower, so leaders are spread as evenly
+  /// as replicas. In each round the partitions with home nodes are assigned first, so that the
+  /// others can restore the balance.
+  private static List<Step> initialPlacement(CatalogMap map) {
+    var counts = new ReplicaCounts(map);
+    Map<Integer, List<String>> assigned = new TreeMap<>();
     for (int partition = 0; partition < map.partitions(); partition++) {
       if (map.assignment(partition).isEmpty()) {
-        dealt.put(partition, new ArrayList<>());
+        assigned.put(partition, new ArrayList<>());
       }
     }
-    var order = new ArrayList<>(dealt.entrySet());
-    order.sort((a, b) -> loads.homes(b.getKey()).size() - loads.homes(a.getKey()).size());
+    var order = new ArrayList<>(assigned.entrySet());
+    order.sort((a, b) -> counts.homes(b.getKey()).size() - counts.homes(a.getKey()).size());
     for (int round = 0; round < map.charter().replicas(); round++) {
       for (var entry : order) {
         List<String> nodes = entry.getValue();
-        loads.count(entry.getKey(), nodes, -1);
-        nodes.add(loads.choose(entry.getKey(), nodes, _ -> true).orElseThrow());
-        loads.count(entry.getKey(), nodes, 1);
+        counts.count(entry.getKey(), nodes, -1);
+        nodes.add(counts.choose(entry.getKey(), nodes, _ -> true).orElseThrow());
+        counts.count(entry.getKey(), nodes, 1);
       }
     }
-    dealt.forEach((partition, nodes) -> evenOut(loads, partition, nodes));
-    return dealt.entrySet().stream().map(it -> new Step(it.getKey(), 0, it.getValue())).toList();
+    assigned.forEach((partition, nodes) -> evenOut(counts, partition, nodes));
+    return assigned.entrySet().stream().map(it -> new Step(it.getKey(), 0, it.getValue())).toList();
   }
 
-  /// The last partitions dealt may find the emptiest nodes already among their own. Passing a
-  /// follower's place on is free now, and would be a copy later.
-  private static void evenOut(ReplicaCounts loads, int partition, List<String> nodes) {
+  /// The last partitions to be assigned may already have the emptiest nodes as members, which
+  /// leaves an imbalance. Reassigning a follower now is free; later it would require a copy.
+  private static void evenOut(ReplicaCounts counts, int partition, List<String> nodes) {
     for (int place = 1; place < nodes.size(); place++) {
       String holder = nodes.get(place);
       List<String> others = nodes.stream().filter(node -> !node.equals(holder)).toList();
       Optional<String> emptier =
-          loads.choose(partition, others, node -> loads.held(node) + 2 <= loads.held(holder));
-      if (emptier.isPresent() && !loads.isHome(partition, holder)) {
-        loads.count(partition, nodes, -1);
+          counts.choose(partition, others, node -> counts.held(node) + 2 <= counts.held(holder));
+      if (emptier.isPresent() && !counts.isHome(partition, holder)) {
+        counts.count(partition, nodes, -1);
         nodes.set(place, emptier.get());
-        loads.count(partition, nodes, 1);
+        counts.count(partition, nodes, 1);
       }
     }
   }
 
-  /// @throws IllegalArgumentException if one of the node's replicas would have nowhere to go
-  static void requireRoomWithout(CatalogMap map, String node) {
-    var loads = new ReplicaCounts(map);
+  /// @throws IllegalArgumentException if one of the node's replicas could not be placed on any
+  ///   other machine
+  static void requirePlacementWithout(CatalogMap map, String node) {
+    var counts = new ReplicaCounts(map);
     for (GroupAssignment held : map.assignmentsOf(node)) {
       List<String> staying = held.target().stream().filter(id -> !id.equals(node)).toList();
       if (held.target().contains(node)
           && staying.size() < map.charter().replicas()
-          && loads.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
+          && counts.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
         throw new IllegalArgumentException(
             "no machine can take the place of %s beside %s: add a node first"
                 .formatted(node, staying));

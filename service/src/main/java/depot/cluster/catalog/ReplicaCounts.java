@@ -16,18 +16,18 @@ final class ReplicaCounts {
   private final CatalogMap map;
   private final List<Member> dataNodes;
   private final Map<String, Integer> held = new HashMap<>();
-  private final Map<String, Integer> heldOn = new HashMap<>();
+  private final Map<String, Integer> heldByMachine = new HashMap<>();
   private final Map<String, Integer> led = new HashMap<>();
   private final Map<Integer, List<Member>> homes = new HashMap<>();
 
-  /// Machines on which a node has fallen silent. Their other nodes may well be dead too, and one
-  /// that holds nothing is missed by nobody.
-  private final Set<String> doubtful;
+  /// Machines on which a node has been marked away. Their other nodes may be dead too: a node that
+  /// holds no replica has no leader to report it silent.
+  private final Set<String> suspectMachines;
 
   ReplicaCounts(CatalogMap map) {
     this.map = map;
     this.dataNodes = map.membersWith(NodeRole.DATA);
-    this.doubtful =
+    this.suspectMachines =
         map.enrolments().stream()
             .filter(record -> record.away() && record.standing().member())
             .map(record -> record.member().machine())
@@ -43,7 +43,7 @@ final class ReplicaCounts {
     if (group != GroupAssignment.CATALOG && !nodes.isEmpty()) {
       for (String node : nodes) {
         held.merge(node, sign, Integer::sum);
-        heldOn.merge(map.enrolled(node).member().machine(), sign, Integer::sum);
+        heldByMachine.merge(map.requireNode(node).member().machine(), sign, Integer::sum);
       }
       led.merge(nodes.getFirst(), sign, Integer::sum);
     }
@@ -72,21 +72,21 @@ final class ReplicaCounts {
 
   Set<String> machinesOf(List<String> nodes) {
     var machines = new HashSet<String>();
-    nodes.forEach(node -> machines.add(map.enrolled(node).member().machine()));
+    nodes.forEach(node -> machines.add(map.requireNode(node).member().machine()));
     return machines;
   }
 
-  /// The best node to hold a group beside `staying`, on a machine that none of them is on: a home,
-  /// else the least loaded, on the least loaded machine. Ties are scattered, so a dead node's
-  /// groups are copied from many.
+  /// The best node to hold a group together with `staying`, on a machine that none of them is on: a
+  /// home node, else the node with the fewest replicas, on the machine with the fewest. Ties are
+  /// broken by a hash, so a dead node's groups are copied from many nodes.
   Optional<String> choose(int group, List<String> staying, Predicate<String> allowed) {
     Set<String> taken = machinesOf(staying);
     Predicate<Member> fits = node -> !taken.contains(node.machine()) && allowed.test(node.id());
     Comparator<Member> lightest =
-        Comparator.<Member, Boolean>comparing(node -> doubtful.contains(node.machine()))
+        Comparator.<Member, Boolean>comparing(node -> suspectMachines.contains(node.machine()))
             .thenComparingInt(node -> held(node.id()))
-            .thenComparingInt(node -> heldOn.getOrDefault(node.machine(), 0))
-            .thenComparingLong(node -> node.scatter(group));
+            .thenComparingInt(node -> heldByMachine.getOrDefault(node.machine(), 0))
+            .thenComparingLong(node -> node.saltedHash(group));
     if (group == GroupAssignment.CATALOG) {
       return map.enrolments().stream()
           .filter(NodeRecord::usable)

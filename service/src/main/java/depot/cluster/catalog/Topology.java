@@ -7,11 +7,11 @@ public interface Topology {
   /// The newest map that this node has seen. Cheap: call it for each request.
   ClusterMap map();
 
-  /// Says that the map looks out of date, as when no replica that it names holds the partition.
-  /// Returns at once; a newer map is sought in the background, at a bounded rate.
+  /// Reports that the map looks out of date, as when no replica that it names holds the partition.
+  /// Returns at once; a newer map is fetched in the background, at a bounded rate.
   void doubt();
 
-  /// Whether this node gets every question, for as long as it is idle.
+  /// Whether this node is the first choice for every question while it is idle.
   default boolean isFirstPlanner() {
     return map().membersWith(NodeRole.PLANNER).stream()
         .limit(1)

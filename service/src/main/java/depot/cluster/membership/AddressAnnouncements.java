@@ -14,13 +14,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /// Nodes that have a new address which the map does not show yet.
 ///
-/// A node records its address through the catalog, which cannot meet if its own members have moved.
-/// So until its record is right, a node also tells the seeds, and hears from them who else has.
+/// A node records its address through the catalog, which has no quorum if its own members have
+/// changed address. So until its record is correct, a node also tells the seeds, and learns from
+/// them which other nodes have moved.
 public final class AddressAnnouncements {
   private static final String METHOD = "node.relocated";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /// @param recorded what the map said instead; the notice lapses once it says anything else
+  /// @param recorded the outdated description in the map; the notice expires once the map's changes
   record Notice(Member recorded, Member actual) {}
 
   private final RpcTransport wire;

@@ -48,7 +48,7 @@ public final class Bootstrap {
   private List<RpcEndpoint> catalogMembers;
   private boolean isSeed;
 
-  /// @param charter what to found, if it comes to that
+  /// @param charter the configuration to use if this node founds the cluster
   /// @param storedCluster the identity on the disk
   /// @param storedMap the map of that cluster on the disk
   public Bootstrap(
@@ -76,19 +76,20 @@ public final class Bootstrap {
     List<RpcEndpoint> catalog =
         map.assignment(GroupAssignment.CATALOG).stream()
             .flatMap(group -> group.replicas().stream())
-            .map(node -> endpoints.apply(map.enrolled(node).member()))
+            .map(node -> endpoints.apply(map.requireNode(node).member()))
             .toList();
     return new BootstrapMessage.MapSummary(map.epoch(), map.formatLevel(), catalog);
   }
 
-  /// They are asked too, so that a node can start while the seeds and the catalog are down.
+  /// Nodes that share a group with this one. They are polled too, so that a node can start while
+  /// the seeds and the catalog are down.
   private static List<RpcEndpoint> groupPeers(CatalogMap map, String self) {
     return map.assignmentsOf(self).stream()
         .flatMap(group -> group.hosts().stream())
         .distinct()
         .filter(node -> !node.equals(self))
         .limit(MAX_GROUP_PEERS_ASKED)
-        .map(node -> map.enrolled(node).member().endpoint())
+        .map(node -> map.requireNode(node).member().endpoint())
         .toList();
   }
 
@@ -97,8 +98,8 @@ public final class Bootstrap {
     return waitingFor;
   }
 
-  /// Returns the identity of this node's cluster, however long that takes. If the disk bears
-  /// another, it is foreign.
+  /// Returns the identity of this node's cluster, however long that takes. If the disk has another
+  /// identity, it is foreign.
   ///
   /// @throws IllegalArgumentException if this program does not support that cluster's format level
   public UUID identify() throws InterruptedException {
@@ -130,7 +131,7 @@ public final class Bootstrap {
       MapCache cache,
       LocalReplicas replicas,
       CatalogState catalog,
-      AddressAnnouncements relocations)
+      AddressAnnouncements announcements)
       throws InterruptedException {
     own =
         () ->
@@ -138,7 +139,7 @@ public final class Bootstrap {
                 self,
                 charter,
                 Optional.of(cluster),
-                cache.known().map(map -> summary(map, relocations::endpoint)),
+                cache.known().map(map -> summary(map, announcements::endpoint)),
                 replicas
                     .get(GroupAssignment.CATALOG)
                     .filter(it -> it.status().phase() == Phase.LEADING)
@@ -170,25 +171,25 @@ public final class Bootstrap {
       throw new IllegalArgumentException(
           "the cluster has %s, but this node was given %s".formatted(actual, charter.get()));
     }
-    refuseTwin(cache.map());
+    refuseDuplicateName(cache.map());
   }
 
   /// A node may move to a new address, but two that run under one name would share a vote.
-  private void refuseTwin(CatalogMap map) {
-    Optional<Member> twin =
+  private void refuseDuplicateName(CatalogMap map) {
+    Optional<Member> namesake =
         map.member(self.id())
             .flatMap(known -> hello(anyNodeAt(known.endpoint())))
             .map(BootstrapMessage::member)
             .filter(other -> other.id().equals(self.id()) && !other.equals(self));
-    if (twin.isPresent()) {
+    if (namesake.isPresent()) {
       throw new IllegalArgumentException(
           "a node named %s is already running at %s"
-              .formatted(self.id(), wire.url(twin.get().endpoint())));
+              .formatted(self.id(), wire.url(namesake.get().endpoint())));
     }
   }
 
-  /// Thousands of nodes may be waiting, and must leave the seeds time to found the cluster. So
-  /// until there is a map, they mostly ask just one.
+  /// Thousands of nodes may be waiting, and must not overload the seeds while those found the
+  /// cluster. So until there is a map, most rounds ask one seed instead of polling all.
   private boolean worthPolling(int round) {
     return isSeed
         || !catalogMembers.isEmpty()
@@ -243,20 +244,20 @@ public final class Bootstrap {
   /// Takes a step towards founding the catalog, and returns what is still lacking.
   private String found(
       UUID cluster, IdentityPoll poll, LocalReplicas replicas, CatalogState catalog) {
-    List<BootstrapMessage> hellos = poll.seeds();
+    List<BootstrapMessage> messages = poll.seeds();
     List<Member> founders =
-        hellos.stream()
+        messages.stream()
             .map(BootstrapMessage::member)
             .sorted(Comparator.comparing(Member::id))
             .toList();
     if (!poll.silentSeeds().isEmpty()) {
       return poll.waitForSeeds().reason();
     }
-    if (!isSeed || !hellos.stream().allMatch(seed -> seed.belongsTo(cluster))) {
+    if (!isSeed || !messages.stream().allMatch(seed -> seed.belongsTo(cluster))) {
       return "waiting for all the seeds to take the identity %s and found the cluster"
           .formatted(cluster);
     }
-    if (charter.isEmpty() || !hellos.stream().allMatch(seed -> seed.charter().equals(charter))) {
+    if (charter.isEmpty() || !messages.stream().allMatch(seed -> seed.charter().equals(charter))) {
       return "to found a cluster, every seed needs the same --space, --partitions and --nodes";
     }
     if (founders.size() < charter.get().replicas()
@@ -271,7 +272,7 @@ public final class Bootstrap {
     }
     Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
     var found = new MapChange.Found(cluster.toString(), charter.get(), founders);
-    // Only the leader's has an effect, and the map that results ends the wait.
+    // Only the leader's submission has an effect. The resulting map ends the wait.
     replica.submit(CatalogState.founding(found), TIMEOUT).join();
     return "founding the cluster with the other seeds";
   }

@@ -10,7 +10,7 @@ import java.util.UUID;
 /// What a node tells a starting node, whatever cluster that one's disk is from. Every later version
 /// must keep these fields: they are how a node learns that it is too old.
 ///
-/// @param charter what it would found
+/// @param charter the configuration with which it would found a cluster
 /// @param cluster the identity on its disk
 /// @param map from its map of that cluster, if it has one
 /// @param leadsCatalog whether it is the elected leader of that cluster's catalog
@@ -29,7 +29,7 @@ record BootstrapMessage(
     return cluster.equals(Optional.of(identity));
   }
 
-  /// 0 without a map.
+  /// The epoch of its map, or 0 if it has none.
   long epoch() {
     return map.map(MapSummary::epoch).orElse(0L);
   }

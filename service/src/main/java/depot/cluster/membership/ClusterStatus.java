@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The body of `GET /v1/status`: the map, beside what each node says of itself. It is `healthy`
+/// The body of `GET /v1/status`: the map, combined with each node's own report. It is `healthy`
 /// only if it lists no problem, and so only if every promised copy was found on a disk while it was
 /// made.
 ///
@@ -127,7 +127,7 @@ public record ClusterStatus(
     return JsonMapper.shared().treeToValue(cluster.getJson("/v1/status"), ClusterStatus.class);
   }
 
-  /// The catalog's first.
+  /// All groups, starting with the catalog.
   public Stream<Group> groups() {
     return Stream.concat(Stream.of(catalog), partitions.stream());
   }
@@ -222,7 +222,8 @@ public record ClusterStatus(
     return problems.isEmpty() ? HEALTHY : DEGRADED;
   }
 
-  /// By the replica that has applied the most, so that a partition with no leader is listed too.
+  /// As reported by the replica that has applied the most, so that a partition with no leader is
+  /// listed too.
   private static List<OpenLoad> openLoads(GroupAssignment assignment, ReplicaCopies copies) {
     return assignment.hosts().stream()
         .flatMap(node -> copies.report(node).flatMap(it -> it.replica(assignment.group())).stream())

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 /// disks that are a majority do not run.
 ///
 /// A cluster *prevails* if it is the only one that runs. If none runs, the one that was founded
-/// last prevails, provided that it has a quorum. Only a prevailing cluster takes a disk from
-/// another. See journal/cluster-identity.md.
+/// last prevails, provided that it has a quorum. Only a prevailing cluster may claim a node whose
+/// disk has another identity. See journal/cluster-identity.md.
 ///
 /// @param others the answers of all other nodes
 /// @param seeds the answers of the seeds, this node's included if it is one
@@ -40,7 +40,7 @@ record IdentityPoll(
   /// If this is not the identity on the disk, the disk is foreign.
   record Join(UUID cluster) implements Decision {}
 
-  /// No seed has an identity, and this one is to draw it.
+  /// No seed has an identity, and this one must generate it.
   record DrawIdentity() implements Decision {}
 
   record Wait(String reason) implements Decision {}
@@ -63,8 +63,9 @@ record IdentityPoll(
     return own.cluster().map(this::decideWithDisk).orElseGet(this::decideWhenEmpty);
   }
 
-  /// To keep its own identity is always safe, since no other cluster accepts it. But a node that
-  /// has started does not look again, and changes its disk; so it first waits to hear from someone.
+  /// Keeping the stored identity is always safe, since no other cluster accepts it. But a node that
+  /// has started does not poll again, and writes to its disk; so it first waits for at least one
+  /// other node to answer.
   private Decision decideWithDisk(UUID stored) {
     if (runs(stored)) {
       return new Join(stored);
@@ -92,7 +93,7 @@ record IdentityPoll(
     }
     Optional<UUID> only = clusters().stream().findFirst();
     if (only.flatMap(this::newestMap).isPresent()) {
-      return joinIfNobodyCanObject(only.get());
+      return joinOnceCatalogAnswers(only.get());
     }
     if (!silentSeeds.isEmpty()) {
       return waitForSeeds();
@@ -109,7 +110,7 @@ record IdentityPoll(
 
   /// Most of the catalog's disks are empty or silent, and the rest may be foreign. A silent member
   /// could hold the true identity.
-  private Decision joinIfNobodyCanObject(UUID cluster) {
+  private Decision joinOnceCatalogAnswers(UUID cluster) {
     var silent = new TreeSet<>(catalog(cluster));
     silent.removeAll(names(_ -> true));
     everyone().flatMap(node -> node.declaredLost().stream()).forEach(silent::remove);

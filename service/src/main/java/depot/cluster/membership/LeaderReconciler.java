@@ -24,34 +24,35 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// What a node owes the groups that it leads: it reports their silent members, makes their
-/// membership what the map says, and hands them to their preferred leaders.
+/// Reconciles the groups that this node leads with the map: it reports their silent members,
+/// changes their membership to match, and transfers leadership to the preferred leaders.
 ///
-/// Each round compares a group with the map afresh, so a step that was cut short by any failure is
-/// simply taken again, by whoever leads then.
+/// Each round compares a group with the map again, so a step that a failure interrupted is repeated
+/// by whichever node leads then.
 final class LeaderReconciler {
   private static final Logger log = LoggerFactory.getLogger(LeaderReconciler.class);
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(5);
 
-  /// Writes wait during a handover, so one is brief, and after a failure not soon tried again.
+  /// Writes wait during a leadership transfer, so it has a short timeout and is not retried soon.
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration REST_AFTER_HANDOVER = Duration.ofSeconds(20);
-  private static final long MAX_LAG_TO_LEAD = 32;
+  private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(20);
+  private static final long MAX_SUCCESSOR_LAG_ENTRIES = 32;
   private static final int MAX_GROUPS_AT_ONCE = 16;
 
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
   private final NodeReporter reports;
-  private final ReplacementTimer watch;
+  private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
   private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Long> handedOverNanos = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> lastTransferNanos = new ConcurrentHashMap<>();
 
-  /// Newcomers that do not answer. Their groups know nothing of them yet.
-  private final Map<String, Long> missedSinceNanos = new ConcurrentHashMap<>();
+  /// Joining nodes that do not answer. They are not yet members, so their groups cannot report them
+  /// silent.
+  private final Map<String, Long> silentSinceNanos = new ConcurrentHashMap<>();
 
   LeaderReconciler(
       MapCache cache,
@@ -64,12 +65,12 @@ final class LeaderReconciler {
     this.catalog = catalog;
     this.replicas = replicas;
     this.reports = reports;
-    this.watch = new ReplacementTimer(repairDelay, nanoClock);
+    this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
     this.nanoClock = nanoClock;
   }
 
-  private record Led(GroupAssignment group, Replica replica, ReplicaStatus status) {
-    boolean asMapped() {
+  private record LedGroup(GroupAssignment group, Replica replica, ReplicaStatus status) {
+    boolean matchesMap() {
       List<String> members = status.members().stream().map(RaftMember::id).toList();
       return !group.moving() && Set.copyOf(members).equals(Set.copyOf(group.target()));
     }
@@ -78,52 +79,52 @@ final class LeaderReconciler {
       return status.followers().stream()
           .anyMatch(follower ->
               follower.peer().id().equals(node)
-                  && follower.lagEntries() <= MAX_LAG_TO_LEAD
+                  && follower.lagEntries() <= MAX_SUCCESSOR_LAG_ENTRIES
                   && follower.silence().compareTo(HANDOVER_TIMEOUT) < 0);
     }
   }
 
-  void tend() {
+  void reconcile() {
     CatalogMap map = cache.map();
-    var led = new ArrayList<Led>();
+    var led = new ArrayList<LedGroup>();
     for (var entry : replicas.all().entrySet()) {
       ReplicaStatus status = entry.getValue().status();
       if (status.phase() == Phase.LEADING) {
         map.assignment(entry.getKey())
-            .ifPresent(it -> led.add(new Led(it, entry.getValue(), status)));
+            .ifPresent(it -> led.add(new LedGroup(it, entry.getValue(), status)));
       }
     }
-    for (Led one : led) {
+    for (LedGroup one : led) {
       String preferred = one.group().target().getFirst();
-      if (!one.asMapped()) {
+      if (!one.matchesMap()) {
         inBackground(one, () -> move(map, one));
-      } else if (one.group().group() != GroupAssignment.CATALOG && mayHandOver(one, preferred)) {
-        inBackground(one, () -> handOver(map, one, preferred));
+      } else if (one.group().group() != GroupAssignment.CATALOG && mayTransfer(one, preferred)) {
+        inBackground(one, () -> transferLeadership(map, one, preferred));
       }
     }
     List<Integer> unfounded =
         led.stream()
-            .map(Led::group)
+            .map(LedGroup::group)
             .filter(it -> !it.founded())
             .map(GroupAssignment::group)
             .toList();
     if (!unfounded.isEmpty()) {
       catalog.change(new MapChange.Founded(unfounded), CATALOG_TIMEOUT);
     }
-    for (MapChange.Away report : watch.review(map, silences(led))) {
+    for (MapChange.MarkAway report : replacementTimer.review(map, silences(led))) {
       log.warn("{} stays silent: asking for its replacement", report.node());
       catalog.change(report, CATALOG_TIMEOUT);
     }
   }
 
   /// A node that answers in any group is alive, however far behind it is in the others.
-  private Map<String, Duration> silences(List<Led> led) {
+  private Map<String, Duration> silences(List<LedGroup> led) {
     var silences = new HashMap<String, Duration>();
     BinaryOperator<Duration> shorter = BinaryOperator.minBy(Comparator.naturalOrder());
-    missedSinceNanos
+    silentSinceNanos
         .keySet()
         .retainAll(led.stream().flatMap(it -> it.group().joining().stream()).toList());
-    missedSinceNanos.forEach(
+    silentSinceNanos.forEach(
         (node, since) -> silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since)));
     led.stream()
         .flatMap(it -> it.status().followers().stream())
@@ -131,11 +132,11 @@ final class LeaderReconciler {
     return silences;
   }
 
-  private void inBackground(Led led, Runnable step) {
+  private void inBackground(LedGroup led, Runnable step) {
     int group = led.group().group();
     if (busy.size() < MAX_GROUPS_AT_ONCE && busy.add(group)) {
       Thread.ofVirtual()
-          .name("tend-" + LocalReplicas.name(group))
+          .name("reconcile-" + LocalReplicas.name(group))
           .start(() -> {
             try {
               step.run();
@@ -148,11 +149,12 @@ final class LeaderReconciler {
 
   /// The record is confirmed through the catalog's log first: a leader with an old map would
   /// otherwise undo a newer move.
-  private void move(CatalogMap map, Led led) {
+  private void move(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
     var confirm = new MapChange.Confirm(group.group(), group.epoch());
     if (!(catalog.change(confirm, CATALOG_TIMEOUT) instanceof CatalogClient.Outcome.Accepted)
-        || !group.joining().stream().allMatch(node -> summon(map.enrolled(node).member()))) {
+        || !group.joining().stream()
+            .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()))) {
       return;
     }
     List<RaftMember> target = LocalReplicas.peers(map, group.target());
@@ -161,40 +163,40 @@ final class LeaderReconciler {
                 target, nodes -> cache.map().majoritySpansMachines(nodes), CHANGE_TIMEOUT)
             .join()
         instanceof RaftReply.Done) {
-      log.info("{} now lives on {}", LocalReplicas.name(group.group()), group.target());
+      log.info("{} has moved to {}", LocalReplicas.name(group.group()), group.target());
       catalog.change(new MapChange.Moved(group.group(), group.epoch()), CATALOG_TIMEOUT);
       BoundedFanOut.map(
-          group.hosts(), node -> cache.exchange(map.enrolled(node).member().endpoint()));
+          group.hosts(), node -> cache.exchange(map.requireNode(node).member().endpoint()));
     }
   }
 
-  /// Gives a newcomer the map that tells it to host the group. Returns whether it answered.
-  private boolean summon(Member newcomer) {
+  /// Sends a joining node the map that tells it to host the group. Returns whether it answered.
+  private boolean notifyJoiningNode(Member newcomer) {
     boolean answered = cache.exchange(newcomer.endpoint());
     if (answered) {
-      missedSinceNanos.remove(newcomer.id());
+      silentSinceNanos.remove(newcomer.id());
     } else {
-      missedSinceNanos.putIfAbsent(newcomer.id(), nanoClock.getAsLong());
+      silentSinceNanos.putIfAbsent(newcomer.id(), nanoClock.getAsLong());
     }
     return answered;
   }
 
-  private boolean mayHandOver(Led led, String node) {
-    Long last = handedOverNanos.get(led.group().group());
+  private boolean mayTransfer(LedGroup led, String node) {
+    Long last = lastTransferNanos.get(led.group().group());
     return led.keepsUp(node)
-        && (last == null || nanoClock.getAsLong() - last > REST_AFTER_HANDOVER.toNanos());
+        && (last == null || nanoClock.getAsLong() - last > MIN_TRANSFER_INTERVAL.toNanos());
   }
 
-  /// The two compare maps first, so that they do not pass the group back and forth.
-  private void handOver(CatalogMap map, Led led, String node) {
+  /// The two nodes exchange maps first, so that they do not transfer leadership back and forth.
+  private void transferLeadership(CatalogMap map, LedGroup led, String node) {
     int group = led.group().group();
-    Member successor = map.enrolled(node).member();
+    Member successor = map.requireNode(node).member();
     boolean fit =
         cache.exchange(successor.endpoint())
             && cache.map().assignment(group).filter(led.group()::equals).isPresent()
             && reports.of(successor, group).filter(it -> it.phase().running()).isPresent();
     if (fit) {
-      handedOverNanos.put(group, nanoClock.getAsLong());
+      lastTransferNanos.put(group, nanoClock.getAsLong());
       led.replica().transferLeadership(node, HANDOVER_TIMEOUT).join();
     }
   }

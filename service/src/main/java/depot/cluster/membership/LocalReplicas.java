@@ -94,6 +94,6 @@ public final class LocalReplicas {
   }
 
   static List<RaftMember> peers(CatalogMap map, List<String> nodes) {
-    return nodes.stream().map(node -> peer(map.enrolled(node).member())).toList();
+    return nodes.stream().map(node -> peer(map.requireNode(node).member())).toList();
   }
 }

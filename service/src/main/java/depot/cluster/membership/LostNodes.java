@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /// Lets this node's waiting replicas start without a peer that an operator has declared lost.
 ///
-/// The word must be newer than the replica's last run, so there are two sources: the operator's
-/// command while it is under way, and a read through the catalog's log. The cached map only says
-/// what is worth asking.
+/// The declaration must be newer than the replica's last run, so only two sources count: the
+/// operator's command while it is in progress, and a read through the catalog's log. The cached map
+/// only selects the nodes to ask about.
 final class LostNodes {
   private static final Logger log = LoggerFactory.getLogger(LostNodes.class);
   private static final String READ_CLOCK = "node.clock";
@@ -71,7 +71,7 @@ final class LostNodes {
             .flatMap(group -> group.hosts().stream())
             .distinct()
             .filter(peer -> !peer.equals(lost))
-            .map(peer -> map.enrolled(peer).member())
+            .map(peer -> map.requireNode(peer).member())
             .toList();
     BoundedFanOut.map(peers, peer -> tell(peer, lost));
   }
@@ -102,7 +102,7 @@ final class LostNodes {
         });
     for (String peer : peers) {
       long askedAtNanos = System.nanoTime();
-      if (map.enrolment(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
+      if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
           && catalog.change(new MapChange.ConfirmLost(peer), TIMEOUT)
               instanceof CatalogClient.Outcome.Accepted) {
         replicas.stopWaitingFor(peer, askedAtNanos);

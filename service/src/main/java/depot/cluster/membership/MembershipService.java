@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/// A node's part in keeping the cluster's shape, from when it has found the cluster.
+/// Runs a node's membership and placement tasks, once it has found its cluster.
 public final class MembershipService implements AutoCloseable {
   private static final Duration ROUND = Duration.ofSeconds(1);
 
-  private static final int RECORDS_SAVED_A_SECOND = 100;
+  private static final int RECORDS_SAVED_PER_SECOND = 100;
 
   /// What a node has by the time it has found its cluster.
   public record Parts(
@@ -25,52 +25,54 @@ public final class MembershipService implements AutoCloseable {
       LocalReplicas replicas,
       CatalogState state,
       CatalogClient catalog,
-      AddressAnnouncements relocations) {}
+      AddressAnnouncements announcements) {}
 
   private final NodeReporter reports;
   private final NodeAdministration administration;
-  private final List<PeriodicTask> chores;
+  private final List<PeriodicTask> tasks;
 
   /// Starts the replicas, and the work in the background.
   ///
   /// @param repairDelay how long a node may be silent before it is replaced
   public MembershipService(
-      Parts parts, PartitionLifecycle tenant, Path directory, Duration repairDelay) {
+      Parts parts, PartitionLifecycle partitions, Path directory, Duration repairDelay) {
     MapCache cache = parts.cache();
     CatalogClient catalog = parts.catalog();
     LocalReplicas replicas = parts.replicas();
-    reports = new NodeReporter(parts.wire(), cache, replicas, tenant, directory);
+    reports = new NodeReporter(parts.wire(), cache, replicas, partitions, directory);
     var lostNodes = new LostNodes(parts.wire(), cache, catalog, replicas);
     administration = new NodeAdministration(catalog, reports, lostNodes);
-    var hosting = new ReplicaReconciler(parts, tenant, reports);
-    var steward =
+    var replicaReconciler = new ReplicaReconciler(parts, partitions, reports);
+    var placement =
         new PlacementDriver(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
-    var attendance = new NodeRegistration(cache, catalog, replicas, repairDelay, System::nanoTime);
-    var leadership =
+    var registration =
+        new NodeRegistration(cache, catalog, replicas, repairDelay, System::nanoTime);
+    var leaderReconciler =
         new LeaderReconciler(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
 
-    List<PeriodicTask> prompt =
+    List<PeriodicTask> wokenByMapChanges =
         List.of(
-            new PeriodicTask("hosting", ROUND, hosting::hostAll),
-            new PeriodicTask("standing-down", ROUND, hosting::standDown),
-            new PeriodicTask("leading", ROUND.dividedBy(2), leadership::tend),
-            new PeriodicTask("placing", ROUND, steward::place),
+            new PeriodicTask("hosting", ROUND, replicaReconciler::hostAll),
+            new PeriodicTask("removing-replicas", ROUND, replicaReconciler::removeReleased),
+            new PeriodicTask("leading", ROUND.dividedBy(2), leaderReconciler::reconcile),
+            new PeriodicTask("placing", ROUND, placement::place),
             new PeriodicTask("confirming-losses", ROUND, lostNodes::confirmWithCatalog));
-    List<PeriodicTask> steady =
+    List<PeriodicTask> periodicOnly =
         List.of(
-            new PeriodicTask("joining", ROUND, attendance::check),
-            new PeriodicTask("relocating", ROUND, parts.relocations()::announce),
+            new PeriodicTask("joining", ROUND, registration::check),
+            new PeriodicTask("announcing-address", ROUND, parts.announcements()::announce),
             new PeriodicTask("gossip", ROUND, new GossipPartners(cache, new Random())::round),
-            new PeriodicTask("saving-the-map", betweenSaves(cache.map().charter()), cache::save));
-    cache.onChange(() -> prompt.forEach(PeriodicTask::wake));
-    chores = Stream.concat(prompt.stream(), steady.stream()).toList();
+            new PeriodicTask("saving-the-map", saveInterval(cache.map().charter()), cache::save));
+    cache.onChange(() -> wokenByMapChanges.forEach(PeriodicTask::wake));
+    tasks = Stream.concat(wokenByMapChanges.stream(), periodicOnly.stream()).toList();
   }
 
-  /// A save costs in proportion to the map, and a large map changes more often. Saved every second,
-  /// that of 3,000 nodes took half their time. An old map on disk costs only some gossip.
-  private static Duration betweenSaves(ClusterConfig charter) {
+  /// A save costs in proportion to the map, and a large map changes more often. With 3,000 nodes,
+  /// saving it every second took half of their processor time. An old map on disk costs only some
+  /// gossip.
+  private static Duration saveInterval(ClusterConfig charter) {
     return ROUND.multipliedBy(
-        1 + (charter.nodesToForm() + charter.partitions()) / RECORDS_SAVED_A_SECOND);
+        1 + (charter.nodesToForm() + charter.partitions()) / RECORDS_SAVED_PER_SECOND);
   }
 
   public NodeReporter reports() {
@@ -83,6 +85,6 @@ public final class MembershipService implements AutoCloseable {
 
   @Override
   public void close() {
-    chores.forEach(PeriodicTask::close);
+    tasks.forEach(PeriodicTask::close);
   }
 }

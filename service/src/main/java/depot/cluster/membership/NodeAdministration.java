@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/// What an operator may decide about a node.
+/// The operator's commands on nodes: drain, activate, remove and declare lost.
 public final class NodeAdministration {
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
@@ -63,14 +63,14 @@ public final class NodeAdministration {
         .map(missing -> "%s is kept until no copy is missing: %s".formatted(node, missing));
   }
 
-  public Outcome rule(Member node, NodeState standing) {
-    if (standing == NodeState.LOST) {
+  public Outcome setState(Member node, NodeState state) {
+    if (state == NodeState.LOST) {
       if (reports.of(node).isPresent()) {
         return new Outcome.Refused(
             node.id() + " is answering, so it is not lost: drain it instead");
       }
       lostNodes.announce(node.id());
     }
-    return catalog.change(new MapChange.Rule(node.id(), standing), CATALOG_TIMEOUT);
+    return catalog.change(new MapChange.SetNodeState(node.id(), state), CATALOG_TIMEOUT);
   }
 }

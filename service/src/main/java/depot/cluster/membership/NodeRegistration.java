@@ -13,20 +13,21 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps the catalog's record of this node true. While it is, the catalog hears nothing.
+/// Keeps the catalog's record of this node up to date. It sends nothing while the record is
+/// correct.
 final class NodeRegistration {
   private static final Logger log = LoggerFactory.getLogger(NodeRegistration.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /// When a replica was first and last seen failed, since it last ran.
-  private record Spell(long firstNanos, long lastNanos) {}
+  private record FailurePeriod(long firstNanos, long lastNanos) {}
 
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
-  private final Map<Integer, Spell> failures = new HashMap<>();
+  private final Map<Integer, FailurePeriod> failures = new HashMap<>();
 
   NodeRegistration(
       MapCache cache,
@@ -42,7 +43,7 @@ final class NodeRegistration {
   }
 
   void check() {
-    Optional<NodeRecord> record = cache.map().enrolment(cache.self().id());
+    Optional<NodeRecord> record = cache.map().nodeRecord(cache.self().id());
     if (record.isPresent() && !record.get().standing().member()) {
       return;
     }
@@ -51,7 +52,7 @@ final class NodeRegistration {
       log.error(
           "this node's disk has been failing for {} s: asking to be replaced",
           repairDelay.toSeconds());
-      catalog.change(new MapChange.Away(cache.self().id(), record.get().epoch()), TIMEOUT);
+      catalog.change(new MapChange.MarkAway(cache.self().id(), record.get().epoch()), TIMEOUT);
     } else if (!failing
         && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
       if (catalog.change(new MapChange.Join(cache.self()), TIMEOUT)
@@ -72,12 +73,15 @@ final class NodeRegistration {
         .forEach((group, replica) -> {
           Phase phase = replica.status().phase();
           if (phase == Phase.FAILED) {
-            failures.merge(group, new Spell(now, now), (old, _) -> new Spell(old.firstNanos, now));
+            failures.merge(
+                group,
+                new FailurePeriod(now, now),
+                (old, _) -> new FailurePeriod(old.firstNanos, now));
           } else if (phase.running() || phase == Phase.OUTSIDE) {
             failures.remove(group);
           }
         });
     return failures.values().stream()
-        .anyMatch(spell -> spell.lastNanos - spell.firstNanos > repairDelay.toNanos());
+        .anyMatch(period -> period.lastNanos - period.firstNanos > repairDelay.toNanos());
   }
 }

@@ -4,9 +4,9 @@ import depot.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
 
-/// What a node says of itself when asked.
+/// A node's report on its own state.
 ///
-/// @param machine where it runs, whatever the map says
+/// @param machine where it actually runs, which may differ from the map
 /// @param problem why it is not ready
 public record NodeReport(
     String machine,

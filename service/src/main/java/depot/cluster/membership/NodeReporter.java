@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/// Nodes' reports on themselves. They are sent only when asked for.
+/// Produces this node's report and collects those of others. Reports are sent only on request.
 public final class NodeReporter {
   private static final String ONE_REPLICA = "node.replica";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -32,22 +32,22 @@ public final class NodeReporter {
   private final RpcTransport wire;
   private final MapCache cache;
   private final LocalReplicas replicas;
-  private final PartitionLifecycle tenant;
+  private final PartitionLifecycle partitions;
   private final Path directory;
-  private final StatusCollector census;
+  private final StatusCollector collector;
 
   NodeReporter(
       RpcTransport wire,
       MapCache cache,
       LocalReplicas replicas,
-      PartitionLifecycle tenant,
+      PartitionLifecycle partitions,
       Path directory) {
     this.wire = wire;
     this.cache = cache;
     this.replicas = replicas;
-    this.tenant = tenant;
+    this.partitions = partitions;
     this.directory = directory;
-    this.census = new StatusCollector(wire, this::own);
+    this.collector = new StatusCollector(wire, this::own);
     wire.handle(
         ONE_REPLICA,
         group -> JsonCodec.encode(new OneReplica(status(JsonCodec.decode(group, Integer.class)))));
@@ -72,24 +72,24 @@ public final class NodeReporter {
   }
 
   private Optional<PartitionLifecycle.Contents> contents(int group) {
-    return group == GroupAssignment.CATALOG ? Optional.empty() : tenant.contents(group);
+    return group == GroupAssignment.CATALOG ? Optional.empty() : partitions.contents(group);
   }
 
-  /// Why this node is not ready: it is once it is a member, all its replicas have caught up, and it
-  /// has a sound copy of each of its plans.
+  /// Why this node is not ready, if it is not. It is ready once it is a member, all its replicas
+  /// have caught up, and it has a sound copy of each of its plans.
   public Optional<String> problem() {
     CatalogMap map = cache.map();
     String self = cache.self().id();
-    Optional<NodeRecord> enrolment = map.enrolment(self);
+    Optional<NodeRecord> nodeRecord = map.nodeRecord(self);
     Optional<String> unsupported = cache.self().formatLevels().objection(map.formatLevel(), self);
     if (unsupported.isPresent()) {
       return unsupported;
     }
-    if (enrolment.isEmpty()) {
+    if (nodeRecord.isEmpty()) {
       return Optional.of("waiting for the catalog to admit this node");
     }
-    if (!enrolment.get().standing().member()) {
-      return Optional.of("this node has been declared " + enrolment.get().standing());
+    if (!nodeRecord.get().standing().member()) {
+      return Optional.of("this node has been declared " + nodeRecord.get().standing());
     }
     Optional<String> formerMachine = formerMachine();
     if (formerMachine.isPresent()) {
@@ -100,7 +100,7 @@ public final class NodeReporter {
               .formatted(formerMachine.get(), cache.self().machine()));
     }
     // Otherwise an upgrade could go on, and raise the level, past a node that was just rolled back.
-    if (!enrolment.get().member().formatLevels().equals(cache.self().formatLevels())) {
+    if (!nodeRecord.get().member().formatLevels().equals(cache.self().formatLevels())) {
       return Optional.of("waiting for the catalog to record this node's format levels");
     }
     if (!map.formed()) {
@@ -115,7 +115,7 @@ public final class NodeReporter {
         .filter(group -> group.replicas().contains(self) && group.target().contains(self))
         .flatMap(group -> problem(group.group()).stream())
         .findFirst()
-        .or(tenant::planProblem);
+        .or(partitions::planProblem);
   }
 
   /// The machine on which the map has this node, if it runs on another.
@@ -141,14 +141,14 @@ public final class NodeReporter {
   /// Asks every member, and counts the copies that they really have.
   public ClusterStatus cluster() {
     CatalogMap map = cache.map();
-    var copies = new ReplicaCopies(map, census.of(map.members()));
-    // Under traffic a follower is always a little behind, so it gets a moment to reach the point
-    // where its leader was.
+    var copies = new ReplicaCopies(map, collector.of(map.members()));
+    // Under traffic a follower is always a little behind, so it is given a short time to reach the
+    // index that its leader had reported.
     for (long millis = FIRST_RECOUNT_MILLIS;
         millis <= LAST_RECOUNT_MILLIS && !copies.behind().isEmpty();
         millis *= 2) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-      copies.update(census.of(copies.behind()));
+      copies.update(collector.of(copies.behind()));
     }
     return ClusterStatus.of(map, copies, planCopies(copies), wire::url);
   }
@@ -156,7 +156,7 @@ public final class NodeReporter {
   private Optional<PlanCopies> planCopies(ReplicaCopies copies) {
     try {
       return copies.leader(GroupAssignment.CATALOG).isPresent()
-          ? Optional.of(tenant.countPlanCopies(copies.answering()))
+          ? Optional.of(partitions.countPlanCopies(copies.answering()))
           : Optional.empty();
     } catch (IOException catalogSilent) {
       return Optional.empty();
@@ -165,12 +165,12 @@ public final class NodeReporter {
 
   /// Those of the nodes that do not answer.
   List<Member> silent(List<Member> nodes) {
-    Set<String> answering = census.of(nodes).keySet();
+    Set<String> answering = collector.of(nodes).keySet();
     return nodes.stream().filter(node -> !answering.contains(node.id())).toList();
   }
 
   Optional<NodeReport> of(Member node) {
-    return census.of(node);
+    return collector.of(node);
   }
 
   /// Empty if the node is silent or does not host the group.

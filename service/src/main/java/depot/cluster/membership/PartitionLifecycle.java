@@ -15,7 +15,7 @@ public interface PartitionLifecycle {
   /// What one replica holds, for an operator.
   record Contents(long version, long drops, long bytes, List<OpenLoad> openLoads) {}
 
-  /// Takes on a replica.
+  /// Starts hosting a replica.
   ///
   /// @param replicate starts the partition's group over a state machine
   void host(int partition, Function<StateMachine, Replica> replicate);
@@ -23,7 +23,7 @@ public interface PartitionLifecycle {
   /// The replica has been replaced and has stopped: deletes whatever is left of it.
   void release(int partition) throws IOException;
 
-  /// Never blocks.
+  /// What this node's replica of a partition holds. Never blocks.
   Optional<Contents> contents(int partition);
 
   /// Which of its plans this node may lack, if any. It uses no network.

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 public final class PeriodicTask implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PeriodicTask.class);
 
-  /// However often it is woken, a chore rests this long, so a burst of changes costs few rounds.
+  /// A task pauses at least this long however often it is woken, so a burst of changes costs few
+  /// rounds.
   private static final Duration MIN_REST = Duration.ofMillis(50);
 
   public interface Round {
@@ -38,7 +39,7 @@ public final class PeriodicTask implements AutoCloseable {
         lastFailure = e.toString();
       }
       try {
-        // On multiples of the period, so that a node's chores wake together.
+        // On multiples of the period, so that a node's periodic tasks wake together.
         long restNanos = period.toNanos() - Math.floorMod(System.nanoTime(), period.toNanos());
         if (woken.tryAcquire(restNanos, TimeUnit.NANOSECONDS)) {
           Thread.sleep(MIN_REST);

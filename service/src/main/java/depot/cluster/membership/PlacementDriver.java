@@ -6,7 +6,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
-import depot.cluster.catalog.MapChange.Aim.Step;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PlacementPolicy;
@@ -25,21 +25,21 @@ import org.slf4j.LoggerFactory;
 final class PlacementDriver {
   private static final Logger log = LoggerFactory.getLogger(PlacementDriver.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_STEPS_IN_A_COMMAND = 1000;
+  private static final int MAX_STEPS_PER_COMMAND = 1000;
 
-  /// So many of the nodes concerned are told at once. Gossip reaches the rest.
-  private static final int MAX_NODES_TOLD = 32;
+  /// This many of the affected nodes are sent the new map directly. Gossip reaches the rest.
+  private static final int MAX_NODES_NOTIFIED = 32;
 
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
   private final NodeReporter reports;
-  private final ReplacementTimer watch;
+  private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
   private long settledEpoch;
 
   /// Before the first placement: the data nodes that have not answered, and since when.
-  private @Nullable List<Member> unheard;
+  private @Nullable List<Member> silentNodes;
 
   private long firstAskedNanos;
 
@@ -54,7 +54,7 @@ final class PlacementDriver {
     this.catalog = catalog;
     this.replicas = replicas;
     this.reports = reports;
-    this.watch = new ReplacementTimer(repairDelay, nanoClock);
+    this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
     this.nanoClock = nanoClock;
   }
 
@@ -79,35 +79,37 @@ final class PlacementDriver {
       settledEpoch = map.epoch();
       return;
     }
-    if (!map.formed() && !everyNodeIsHeardOrAway(map)) {
+    if (!map.formed() && !allNodesAnsweredOrAway(map)) {
       return;
     }
     log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
-    for (int from = 0; from < steps.size(); from += MAX_STEPS_IN_A_COMMAND) {
-      int to = Math.min(from + MAX_STEPS_IN_A_COMMAND, steps.size());
-      catalog.change(new MapChange.Aim(steps.subList(from, to)), TIMEOUT);
+    for (int from = 0; from < steps.size(); from += MAX_STEPS_PER_COMMAND) {
+      int to = Math.min(from + MAX_STEPS_PER_COMMAND, steps.size());
+      catalog.change(new MapChange.PlaceGroups(steps.subList(from, to)), TIMEOUT);
     }
     steps.stream()
         .flatMap(step -> step.target().stream())
         .distinct()
-        .limit(MAX_NODES_TOLD)
-        .forEach(node -> tell(map.enrolled(node).member().endpoint()));
+        .limit(MAX_NODES_NOTIFIED)
+        .forEach(node -> tell(map.requireNode(node).member().endpoint()));
   }
 
   /// A partition is founded by all its first members together, and until then no leader is there to
-  /// report one of them silent. So a node that died after it joined is found here, and given none.
-  private boolean everyNodeIsHeardOrAway(CatalogMap map) {
+  /// report one of them silent. So a node that died after it joined is detected here, and given no
+  /// replicas.
+  private boolean allNodesAnsweredOrAway(CatalogMap map) {
     List<Member> usable = map.membersWith(NodeRole.DATA);
-    if (unheard == null) {
+    if (silentNodes == null) {
       firstAskedNanos = nanoClock.getAsLong();
     }
     List<Member> silent =
         reports.silent(
-            unheard == null ? usable : unheard.stream().filter(usable::contains).toList());
-    unheard = silent.isEmpty() ? null : silent;
+            silentNodes == null ? usable : silentNodes.stream().filter(usable::contains).toList());
+    silentNodes = silent.isEmpty() ? null : silent;
     var silence = Duration.ofNanos(nanoClock.getAsLong() - firstAskedNanos);
-    for (MapChange.Away report :
-        watch.review(map, silent.stream().collect(Collectors.toMap(Member::id, _ -> silence)))) {
+    for (MapChange.MarkAway report :
+        replacementTimer.review(
+            map, silent.stream().collect(Collectors.toMap(Member::id, _ -> silence)))) {
       log.warn("{} stays silent: forming the cluster without it", report.node());
       catalog.change(report, TIMEOUT);
     }

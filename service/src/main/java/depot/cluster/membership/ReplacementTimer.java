@@ -11,12 +11,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
-/// Decides when a leader has missed a peer for long enough to ask for its replacement.
+/// Decides when a peer has been silent for long enough that its leader asks for a replacement.
 final class ReplacementTimer {
-  /// The last of the delay must pass while this node looks on, and the peer's record stays the
-  /// same. A leader that wakes from a pause finds everyone silent, and a peer that has just joined
-  /// again has not yet had time to answer.
-  static final Duration WITNESSED = Duration.ofSeconds(3);
+  /// This last part of the repair delay must pass while this node is observing the peer, and while
+  /// the peer's record is unchanged. A leader that resumes after a pause finds every peer silent,
+  /// and a peer that has just rejoined has not yet had time to answer.
+  static final Duration MIN_OBSERVED_SILENCE = Duration.ofSeconds(3);
 
   private record Suspicion(long recordEpoch, long sinceNanos) {}
 
@@ -30,12 +30,12 @@ final class ReplacementTimer {
   }
 
   /// The reports that are due, given how long each peer has been silent.
-  List<MapChange.Away> review(CatalogMap map, Map<String, Duration> silences) {
+  List<MapChange.MarkAway> review(CatalogMap map, Map<String, Duration> silences) {
     long now = nanoClock.getAsLong();
     var next = new HashMap<String, Suspicion>();
-    var due = new ArrayList<MapChange.Away>();
+    var due = new ArrayList<MapChange.MarkAway>();
     silences.forEach((node, silence) -> {
-      Optional<NodeRecord> record = map.enrolment(node).filter(known -> !known.away());
+      Optional<NodeRecord> record = map.nodeRecord(node).filter(known -> !known.away());
       if (record.isEmpty() || silence.compareTo(threshold()) < 0) {
         return;
       }
@@ -43,8 +43,8 @@ final class ReplacementTimer {
       Suspicion old = suspicions.get(node);
       Suspicion held = old != null && old.recordEpoch() == epoch ? old : new Suspicion(epoch, now);
       next.put(node, held);
-      if (now - held.sinceNanos() >= WITNESSED.toNanos()) {
-        due.add(new MapChange.Away(node, epoch));
+      if (now - held.sinceNanos() >= MIN_OBSERVED_SILENCE.toNanos()) {
+        due.add(new MapChange.MarkAway(node, epoch));
       }
     });
     suspicions = next;
@@ -53,6 +53,6 @@ final class ReplacementTimer {
 
   /// Never so short that the gap between two heartbeats would count.
   private Duration threshold() {
-    return Duration.ofMillis(Math.max(repairDelay.minus(WITNESSED).toMillis(), 2000));
+    return Duration.ofMillis(Math.max(repairDelay.minus(MIN_OBSERVED_SILENCE).toMillis(), 2000));
   }
 }

@@ -23,7 +23,7 @@ import java.util.Set;
 final class ReplicaCopies {
   private final CatalogMap map;
   private final Map<String, NodeReport> reports;
-  private final Map<Integer, Long> dueIndexes = new HashMap<>();
+  private final Map<Integer, Long> requiredIndexes = new HashMap<>();
   private final Map<Integer, String> leaders = new HashMap<>();
 
   ReplicaCopies(CatalogMap map, Map<String, NodeReport> firstReports) {
@@ -32,12 +32,12 @@ final class ReplicaCopies {
     update(firstReports);
     for (NodeReport report : firstReports.values()) {
       for (Held held : report.replicas()) {
-        dueIndexes.merge(held.group(), held.status().appliedIndex(), Math::max);
+        requiredIndexes.merge(held.group(), held.status().appliedIndex(), Math::max);
       }
     }
   }
 
-  /// Takes newer reports of some nodes. What they must hold stays the same.
+  /// Takes newer reports of some nodes. The index that they must have reached does not change.
   void update(Map<String, NodeReport> newer) {
     reports.putAll(newer);
     leaders.clear();
@@ -67,14 +67,15 @@ final class ReplicaCopies {
     return Optional.ofNullable(leaders.get(group));
   }
 
-  /// The nodes with a running replica that has not reached its group's due index, in order of name.
+  /// The nodes with a running replica that has not reached its group's required index, in order of
+  /// name.
   List<Member> behind() {
     return map.assignments().stream()
         .filter(group -> leader(group.group()).isPresent())
         .flatMap(group -> group.target().stream().filter(node -> lags(group.group(), node)))
         .distinct()
         .sorted()
-        .map(node -> map.enrolled(node).member())
+        .map(node -> map.requireNode(node).member())
         .toList();
   }
 
@@ -94,12 +95,12 @@ final class ReplicaCopies {
     return Math.max(0, Math.min(group.replicas().size(), group.target().size()) - machines);
   }
 
-  /// Why a replica is no copy, where its phase does not say.
+  /// Why a replica does not count as a copy, if its phase does not already explain that.
   Optional<String> whyNotCounted(int group, String node) {
-    if (!map.enrolled(node).standing().member()) {
+    if (!map.requireNode(node).standing().member()) {
       return Optional.of(
           "declared %s: add a machine, or start and activate it"
-              .formatted(map.enrolled(node).standing()));
+              .formatted(map.requireNode(node).standing()));
     }
     if (lags(group, node)) {
       return Optional.of("it lacks entries that its group has committed");
@@ -109,7 +110,7 @@ final class ReplicaCopies {
         .map(_ -> "its leader does not count it as a member");
   }
 
-  /// Whether the leader has a member that the map does not, as after a move that was called off.
+  /// Whether the leader has a member that the map does not, as after a move that was cancelled.
   boolean strayMember(GroupAssignment group) {
     return members(group.group())
         .filter(members -> !group.hosts().containsAll(members))
@@ -124,7 +125,7 @@ final class ReplicaCopies {
 
   private boolean lags(int group, String node) {
     return running(group, node)
-        .filter(it -> it.appliedIndex() < dueIndexes.getOrDefault(group, 0L))
+        .filter(it -> it.appliedIndex() < requiredIndexes.getOrDefault(group, 0L))
         .isPresent();
   }
 

@@ -19,7 +19,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Runs the replicas that the map gives this node, and stands down those that it has taken away.
+/// Starts the replicas that the map assigns to this node, and removes those that it no longer does.
 final class ReplicaReconciler {
   private static final Logger log = LoggerFactory.getLogger(ReplicaReconciler.class);
 
@@ -29,26 +29,27 @@ final class ReplicaReconciler {
   private final LocalReplicas replicas;
   private final CatalogState catalogState;
   private final CatalogClient catalog;
-  private final AddressAnnouncements relocations;
-  private final PartitionLifecycle tenant;
+  private final AddressAnnouncements announcements;
+  private final PartitionLifecycle partitions;
   private final NodeReporter reports;
   private final String self;
   private final Map<String, NodeRecord> knownPeers = new HashMap<>();
   private long hostedEpoch;
 
   ReplicaReconciler(
-      MembershipService.Parts parts, PartitionLifecycle tenant, NodeReporter reports) {
+      MembershipService.Parts parts, PartitionLifecycle partitions, NodeReporter reports) {
     this.cache = parts.cache();
     this.replicas = parts.replicas();
     this.catalogState = parts.state();
     this.catalog = parts.catalog();
-    this.relocations = parts.relocations();
-    this.tenant = tenant;
+    this.announcements = parts.announcements();
+    this.partitions = partitions;
     this.reports = reports;
     this.self = cache.self().id();
   }
 
-  /// A group on this disk runs even if the map has it elsewhere: its log may still count on it.
+  /// A group on this disk runs even if the map has it elsewhere: the group's Raft configuration may
+  /// still include this node.
   ///
   /// A node that has changed machines runs nothing until the catalog has accepted that, since its
   /// groups would otherwise count two copies on one machine.
@@ -61,14 +62,15 @@ final class ReplicaReconciler {
     boolean moved = reports.formerMachine().isPresent();
     for (GroupAssignment group : map.assignments()) {
       if (group.hosts().contains(self) || stored.contains(group.group())) {
-        group.hosts().forEach(node -> learnOf(map.enrolled(node)));
+        group.hosts().forEach(node -> updatePeer(map.requireNode(node)));
         if (replicas.get(group.group()).isEmpty() && (!moved || isCatalogElsewhere(map, group))) {
-          host(group.group(), LocalReplicas.peers(map, whomToAsk(group)));
+          host(group.group(), LocalReplicas.peers(map, initialPeers(group)));
         }
       }
     }
-    // A node that has left the map's record of a group may still be in the group's own.
-    List.copyOf(knownPeers.keySet()).forEach(node -> learnOf(map.enrolled(node)));
+    // A node that has left the map's record of a group may still be in the group's Raft
+    // configuration.
+    List.copyOf(knownPeers.keySet()).forEach(node -> updatePeer(map.requireNode(node)));
     hostedEpoch = moved ? 0 : map.epoch();
   }
 
@@ -77,14 +79,14 @@ final class ReplicaReconciler {
   private boolean isCatalogElsewhere(CatalogMap map, GroupAssignment group) {
     return group.group() == GroupAssignment.CATALOG
         && group.hosts().stream()
-            .map(map::enrolled)
+            .map(map::requireNode)
             .filter(peer -> peer.standing().member() && !peer.member().id().equals(self))
-            .map(peer -> reports.of(relocations.actual(peer.member())).map(NodeReport::machine))
+            .map(peer -> reports.of(announcements.actual(peer.member())).map(NodeReport::machine))
             .allMatch(
                 machine -> machine.isPresent() && !machine.get().equals(cache.self().machine()));
   }
 
-  private void learnOf(NodeRecord peer) {
+  private void updatePeer(NodeRecord peer) {
     if (!peer.equals(knownPeers.put(peer.member().id(), peer))
         && !peer.member().id().equals(self)) {
       replicas.locate(peer.member());
@@ -98,21 +100,21 @@ final class ReplicaReconciler {
     if (group == GroupAssignment.CATALOG) {
       replicas.host(group, members, catalogState);
     } else {
-      tenant.host(group, machine -> replicas.host(group, members, machine));
+      partitions.host(group, machine -> replicas.host(group, members, machine));
     }
   }
 
-  /// A group is founded by members that all name each other and themselves. Leaving itself out, a
-  /// node ensures that a group whose every disk was emptied stays missing, and does not begin again
-  /// at version 0 as if nothing had been saved.
-  private List<String> whomToAsk(GroupAssignment group) {
+  /// A group is founded only by members that all list each other and themselves. By omitting itself
+  /// once the group is founded, a node ensures that a group whose disks were all emptied stays
+  /// unavailable, instead of restarting at version 0 as if nothing had been saved.
+  private List<String> initialPeers(GroupAssignment group) {
     List<String> others = group.replicas().stream().filter(node -> !node.equals(self)).toList();
     return group.founded() ? others : group.replicas();
   }
 
-  /// Data is deleted only when the group's leader and the catalog's log both have no more use for
-  /// it. The cached map may be old, and the leader deposed.
-  void standDown() throws IOException {
+  /// Data is deleted only when the group's leader and the catalog's log both confirm that this node
+  /// is no longer a member. The cached map may be old, and the leader deposed.
+  void removeReleased() throws IOException {
     CatalogMap map = cache.map();
     List<GroupAssignment> lost =
         replicas.all().keySet().stream()
@@ -135,7 +137,7 @@ final class ReplicaReconciler {
 
   private boolean releasedByLeader(CatalogMap map, GroupAssignment group) {
     return group.hosts().stream()
-        .map(node -> reports.of(map.enrolled(node).member(), group.group()))
+        .map(node -> reports.of(map.requireNode(node).member(), group.group()))
         .flatMap(Optional::stream)
         .anyMatch(status ->
             status.phase() == Phase.LEADING
@@ -157,14 +159,16 @@ final class ReplicaReconciler {
       return;
     }
     log.info(
-        "{} now lives on {}: standing down", LocalReplicas.name(group.group()), group.replicas());
+        "{} has moved to {}: deleting this node's replica",
+        LocalReplicas.name(group.group()),
+        group.replicas());
     // A newer map may give the group back meanwhile.
     hostedEpoch = 0;
     try {
       replicas.discard(group.group(), LocalReplicas.peers(map, group.replicas()));
     } finally {
       if (group.group() != GroupAssignment.CATALOG) {
-        tenant.release(group.group());
+        partitions.release(group.group());
       }
     }
   }

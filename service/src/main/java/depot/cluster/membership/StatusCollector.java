@@ -13,8 +13,9 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/// Collects the nodes' reports. A large cluster is asked through deputies, so that no node calls
-/// many more than the square root of their number.
+/// Collects the nodes' reports. A large cluster is split into subsets, each collected by one of its
+/// nodes (the aggregator), so that no node calls many more than the square root of the number of
+/// nodes.
 final class StatusCollector {
   private static final String ONE = "node.report";
   private static final String DISTRICT = "node.district";
@@ -22,7 +23,7 @@ final class StatusCollector {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DEPUTY_TIMEOUT = TIMEOUT.multipliedBy(2);
 
-  record Returns(Map<String, NodeReport> byNode) {}
+  record Reports(Map<String, NodeReport> byNode) {}
 
   private final RpcTransport wire;
 
@@ -31,20 +32,20 @@ final class StatusCollector {
     wire.handle(ONE, _ -> JsonCodec.encode(own.get()));
     wire.handle(
         DISTRICT,
-        district -> JsonCodec.encode(askEach(List.of(JsonCodec.decode(district, Member[].class)))));
+        subset -> JsonCodec.encode(askEach(List.of(JsonCodec.decode(subset, Member[].class)))));
   }
 
   /// The reports of those that answer, by name.
   ///
-  /// @param members in order of name, so that the nodes of a machine mostly share a deputy
+  /// @param members in order of name, so that the nodes of a machine mostly share an aggregator
   Map<String, NodeReport> of(List<Member> members) {
     if (members.size() <= MAX_ASKED_DIRECTLY) {
       return askEach(members).byNode();
     }
-    List<List<Member>> districts =
+    List<List<Member>> subsets =
         members.stream().gather(Gatherers.windowFixed((int) Math.sqrt(members.size()))).toList();
     var reports = new HashMap<String, NodeReport>();
-    BoundedFanOut.map(districts, this::askThroughDeputy)
+    BoundedFanOut.map(subsets, this::askThroughAggregator)
         .forEach(part -> reports.putAll(part.byNode()));
     return reports;
   }
@@ -53,29 +54,30 @@ final class StatusCollector {
     return ask(node, ONE, new byte[0], TIMEOUT, NodeReport.class);
   }
 
-  private Returns askThroughDeputy(List<Member> district) {
-    byte[] request = JsonCodec.encode(district);
-    return Stream.of(district.getFirst(), district.getLast())
-        .flatMap(deputy -> ask(deputy, DISTRICT, request, DEPUTY_TIMEOUT, Returns.class).stream())
+  private Reports askThroughAggregator(List<Member> subset) {
+    byte[] request = JsonCodec.encode(subset);
+    return Stream.of(subset.getFirst(), subset.getLast())
+        .flatMap(aggregator ->
+            ask(aggregator, DISTRICT, request, DEPUTY_TIMEOUT, Reports.class).stream())
         .findFirst()
-        .orElseGet(() -> askEach(district));
+        .orElseGet(() -> askEach(subset));
   }
 
-  private Returns askEach(List<Member> members) {
+  private Reports askEach(List<Member> members) {
     List<Optional<NodeReport>> answers = BoundedFanOut.map(members, this::of);
     var reports = new HashMap<String, NodeReport>();
     for (int i = 0; i < members.size(); i++) {
       String id = members.get(i).id();
       answers.get(i).ifPresent(report -> reports.put(id, report));
     }
-    return new Returns(reports);
+    return new Reports(reports);
   }
 
   private <T> Optional<T> ask(
-      Member node, String method, byte[] request, Duration patience, Class<T> type) {
+      Member node, String method, byte[] request, Duration timeout, Class<T> type) {
     try {
       return Optional.of(
-          JsonCodec.decode(wire.call(node.endpoint(), method, request, patience), type));
+          JsonCodec.decode(wire.call(node.endpoint(), method, request, timeout), type));
     } catch (RpcException silent) {
       return Optional.empty();
     }

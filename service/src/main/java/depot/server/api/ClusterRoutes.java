@@ -56,7 +56,7 @@ public final class ClusterRoutes {
             obstacle.get() + ": drain it first, and wait for that to end");
       }
     }
-    return switch (membership.administration().rule(node, standing)) {
+    return switch (membership.administration().setState(node, standing)) {
       case Outcome.Accepted _ -> HttpReply.json(200, new Ruling(id, standing.toString()));
       case Outcome.Refused refused -> throw new ProblemException(409, refused.reason());
       case Outcome.Unknown _ ->

@@ -124,7 +124,7 @@ class DelayedMoveTest {
 
   private void tend(String... nodes) throws IOException {
     for (String node : List.of(nodes)) {
-      archive(node).tend();
+      archive(node).maintain();
     }
   }
 

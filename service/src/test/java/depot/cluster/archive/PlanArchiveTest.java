@@ -232,7 +232,7 @@ class PlanArchiveTest {
     overtaken.close();
     for (int plan = 0; plan < 50; plan++) {
       publish(at(null, 1, 1));
-      archives.getFirst().tend();
+      archives.getFirst().maintain();
     }
 
     try (Stream<Path> files = Files.list(directory.resolve("n0"))) {
@@ -255,7 +255,7 @@ class PlanArchiveTest {
 
     network.dead.remove("n2");
     assertThat(archives.getFirst().read(latest())).usingRecursiveComparison().isEqualTo(plan);
-    archives.get(2).tend();
+    archives.get(2).maintain();
     assertThat(latest().holders()).hasSize(3).contains("n0", "n2").doesNotContain("n1");
     assertThat(copies(latest())).containsAll(latest().holders());
   }
@@ -269,7 +269,7 @@ class PlanArchiveTest {
     assertThat(archives.get(4).countCopies(everyNode).listedByNode()).containsKey("n1");
 
     for (PlanArchive archive : archives) {
-      archive.tend();
+      archive.maintain();
     }
     // Only two other machines are left, so the third copy stays where it is, and keeps its node.
     assertThat(archives.get(4).countCopies(everyNode).listedByNode())
@@ -300,7 +300,7 @@ class PlanArchiveTest {
   void theTicketsOfADeadPlannerExpire() throws IOException {
     for (int ticket = 0; ticket < 5; ticket++) {
       new PlanChainClient(catalog)
-          .submit(new PlanChainCommand.Attend("dead " + ticket, true, List.of()), Duration.ZERO);
+          .submit(new PlanChainCommand.JoinQueue("dead " + ticket, true, List.of()), Duration.ZERO);
     }
     assertThat(publish(at(null, 1, 1))).isPresent();
   }

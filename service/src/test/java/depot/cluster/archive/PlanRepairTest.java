@@ -104,7 +104,7 @@ class PlanRepairTest {
     assertThat(archive("n1").problem()).isPresent();
     assertThat(count().missingCopies()).isEqualTo(PLANS);
 
-    archive("n1").tend();
+    archive("n1").maintain();
 
     assertThreeSoundCopies();
     assertThat(archive("n1").problem()).isEmpty();
@@ -127,7 +127,7 @@ class PlanRepairTest {
     DurableFiles.deleteTree(directory.resolve("n1"));
     Files.createFile(directory.resolve("n1"));
 
-    archive("n0").tend();
+    archive("n0").maintain();
 
     assertThreeSoundCopies();
     assertThat(listings()).noneMatch(plan -> plan.holders().contains("n1"));
@@ -141,7 +141,7 @@ class PlanRepairTest {
 
     assertThatThrownBy(() -> archive("n0").read(plan))
         .isInstanceOf(ArchiveUnavailableException.class);
-    archive("n0").tend();
+    archive("n0").maintain();
 
     assertThat(DurableFiles.list(directory.resolve("n0"))).hasSize(PLANS);
     assertThat(archive("n0").problem()).isPresent();
@@ -212,7 +212,7 @@ class PlanRepairTest {
 
   private void tendAll() throws IOException {
     for (PlanArchive archive : archives.values()) {
-      archive.tend();
+      archive.maintain();
     }
   }
 

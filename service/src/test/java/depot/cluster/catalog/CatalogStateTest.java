@@ -119,7 +119,7 @@ class CatalogStateTest {
     var raise = new MapChange.RaiseFormatLevel(level + 1);
     change(new MapChange.Join(upgraded(node(0, 0))));
     change(new MapChange.Join(upgraded(node(1, 1))));
-    change(new MapChange.Away("n2", 1));
+    change(new MapChange.MarkAway("n2", 1));
     assertThat(change(raise).refusal().orElseThrow()).contains("n2", "too old");
 
     change(new MapChange.Join(upgraded(node(2, 2))));
@@ -160,20 +160,20 @@ class CatalogStateTest {
 
   @Test
   void aRepeatedChangeAndAReportOvertakenByAJoinDoNothing() {
-    var report = new MapChange.Away("n1", 1);
+    var report = new MapChange.MarkAway("n1", 1);
     long away = change(report).epoch();
     assertThat(change(report).epoch()).isEqualTo(away);
 
     change(new MapChange.Join(node(1, 1)));
     change(report);
 
-    assertThat(maps.getLast().enrolled("n1").away()).isFalse();
+    assertThat(maps.getLast().requireNode("n1").away()).isFalse();
   }
 
   @Test
   void aRemovedNodeCannotJoinAgainByItself() {
     change(new MapChange.Join(node(3, 3)));
-    change(new MapChange.Rule("n3", NodeState.REMOVED));
+    change(new MapChange.SetNodeState("n3", NodeState.REMOVED));
     change(new MapChange.Join(node(3, 3)));
 
     assertThat(maps.getLast().members()).isEqualTo(nodes(3));

@@ -2,7 +2,7 @@ package depot.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.fail;
 
-import depot.cluster.catalog.MapChange.Aim.Step;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,12 +33,12 @@ public final class Maps {
     for (Member node : nodes) {
       map = new MapChange.Join(node).applyTo(map);
     }
-    map = new MapChange.Aim(PlacementPolicy.next(map)).applyTo(map);
+    map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
     return new MapChange.Founded(IntStream.range(0, partitions).boxed().toList()).applyTo(map);
   }
 
   static CatalogMap away(CatalogMap map, String node) {
-    return new MapChange.Away(node, map.enrolled(node).epoch()).applyTo(map);
+    return new MapChange.MarkAway(node, map.requireNode(node).epoch()).applyTo(map);
   }
 
   /// Plays the catalog's leader and every group's until nothing is left to do.
@@ -51,7 +51,7 @@ public final class Maps {
       if (steps.isEmpty() && map.assignments().stream().noneMatch(GroupAssignment::moving)) {
         return map;
       }
-      map = new MapChange.Aim(steps).applyTo(map);
+      map = new MapChange.PlaceGroups(steps).applyTo(map);
       observer.accept(map);
       for (GroupAssignment group : map.assignments()) {
         map = new MapChange.Moved(group.group(), group.epoch()).applyTo(map);

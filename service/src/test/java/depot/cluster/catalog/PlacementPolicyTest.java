@@ -59,7 +59,7 @@ class PlacementPolicyTest {
               for (Member node : round.members()) {
                 assertThat(
                         round.assignments().stream().filter(it -> it.joining().contains(node.id())))
-                    .hasSizeLessThanOrEqualTo(ReplicaMovePlanner.REPAIRS_INTO_A_NODE);
+                    .hasSizeLessThanOrEqualTo(ReplicaMovePlanner.MAX_REPAIRS_PER_NODE);
               }
             });
 
@@ -73,7 +73,7 @@ class PlacementPolicyTest {
     CatalogMap map = settled(formed(nodes(6), 4));
     map = new MapChange.Join(node(6, 1)).applyTo(map);
 
-    List<MapChange.Aim.Step> repairs = PlacementPolicy.next(away(map, "n1"));
+    List<MapChange.PlaceGroups.Step> repairs = PlacementPolicy.next(away(map, "n1"));
 
     assertThat(repairs).isNotEmpty().noneMatch(step -> step.target().contains("n6"));
   }
@@ -107,10 +107,10 @@ class PlacementPolicyTest {
   @Test
   void aMoveIsCalledOffWhenItsNewcomerGoesAway() {
     CatalogMap map = away(formed(nodes(5), 1), "n0");
-    map = new MapChange.Aim(PlacementPolicy.next(map)).applyTo(map);
+    map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
     String newcomer = map.assignment(GroupAssignment.CATALOG).orElseThrow().joining().getFirst();
     map = away(map, newcomer);
-    map = new MapChange.Aim(PlacementPolicy.next(map)).applyTo(map);
+    map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
 
     assertThat(map.assignment(GroupAssignment.CATALOG).orElseThrow().hosts())
         .doesNotContain(newcomer);
@@ -122,7 +122,8 @@ class PlacementPolicyTest {
     CatalogMap five = settled(formed(nodes(5), 4));
     assertThat(five.replicas(GroupAssignment.CATALOG)).hasSize(5);
 
-    CatalogMap drained = settled(new MapChange.Rule("n1", NodeState.DRAINING).applyTo(five));
+    CatalogMap drained =
+        settled(new MapChange.SetNodeState("n1", NodeState.DRAINING).applyTo(five));
     assertThat(drained.assignmentsOf("n1")).isEmpty();
     CatalogMap three = settled(away(settled(away(drained, "n2")), "n3"));
     assertThat(three.replicas(GroupAssignment.CATALOG))
@@ -143,9 +144,9 @@ class PlacementPolicyTest {
   void aNodeIsNeitherDrainedWithoutRoomNorRemovedWithReplicas() {
     CatalogMap three = formed(nodes(3), 2);
 
-    assertThatThrownBy(() -> new MapChange.Rule("n0", NodeState.DRAINING).applyTo(three))
+    assertThatThrownBy(() -> new MapChange.SetNodeState("n0", NodeState.DRAINING).applyTo(three))
         .hasMessageContaining("add a node first");
-    assertThatThrownBy(() -> new MapChange.Rule("n0", NodeState.REMOVED).applyTo(three))
+    assertThatThrownBy(() -> new MapChange.SetNodeState("n0", NodeState.REMOVED).applyTo(three))
         .hasMessageContaining("drain it first");
   }
 
@@ -156,7 +157,7 @@ class PlacementPolicyTest {
       CatalogMap map = formed(nodes(5), 1 + random.nextInt(20));
       for (int event = 0; event < 15; event++) {
         Member node = node(random.nextInt(12), random.nextInt(8), random.nextInt(20));
-        boolean leaves = random.nextBoolean() && map.enrolment(node.id()).isPresent();
+        boolean leaves = random.nextBoolean() && map.nodeRecord(node.id()).isPresent();
         map = settled(leaves ? away(map, node.id()) : joined(map, node));
       }
       for (Member node : nodes(12)) {
@@ -189,7 +190,7 @@ class PlacementPolicyTest {
         map = settled(away(map, node.id()));
       }
     }
-    return new MapChange.Join(map.enrolled(node.id()).member()).applyTo(map);
+    return new MapChange.Join(map.requireNode(node.id()).member()).applyTo(map);
   }
 
   private static void assertApart(CatalogMap map) {

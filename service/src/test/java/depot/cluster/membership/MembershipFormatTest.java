@@ -9,7 +9,7 @@ class MembershipFormatTest {
   @Test
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkCodec("hello", BootstrapMessage.class);
-    FormatSamples.checkCodec("node reports", StatusCollector.Returns.class);
+    FormatSamples.checkCodec("node reports", StatusCollector.Reports.class);
     FormatSamples.checkCodec("declared loss", LostNodes.Declaration.class);
     FormatSamples.checkCodec("replica report", NodeReporter.OneReplica.class);
     FormatSamples.checkCodec("replica phases", ReplicaStatus.Phase[].class);

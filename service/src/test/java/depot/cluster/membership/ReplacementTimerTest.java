@@ -21,7 +21,7 @@ class ReplacementTimerTest {
     for (int second = 0; second < 30; second++) {
       assertThat(review(second, second)).isEmpty();
     }
-    assertThat(review(30, 30)).extracting(MapChange.Away::node).containsExactly("n1");
+    assertThat(review(30, 30)).extracting(MapChange.MarkAway::node).containsExactly("n1");
   }
 
   @Test
@@ -42,7 +42,7 @@ class ReplacementTimerTest {
     assertThat(review(34, 34)).hasSize(1);
   }
 
-  private List<MapChange.Away> review(long at, long silentSeconds) {
+  private List<MapChange.MarkAway> review(long at, long silentSeconds) {
     seconds = at;
     return watch.review(map, Map.of("n1", Duration.ofSeconds(silentSeconds)));
   }

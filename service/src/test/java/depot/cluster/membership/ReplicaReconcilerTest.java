@@ -70,7 +70,7 @@ class ReplicaReconcilerTest {
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
     var reporter = new NodeReporter(rpc, cache, replicas, partitions, directory);
 
-    new ReplicaReconciler(parts, partitions, reporter).standDown();
+    new ReplicaReconciler(parts, partitions, reporter).removeReleased();
 
     assertThat(replicas.get(GROUP).isEmpty()).isEqualTo(released);
   }
