@@ -33,7 +33,7 @@ three logs side by side settled it.
 **2. A member could never be added again** (seed 2408; once in about 4,000 faults). The leader was killed while removing a
 member. Its successor finished the removal but, by a slip of Ratis's, kept that member's appender; adding the member again
 then failed an assertion, for as long as that leader led. *Fix:* a feeder whose follower is no member drops itself
-(`LogSender.leftBehind`).
+(`LogSender.followerWasRemoved`).
 
 **3. A restarted node found its port taken** (seeds 1003, 1404). `depot up` chose ports up to 32,000, assuming that outgoing
 connections begin at 32,768. On those machines they began at 16,384. *Fix:* ports below 16,000.

@@ -48,9 +48,9 @@ public final class ReplicationTargets {
           PEER,
           MEMBERS,
           new PeerMethod.Groups(List.of("catalog")),
-          new PeerMethod.Standings(
+          new PeerMethod.PeerStates(
               Map.of("catalog", PeerState.withNothing(PeerState.Kind.BLANK, List.of(PEER)))),
-          new PeerMethod.Summons("catalog", "n0"),
+          new PeerMethod.LeaderNotice("catalog", "n0"),
           new PeerMethod.EntriesAfter("catalog", LogPosition.GENESIS),
           new PeerMethod.FileRange("catalog", "00", 1));
 
@@ -90,7 +90,7 @@ public final class ReplicationTargets {
       scratch.write("log_inprogress_1", file);
       var log = new StoredLog(scratch.root(), LogPosition.GENESIS);
       log.members();
-      log.tidy();
+      log.normalize();
       var tidied = new StoredLog(scratch.root(), LogPosition.GENESIS);
       FuzzTarget.require(
           !tidied.corrupt() && tidied.last().equals(log.last()), "tidying keeps the good entries");

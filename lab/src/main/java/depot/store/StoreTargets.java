@@ -48,8 +48,8 @@ public final class StoreTargets {
       try {
         run.receipts().find(key(1).id());
         ReceiptTable.merge(List.of(run.receipts()), _ -> {});
-        for (long batch = 1; run.hasArrivals() && batch < run.span().batches(); batch++) {
-          Segment.of(run.arrivalsUpTo(run.span().from() + batch));
+        for (long batch = 1; run.hasArrivals() && batch < run.range().batches(); batch++) {
+          Segment.of(run.arrivalsUpTo(run.range().from() + batch));
         }
         run.check(_ -> {});
         run.segment().check();
@@ -85,7 +85,7 @@ public final class StoreTargets {
 
   private static void seal(byte[] bytes, int from, int length, long position) {
     var record = ByteBuffer.allocate(length).put(bytes, from, length - RecordChecksum.BYTES);
-    System.arraycopy(RecordChecksum.close(record, position), 0, bytes, from, length);
+    System.arraycopy(RecordChecksum.append(record, position), 0, bytes, from, length);
   }
 
   /// A forged manifest among real runs. As for a replica, damage is a failure to restore.
@@ -121,7 +121,7 @@ public final class StoreTargets {
         SPACE,
         checkpoint,
         scratch.root().resolve("work"),
-        StoreSettings.USUAL,
+        StoreSettings.DEFAULT,
         InstantSource.system());
   }
 

@@ -5,32 +5,33 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 
-/// How late this node's live peers have been, and so how long to wait for them.
+/// Lengthens timeouts by a factor that follows how late this node's live peers have recently been.
 ///
-/// Timeouts must be well above the delays of live peers. On starved machines fixed ones throw every
-/// answer away, and the elections and retries that follow starve them further. Only a wait that
-/// ended in an answer counts, and only from the third in a minute: a death or a pause stretches
-/// nothing.
+/// Timeouts must be well above the delays of live peers. On overloaded machines, fixed timeouts
+/// discard every answer, and the elections and retries that follow add to the overload. A *stall*
+/// is a long wait that ended in an answer. The two longest of the last minute are ignored, so the
+/// death or pause of one peer lengthens no timeout.
 public final class AdaptiveTimeout {
-  private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long WINDOW_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long MIN_STALL_NANOS = Duration.ofMillis(300).toNanos();
-  private static final int STALLS_FORGIVEN = 2;
-  private static final int MAX_STRETCH = 8;
+  private static final int IGNORED_STALLS = 2;
+  private static final int MAX_FACTOR = 8;
 
   private record Stall(long endNanos, long nanos) {}
 
   private final LongSupplier nanoClock;
 
-  /// They do not overlap, so a minute holds 200 at most.
+  /// Stalls do not overlap, so a minute holds 200 at most.
   private final Deque<Stall> stalls = new ArrayDeque<>();
 
-  private double times = 1;
+  private double factor = 1;
 
   public AdaptiveTimeout(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
-  /// What was expected from that moment on has just come. Waits that overlap count once.
+  /// Records that a message has just arrived that was due at `expectedNanos`. Waits that overlap
+  /// count once.
   public void noteArrival(long expectedNanos) {
     long now = nanoClock.getAsLong();
     if (now - expectedNanos >= MIN_STALL_NANOS) {
@@ -46,25 +47,28 @@ public final class AdaptiveTimeout {
     } else {
       stalls.addLast(stall);
     }
-    review();
+    updateFactor();
   }
 
   /// The usual timeout, or two to eight times that.
   public synchronized Duration stretch(Duration usual) {
-    if (!stalls.isEmpty() && forgotten(stalls.getFirst())) {
-      review();
+    if (!stalls.isEmpty() && isExpired(stalls.getFirst())) {
+      updateFactor();
     }
-    return Duration.ofNanos((long) (usual.toNanos() * times));
+    return Duration.ofNanos((long) (usual.toNanos() * factor));
   }
 
-  private void review() {
-    stalls.removeIf(this::forgotten);
+  private void updateFactor() {
+    stalls.removeIf(this::isExpired);
     long[] sorted = stalls.stream().mapToLong(Stall::nanos).sorted().toArray();
-    int telling = sorted.length - 1 - STALLS_FORGIVEN;
-    times = telling < 0 ? 1 : Math.min(2.0 * sorted[telling] / MIN_STALL_NANOS, MAX_STRETCH);
+    int longestCounted = sorted.length - 1 - IGNORED_STALLS;
+    factor =
+        longestCounted < 0
+            ? 1
+            : Math.min(2.0 * sorted[longestCounted] / MIN_STALL_NANOS, MAX_FACTOR);
   }
 
-  private boolean forgotten(Stall stall) {
-    return nanoClock.getAsLong() - stall.endNanos > MEMORY_NANOS;
+  private boolean isExpired(Stall stall) {
+    return nanoClock.getAsLong() - stall.endNanos > WINDOW_NANOS;
   }
 }

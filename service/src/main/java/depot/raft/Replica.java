@@ -8,14 +8,14 @@ import java.util.function.Predicate;
 /// This node's copy of one group. The futures always complete normally, within their timeout, and
 /// possibly on a shared timer thread: don't block in their callbacks.
 public interface Replica {
-  /// A mebibyte, and room for a header.
+  /// A mebibyte, and space for a header.
   int MAX_COMMAND_BYTES = (1 << 20) + (16 << 10);
 
   /// Commits a command and applies it. The caller must not change the array afterwards.
   ///
   /// This is also the only way to read the current state: submit a command that changes nothing. A
-  /// deposed leader can't commit it, whereas its local state would look as good as ever. The empty
-  /// command is committed like any other, but reaches no state machine.
+  /// deposed leader can't commit it, whereas its local state could be stale without any sign of it.
+  /// The empty command is committed like any other, but reaches no state machine.
   ///
   /// @throws IllegalArgumentException if the command exceeds [#MAX_COMMAND_BYTES]
   CompletableFuture<RaftReply> submit(byte[] command, Duration timeout);

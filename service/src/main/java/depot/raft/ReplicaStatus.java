@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/// What a replica believes about itself and its group. It is a hint, and may be stale.
+/// What a replica believes about itself and its group. It may be stale.
 ///
 /// @param detail for an operator: what the replica is waiting for; empty while it runs
 /// @param members the latest known; during a change, the old and the new together
@@ -29,7 +29,7 @@ public record ReplicaStatus(
     /// Not a member: either not added yet, or replaced and ready to be discarded.
     @JsonProperty("outside")
     OUTSIDE,
-    /// Its disk failed it, and it keeps trying; or it met an unknown format, and has stopped.
+    /// Its disk has failed, and it keeps retrying; or it met an unknown format, and has stopped.
     @JsonProperty("failed")
     FAILED,
     @JsonProperty("following")

@@ -71,11 +71,10 @@ public interface Replication extends AutoCloseable {
   void locate(RaftMember peer);
 
   /// Lets each replica that has not run since `asOfNanos` start, once, without hearing from a peer.
-  /// **Acknowledged commands are lost** if that peer and a disk that has since gone back were the
-  /// only two to hold them, so only an operator may decide this.
+  /// **Acknowledged commands are lost** if that peer and a disk that has since been rolled back
+  /// were the only two to hold them, so only an operator may decide this.
   ///
-  /// @param asOfNanos a reading of [System#nanoTime] from before the operator's word was last known
-  ///   to stand
+  /// @param asOfNanos a reading of [System#nanoTime] from before the declaration was last confirmed
   void declareLost(String peerId, long asOfNanos);
 
   /// The same, as of now.

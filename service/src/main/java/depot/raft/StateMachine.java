@@ -48,9 +48,9 @@ public interface StateMachine {
 
   /// Checks the working files that no checkpoint holds yet, from a background thread.
   ///
-  /// @param pace must be told the size of each read, and may hold the check up
+  /// @param throttle must be called with the size of each read, and may block
   /// @throws IOException if one is damaged, missing or can't be read
-  default void scrub(IntConsumer pace) throws IOException {}
+  default void scrub(IntConsumer throttle) throws IOException {}
 
   /// A hint, on any thread, that this replica began or ceased to lead. It must not block.
   default void leadershipChanged(boolean leading) {}

@@ -9,7 +9,7 @@ import java.util.List;
 public record BackupReceipt(BatchKey batch, int drops) {
   public static final int BYTES = BatchKey.BYTES + Integer.BYTES;
 
-  /// As many as fit in one log entry, with room to spare.
+  /// As many as fit in one log entry, with a margin.
   public static final int MAX_PER_PAGE = 16_384;
 
   public BackupReceipt {

@@ -2,7 +2,7 @@ package depot.store;
 
 import java.nio.ByteBuffer;
 
-/// What a batch is called and what it holds, in a fixed size.
+/// The hashes of a batch's id and of its content.
 public record BatchKey(Digest id, Digest content) {
   public static final int BYTES = 2 * Digest.BYTES;
 

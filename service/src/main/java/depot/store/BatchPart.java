@@ -5,10 +5,10 @@ import java.nio.ByteBuffer;
 /// Names one of the pieces in which a batch arrives. Most batches have a single one.
 public record BatchPart(BatchKey batch, int index, int count) {
   public static final int BYTES = BatchKey.BYTES + 2;
-  public static final int MAX_IN_A_BATCH = 64;
+  public static final int MAX_PER_BATCH = 64;
 
   public BatchPart {
-    if (index < 0 || index >= count || count > MAX_IN_A_BATCH) {
+    if (index < 0 || index >= count || count > MAX_PER_BATCH) {
       throw new IllegalArgumentException("part %s of %s".formatted(index, count));
     }
   }

@@ -5,55 +5,55 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
-/// Decides when a partition merges, one [RunMerge] at a time. Not safe for threads;
-/// [PartitionStore] guards it, but not the merge itself.
+/// Decides when a partition merges, one [RunMerge] at a time. Not thread-safe; [PartitionStore]
+/// guards it, but not the merge itself.
 final class CompactionPolicy {
   /// Each run is then more than twice the size of all the newer ones together.
-  private static final double QUIET_RATIO = 0.5;
+  private static final double IDLE_MERGE_RATIO = 0.5;
 
-  private static final long WORTH_A_CHECKPOINT_BYTES = 64 << 10;
+  private static final long MIN_MERGED_BYTES_FOR_CHECKPOINT = 64 << 10;
 
   private final PartitionContents contents;
-  private final StoreSettings tuning;
+  private final StoreSettings settings;
   private final InstantSource clock;
-  private boolean underWay;
+  private boolean merging;
   private long flushedVersion;
   private long flushedAtMillis;
   private long mergedSinceCheckpointBytes;
 
-  CompactionPolicy(PartitionContents contents, StoreSettings tuning, InstantSource clock) {
+  CompactionPolicy(PartitionContents contents, StoreSettings settings, InstantSource clock) {
     this.contents = contents;
-    this.tuning = tuning;
+    this.settings = settings;
     this.clock = clock;
   }
 
-  boolean isUnderWay() {
-    return underWay;
+  boolean isMerging() {
+    return merging;
   }
 
   /// The merge that is due. The caller must release its inputs, and [#end] it.
-  Optional<RunMerge> begin(LongSupplier roomBytes) throws IOException {
-    if (underWay) {
+  Optional<RunMerge> begin(LongSupplier freeBytes) throws IOException {
+    if (merging) {
       return Optional.empty();
     }
     contents.dropCostlyPins(clock.millis());
-    double ratio = isQuiet() ? QUIET_RATIO : tuning.busyMergeRatio();
+    double ratio = isIdle() ? IDLE_MERGE_RATIO : settings.busyMergeRatio();
     Optional<RunMerge> merge =
-        RunMerge.choose(contents.runs.live(), ratio, roomBytes)
-            .map(chosen -> chosen.sparing(contents.pins.usedAtMillis().keySet()));
-    merge.ifPresent(chosen -> chosen.inputs().forEach(SortedRun::hold));
-    underWay = merge.isPresent();
+        RunMerge.choose(contents.runs.live(), ratio, freeBytes)
+            .map(chosen -> chosen.excludingPinnedTail(contents.pins.usedAtMillis().keySet()));
+    merge.ifPresent(chosen -> chosen.inputs().forEach(SortedRun::retain));
+    merging = merge.isPresent();
     return merge;
   }
 
   void install(SortedRun merged) throws IOException {
     contents.runs.add(merged);
-    contents.sweep();
+    contents.deleteUnneededRuns();
     mergedSinceCheckpointBytes += merged.sizeBytes();
   }
 
   void end() {
-    underWay = false;
+    merging = false;
   }
 
   void checkpointed() {
@@ -61,14 +61,14 @@ final class CompactionPolicy {
   }
 
   boolean wantsCheckpoint() {
-    return mergedSinceCheckpointBytes >= WORTH_A_CHECKPOINT_BYTES && !underWay && isQuiet();
+    return mergedSinceCheckpointBytes >= MIN_MERGED_BYTES_FOR_CHECKPOINT && !merging && isIdle();
   }
 
-  private boolean isQuiet() {
+  private boolean isIdle() {
     if (flushedVersion != contents.runs.lastVersion()) {
       flushedVersion = contents.runs.lastVersion();
       flushedAtMillis = clock.millis();
     }
-    return Math.abs(clock.millis() - flushedAtMillis) >= tuning.quietAfter().toMillis();
+    return Math.abs(clock.millis() - flushedAtMillis) >= settings.idleAfter().toMillis();
   }
 }

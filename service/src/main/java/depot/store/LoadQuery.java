@@ -9,7 +9,7 @@ import depot.load.LoadManifest;
 /// @param afterId the last id of the page before
 public record LoadQuery(String state, String id, String sha256, String afterId) {
   /// A page with fewer loads is the last.
-  public static final int PAGE_LOADS = 500;
+  public static final int MAX_LOADS_PER_PAGE = 500;
 
   public LoadQuery {
     if (!state.isEmpty()) {

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /// The loads of one partition. It depends on the log alone. Which batches of a load are saved is in
-/// their receipts; see [LoadBatch#batchId]. Not safe for threads; [PartitionStore] guards it.
+/// their receipts; see [LoadBatch#batchId]. Not thread-safe; [PartitionStore] guards it.
 ///
 /// A change that is not allowed throws [RefusedException].
 final class LoadTable {
@@ -48,7 +48,7 @@ final class LoadTable {
     }
     return among.tailMap(query.afterId(), false).values().stream()
         .filter(query::matches)
-        .limit(LoadQuery.PAGE_LOADS)
+        .limit(LoadQuery.MAX_LOADS_PER_PAGE)
         .toList();
   }
 
@@ -128,7 +128,7 @@ final class LoadTable {
             partition, load.manifest(), complete ? State.COMPLETE : State.OPEN, saved, senders));
   }
 
-  /// A backup's receipts and loads may be taken in only once all of its drops are here.
+  /// A backup's receipts and loads may be restored only once all of its drops are here.
   void requireDropsRestored(String restoreId) {
     Load load = require(restoreId);
     if (!load.manifest().restore() || !load.hasAllRows()) {
@@ -138,7 +138,7 @@ final class LoadTable {
     }
   }
 
-  /// Takes in a load of a backup, unless its id is known.
+  /// Restores a load of a backup, unless its id is known.
   ///
   /// @param savedRows by the backup's receipts. The list of loads is read after them, and may be
   ///   ahead

@@ -22,13 +22,13 @@ final class Memtable {
   private final SortedMap<Digest, BatchReceipt> receipts = new TreeMap<>();
   private int drops;
 
-  /// An empty tail after a version.
+  /// An empty memtable for the batches after a version.
   Memtable(Space space, long from) {
     this.space = space;
     this.from = from;
   }
 
-  VersionRange span() {
+  VersionRange range() {
     return new VersionRange(from, from + batches.size());
   }
 
@@ -65,10 +65,10 @@ final class Memtable {
   }
 
   SortedRun writeTo(RunWriter writer, boolean withArrivals) throws IOException {
-    Points all = upTo(span().to()).get();
+    Points all = upTo(range().to()).get();
     Segment.write(all, writer);
     receipts.values().forEach(writer::add);
-    return withArrivals ? writer.finish(span(), arrivals(all)) : writer.finish(span());
+    return withArrivals ? writer.finish(range(), arrivals(all)) : writer.finish(range());
   }
 
   private byte[] arrivals(Points all) {

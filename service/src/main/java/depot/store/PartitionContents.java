@@ -17,8 +17,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/// The batches of one partition, wherever they are: runs, the tail, and parts that wait for the
-/// rest. Not safe for threads; [PartitionStore] guards it.
+/// The batches of one partition, wherever they are: runs, the memtable, and the parts of incomplete
+/// batches. Not thread-safe; [PartitionStore] guards it.
 final class PartitionContents {
   /// No UTF-8 text begins so, and neither does the id of a [LoadBatch].
   private static final byte[] RESTORE_ID_PREFIX = {(byte) 0xFE};
@@ -27,28 +27,28 @@ final class PartitionContents {
   final PinnedVersions pins;
   final LoadTable loads;
 
-  private final PendingBatchParts uploads = new PendingBatchParts();
+  private final PendingBatchParts pendingParts = new PendingBatchParts();
   private final int partition;
   private final Space space;
   private final Path directory;
-  private final StoreSettings tuning;
-  private Memtable tail;
+  private final StoreSettings settings;
+  private Memtable memtable;
   private long digest;
 
   /// Links the files that a manifest names from a checkpoint into an empty directory.
   PartitionContents(
-      Space space, Path directory, StoreSettings tuning, StoreManifest manifest, Path checkpoint)
+      Space space, Path directory, StoreSettings settings, StoreManifest manifest, Path checkpoint)
       throws IOException {
     this.partition = manifest.partition();
     this.space = space;
     this.directory = directory;
-    this.tuning = tuning;
-    this.pins = new PinnedVersions(tuning.mostPins(), manifest.pins());
+    this.settings = settings;
+    this.pins = new PinnedVersions(settings.maxPins(), manifest.pins());
     this.loads = new LoadTable(partition, manifest.loads());
-    this.tail = new Memtable(space, manifest.version());
+    this.memtable = new Memtable(space, manifest.version());
     this.digest = manifest.digest();
     try {
-      adoptAll(manifest, checkpoint);
+      openCheckpoint(manifest, checkpoint);
     } catch (IOException | RuntimeException | InternalError failure) {
       files().forEach(SortedRun::release);
       throw failure;
@@ -56,11 +56,11 @@ final class PartitionContents {
   }
 
   long version() {
-    return tail.span().to();
+    return memtable.range().to();
   }
 
   long drops() {
-    return runs.liveDrops() + tail.drops();
+    return runs.liveDrops() + memtable.drops();
   }
 
   /// Of the current version; see [BatchReceipt#shareOfDigest].
@@ -68,22 +68,22 @@ final class PartitionContents {
     return digest;
   }
 
-  Stream<BatchReceipt> tailReceipts() {
-    return tail.receipts();
+  Stream<BatchReceipt> memtableReceipts() {
+    return memtable.receipts();
   }
 
   Optional<BatchReceipt> find(Digest id) {
-    return tail.find(id).or(() -> runs.find(id));
+    return memtable.find(id).or(() -> runs.find(id));
   }
 
-  /// The tail's batches as they are now, for any thread.
-  Supplier<Points> tailUpTo(long version) {
-    return tail.upTo(version);
+  /// The memtable's batches as they are now, for any thread.
+  Supplier<Points> memtableUpTo(long version) {
+    return memtable.upTo(version);
   }
 
   List<SortedRun> files() {
     var files = new ArrayList<>(runs.all());
-    files.addAll(uploads.all());
+    files.addAll(pendingParts.all());
     return files;
   }
 
@@ -91,15 +91,15 @@ final class PartitionContents {
     BatchKey batch = part.batch();
     Optional<BatchReceipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
-      uploads.forget(batch.id());
+      pendingParts.forget(batch.id());
       return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
-    SaveResult saving = part.count() == 1 ? append(batch, drops) : upload(part, drops);
-    if (saving instanceof SaveResult.Saved) {
+    SaveResult result = part.count() == 1 ? append(batch, drops) : savePart(part, drops);
+    if (result instanceof SaveResult.Saved) {
       inLoad.ifPresent(loads::count);
     }
-    return saving;
+    return result;
   }
 
   /// The first page of the receipts of the batches up to a version, in order of id.
@@ -108,7 +108,7 @@ final class PartitionContents {
     var page = new TreeMap<Digest, BackupReceipt>();
     var tables = new ArrayList<Stream<BatchReceipt>>();
     runs.live().forEach(run -> tables.add(run.receipts().from(from)));
-    tables.add(tail.receipts().filter(receipt -> receipt.id().compareTo(from) >= 0));
+    tables.add(memtable.receipts().filter(receipt -> receipt.id().compareTo(from) >= 0));
     for (Stream<BatchReceipt> table : tables) {
       table
           .takeWhile(it ->
@@ -125,7 +125,7 @@ final class PartitionContents {
     return List.copyOf(page.values());
   }
 
-  /// Takes in the receipts whose ids are new, as one version that has no drops.
+  /// Restores the receipts whose ids are new, as one version that has no drops.
   void restoreReceipts(List<BackupReceipt> page) throws IOException {
     long version = version() + 1;
     var receipts = new TreeMap<Digest, BatchReceipt>();
@@ -139,12 +139,12 @@ final class PartitionContents {
     Digest hash = Digest.of(List.of(RESTORE_ID_PREFIX, BackupReceipt.encode(page)));
     var own = new BatchReceipt(new BatchKey(hash, hash), version, 0);
     receipts.put(own.id(), own);
-    tail.add(Points.of(space), List.copyOf(receipts.values()));
+    memtable.add(Points.of(space), List.copyOf(receipts.values()));
     digest += own.shareOfDigest();
     flush();
   }
 
-  /// Takes in a load whose receipts have been restored.
+  /// Restores a load whose receipts have been restored.
   void restoreLoad(Load load) {
     LoadManifest manifest = load.manifest();
     long savedRows =
@@ -168,90 +168,91 @@ final class PartitionContents {
             drops(),
             digest,
             names,
-            uploads.parts(),
+            pendingParts.parts(),
             pins.usedAtMillis(),
             List.copyOf(loads.all()));
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), manifest.encode());
   }
 
   /// Deletes the runs that no version needs.
-  void sweep() throws IOException {
+  void deleteUnneededRuns() throws IOException {
     runs.keepOnly(pins.usedAtMillis().keySet());
   }
 
-  /// Lets stale pins go for as long as old versions take too much disk.
+  /// Drops stale pins while old versions take too much disk.
   void dropCostlyPins(long nowMillis) throws IOException {
-    while (runs.retainedBytes() > Math.max(tuning.freeRetainedBytes(), runs.liveBytes() / 8)
-        && pins.dropOneUnusedSince(nowMillis - tuning.pinLife().toMillis())) {
-      sweep();
+    while (runs.retainedBytes() > Math.max(settings.allowedRetainedBytes(), runs.liveBytes() / 8)
+        && pins.dropOneUnusedSince(nowMillis - settings.pinLifetime().toMillis())) {
+      deleteUnneededRuns();
     }
   }
 
   private SaveResult append(BatchKey batch, Points drops) throws IOException {
     // A large batch gets a run of its own, so that no pin makes us keep it twice, as arrivals.
-    if (drops.size() >= tuning.tailDrops()) {
+    if (drops.size() >= settings.memtableDrops()) {
       flush();
     }
     var receipt = new BatchReceipt(batch, version() + 1, drops.size());
-    tail.add(drops, List.of(receipt));
+    memtable.add(drops, List.of(receipt));
     digest += receipt.shareOfDigest();
-    if (tail.drops() >= tuning.tailDrops() || tail.span().batches() >= tuning.tailBatches()) {
+    if (memtable.drops() >= settings.memtableDrops()
+        || memtable.range().batches() >= settings.memtableBatches()) {
       flush();
     }
     return receipt.answer(batch);
   }
 
-  private SaveResult upload(BatchPart part, Points drops) throws IOException {
-    if (uploads.isCutOtherwise(part)) {
-      uploads.forget(part.batch().id());
+  private SaveResult savePart(BatchPart part, Points drops) throws IOException {
+    if (pendingParts.hasDifferentPartCount(part)) {
+      pendingParts.forget(part.batch().id());
     }
-    if (!uploads.has(part)) {
+    if (!pendingParts.has(part)) {
       try (RunWriter writer = writer(part.fileName())) {
         Segment.write(drops, writer);
-        uploads.add(part, writer.finish(VersionRange.NONE));
+        pendingParts.add(part, writer.finish(VersionRange.NONE));
       }
     }
-    List<Segment> parts = uploads.of(part.batch()).stream().map(SortedRun::segment).toList();
+    List<Segment> parts = pendingParts.of(part.batch()).stream().map(SortedRun::segment).toList();
     if (parts.size() < part.count()) {
       return new SaveResult.Incomplete();
     }
     flush();
-    var span = new VersionRange(version(), version() + 1);
+    var range = new VersionRange(version(), version() + 1);
     int total = Math.toIntExact(parts.stream().mapToLong(Segment::drops).sum());
-    var receipt = new BatchReceipt(part.batch(), span.to(), total);
-    try (RunWriter writer = writer(span + ".flushed")) {
+    var receipt = new BatchReceipt(part.batch(), range.to(), total);
+    try (RunWriter writer = writer(range + ".flushed")) {
       Segment.merge(space, parts, writer);
       writer.add(receipt);
-      extend(writer.finish(span));
+      addFlushedRun(writer.finish(range));
     }
     digest += receipt.shareOfDigest();
-    uploads.forget(receipt.id());
+    pendingParts.forget(receipt.id());
     return receipt.answer(part.batch());
   }
 
   private void flush() throws IOException {
-    if (tail.span().batches() > 0) {
-      try (RunWriter writer = writer(tail.span() + ".flushed")) {
-        extend(tail.writeTo(writer, pins.anyInside(tail.span())));
+    if (memtable.range().batches() > 0) {
+      try (RunWriter writer = writer(memtable.range() + ".flushed")) {
+        addFlushedRun(memtable.writeTo(writer, pins.anyInside(memtable.range())));
       }
     }
   }
 
-  private void extend(SortedRun run) {
+  private void addFlushedRun(SortedRun run) {
     runs.add(run);
-    tail = new Memtable(space, run.span().to());
+    memtable = new Memtable(space, run.range().to());
   }
 
   private RunWriter writer(String fileName) throws IOException {
     return new RunWriter(directory.resolve(fileName), () -> false);
   }
 
-  private void adoptAll(StoreManifest manifest, Path checkpoint) throws IOException {
+  private void openCheckpoint(StoreManifest manifest, Path checkpoint) throws IOException {
     for (String name : manifest.runs()) {
-      runs.add(adopt(checkpoint.resolve(name)));
+      runs.add(linkAndOpen(checkpoint.resolve(name)));
     }
     for (BatchPart part : manifest.parts()) {
-      uploads.add(part, adopt(checkpoint.resolve(part.fileName())));
+      pendingParts.add(part, linkAndOpen(checkpoint.resolve(part.fileName())));
     }
     if (runs.lastVersion() != manifest.version()
         || drops() != manifest.drops()
@@ -268,7 +269,7 @@ final class PartitionContents {
     }
   }
 
-  private SortedRun adopt(Path file) throws IOException {
+  private SortedRun linkAndOpen(Path file) throws IOException {
     return SortedRun.open(Files.createLink(directory.resolve(file.getFileName()), file));
   }
 }

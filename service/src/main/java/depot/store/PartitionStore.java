@@ -44,16 +44,16 @@ public final class PartitionStore implements AutoCloseable {
       long retainedBytes,
       List<OpenLoad> openLoads) {}
 
-  /// The drops of a span that no run holds by itself, sorted for a reader.
-  private record Young(VersionRange span, Segment segment) {}
+  /// The drops of a range of versions that no run holds by itself, sorted for a reader.
+  private record CachedSegment(VersionRange range, Segment segment) {}
 
   private final int partition;
   private final Path directory;
   private final InstantSource clock;
   private final PartitionContents contents;
   private final CompactionPolicy compaction;
-  private final VersionDigests history;
-  private volatile @Nullable Young lastYoung;
+  private final VersionDigests digests;
+  private volatile @Nullable CachedSegment lastSorted;
   private volatile boolean closed;
 
   /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
@@ -64,7 +64,7 @@ public final class PartitionStore implements AutoCloseable {
       Space space,
       Path checkpoint,
       Path scratch,
-      StoreSettings tuning,
+      StoreSettings settings,
       InstantSource clock)
       throws IOException {
     StoreManifest manifest = StoreManifest.read(partition, checkpoint);
@@ -72,13 +72,13 @@ public final class PartitionStore implements AutoCloseable {
     this.clock = clock;
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
-      this.contents = new PartitionContents(space, directory, tuning, manifest, checkpoint);
+      this.contents = new PartitionContents(space, directory, settings, manifest, checkpoint);
     } catch (IOException | RuntimeException | InternalError failure) {
       DurableFiles.deleteTree(directory);
       throw failure;
     }
-    this.compaction = new CompactionPolicy(contents, tuning, clock);
-    this.history = new VersionDigests(this, contents);
+    this.compaction = new CompactionPolicy(contents, settings, clock);
+    this.digests = new VersionDigests(this, contents);
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
@@ -125,7 +125,7 @@ public final class PartitionStore implements AutoCloseable {
         : Optional.of(contents.receipts(version, after));
   }
 
-  /// Takes in receipts and then loads from a backup. Those with known ids are skipped.
+  /// Restores receipts and then loads from a backup. Those with known ids are skipped.
   ///
   /// @throws RefusedException unless the load `restoreId` has saved all of the backup's drops
   public synchronized void restore(String restoreId, List<BackupReceipt> receipts, List<Load> loads)
@@ -144,14 +144,14 @@ public final class PartitionStore implements AutoCloseable {
   /// The current version, which stays readable from now on, within the limits of [StoreSettings].
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
-    long digest = history.remember(contents.version(), contents.digest());
+    long digest = digests.remember(contents.version(), contents.digest());
     return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
   }
 
-  /// Waits until the store has reached a version or is closed, but no longer than `patience`.
-  public synchronized void awaitVersion(long version, Duration patience)
+  /// Waits until the store has reached a version or is closed, but no longer than `timeout`.
+  public synchronized void awaitVersion(long version, Duration timeout)
       throws InterruptedException {
-    long endNanos = System.nanoTime() + patience.toNanos();
+    long endNanos = System.nanoTime() + timeout.toNanos();
     while (!closed && contents.version() < version && endNanos - System.nanoTime() > 0) {
       NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
     }
@@ -170,26 +170,26 @@ public final class PartitionStore implements AutoCloseable {
       if (cover.partly().isPresent()) {
         rest = () -> cover.partly().get().arrivalsUpTo(version);
       } else if (cover.reach() == version || cover.reach() == contents.runs.lastVersion()) {
-        rest = contents.tailUpTo(Math.max(version, contents.runs.lastVersion()));
+        rest = contents.memtableUpTo(Math.max(version, contents.runs.lastVersion()));
       } else {
         return Optional.empty();
       }
       contents.pins.use(version, cover.reach(), clock.millis());
-      cover.runs().forEach(SortedRun::hold);
+      cover.runs().forEach(SortedRun::retain);
     }
     try {
       var layers = new ArrayList<PartitionSnapshot.Layer>();
       cover
           .whole()
-          .forEach(run -> layers.add(new PartitionSnapshot.Layer(run.segment(), run.span().to())));
+          .forEach(run -> layers.add(new PartitionSnapshot.Layer(run.segment(), run.range().to())));
       if (cover.reach() < version) {
         layers.add(
             new PartitionSnapshot.Layer(
-                young(new VersionRange(cover.reach(), version), rest), version));
+                sortedSegment(new VersionRange(cover.reach(), version), rest), version));
       }
       return Optional.of(
           new SnapshotLease(
-              new PartitionSnapshot(partition, version, layers, history::digestAt), cover.runs()));
+              new PartitionSnapshot(partition, version, layers, digests::digestAt), cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(SortedRun::release);
       throw failure;
@@ -199,7 +199,7 @@ public final class PartitionStore implements AutoCloseable {
   /// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
   public synchronized SnapshotLease peek() {
     List<SortedRun> runs = closed ? List.of() : contents.runs.live();
-    runs.forEach(SortedRun::hold);
+    runs.forEach(SortedRun::retain);
     List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
     return new SnapshotLease(
         PartitionSnapshot.of(partition, contents.runs.lastVersion(), segments), runs);
@@ -212,8 +212,8 @@ public final class PartitionStore implements AutoCloseable {
     compaction.checkpointed();
   }
 
-  /// Whether the last checkpoint holds on to much that has since been merged, with no batches
-  /// coming that would soon bring another.
+  /// Whether the last checkpoint keeps many bytes on disk that have since been merged, and no
+  /// batches are arriving that would soon cause another checkpoint.
   public synchronized boolean wantsCheckpoint() {
     return compaction.wantsCheckpoint();
   }
@@ -221,17 +221,17 @@ public final class PartitionStore implements AutoCloseable {
   /// Does one merge if one is due, without holding up batches or readers, and deletes what no
   /// version needs any more. Says whether it merged.
   ///
-  /// @param roomBytes how much more disk it may take meanwhile
-  /// @param pace is run every few milliseconds of a merge, and may hold it up
-  public boolean compact(LongSupplier roomBytes, Runnable pace) throws IOException {
-    Optional<RunMerge> merge = beginMerge(roomBytes);
+  /// @param freeBytes how much more disk it may take meanwhile
+  /// @param throttle is run every few milliseconds of a merge, and may block
+  public boolean compact(LongSupplier freeBytes, Runnable throttle) throws IOException {
+    Optional<RunMerge> merge = beginMerge(freeBytes);
     if (merge.isEmpty()) {
       return false;
     }
     try {
       BooleanSupplier abandoned =
           () -> {
-            pace.run();
+            throttle.run();
             return closed;
           };
       install(merge.get().writeInto(directory, abandoned));
@@ -257,17 +257,17 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
-  /// Reads every file against its checksum, telling `pace` the size of each piece.
-  public void scrub(IntConsumer pace) {
-    scrub(Set.of(), pace);
+  /// Reads every file against its checksum, calling `throttle` with the size of each piece.
+  public void scrub(IntConsumer throttle) {
+    scrub(Set.of(), throttle);
   }
 
   /// @param skipped the names of the files whose content is checked elsewhere
-  public void scrub(Set<String> skipped, IntConsumer pace) {
+  public void scrub(Set<String> skipped, IntConsumer throttle) {
     for (SortedRun run : files()) {
-      if (!skipped.contains(run.fileName()) && run.hold()) {
+      if (!skipped.contains(run.fileName()) && run.retain()) {
         try {
-          run.check(pace);
+          run.check(throttle);
         } finally {
           run.release();
         }
@@ -298,24 +298,24 @@ public final class PartitionStore implements AutoCloseable {
       closed = true;
       notifyAll();
       contents.files().forEach(SortedRun::release);
-      if (!compaction.isUnderWay()) {
+      if (!compaction.isMerging()) {
         DurableFiles.deleteTree(directory);
       }
     }
   }
 
-  /// A plan asks many times at one version, so the last is kept.
-  private Segment young(VersionRange span, Supplier<Points> drops) {
-    Young young = lastYoung;
-    if (young == null || !young.span().equals(span)) {
-      young = new Young(span, Segment.of(drops.get()));
-      lastYoung = young;
+  /// A plan asks many times at one version, so the last segment is cached.
+  private Segment sortedSegment(VersionRange range, Supplier<Points> drops) {
+    CachedSegment cached = lastSorted;
+    if (cached == null || !cached.range().equals(range)) {
+      cached = new CachedSegment(range, Segment.of(drops.get()));
+      lastSorted = cached;
     }
-    return young.segment();
+    return cached.segment();
   }
 
-  private synchronized Optional<RunMerge> beginMerge(LongSupplier roomBytes) throws IOException {
-    return closed ? Optional.empty() : compaction.begin(roomBytes);
+  private synchronized Optional<RunMerge> beginMerge(LongSupplier freeBytes) throws IOException {
+    return closed ? Optional.empty() : compaction.begin(freeBytes);
   }
 
   private synchronized void install(SortedRun merged) throws IOException {

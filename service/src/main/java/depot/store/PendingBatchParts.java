@@ -11,7 +11,7 @@ import java.util.SequencedMap;
 /// are kept depends on the log alone, so every replica completes the same batches.
 final class PendingBatchParts {
   /// Past this, the batch that has waited longest is forgotten, and its sender must start again.
-  private static final int MAX_PARTS = 4 * BatchPart.MAX_IN_A_BATCH;
+  private static final int MAX_PARTS = 4 * BatchPart.MAX_PER_BATCH;
 
   private final SequencedMap<BatchPart, SortedRun> runs = new LinkedHashMap<>();
 
@@ -20,7 +20,7 @@ final class PendingBatchParts {
   }
 
   /// Whether the same batch is here in another number of parts, which would not fit with this one.
-  boolean isCutOtherwise(BatchPart part) {
+  boolean hasDifferentPartCount(BatchPart part) {
     return runs.keySet().stream()
         .anyMatch(other -> other.batch().equals(part.batch()) && other.count() != part.count());
   }

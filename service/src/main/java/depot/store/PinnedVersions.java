@@ -8,15 +8,15 @@ import java.util.TreeMap;
 
 /// The versions that must stay readable, and when each was last used.
 ///
-/// All the versions inside one run's span need the same files, so one pin stands for them all. The
+/// All the versions inside one run's range need the same files, so one pin stands for them all. The
 /// number of pins thus follows the flushes, however often planners ask.
 final class PinnedVersions {
   private final NavigableMap<Long, Long> usedAtMillis = new TreeMap<>();
-  private final int most;
+  private final int maxPins;
   private long latestMillis;
 
-  PinnedVersions(int most, SortedMap<Long, Long> usedAtMillis) {
-    this.most = most;
+  PinnedVersions(int maxPins, SortedMap<Long, Long> usedAtMillis) {
+    this.maxPins = maxPins;
     this.usedAtMillis.putAll(usedAtMillis);
     this.latestMillis = usedAtMillis.values().stream().reduce(0L, Math::max);
   }
@@ -27,24 +27,24 @@ final class PinnedVersions {
   void use(long version, long reach, long nowMillis) {
     Long sibling = usedAtMillis.floorKey(version);
     long pin = sibling != null && sibling > reach ? sibling : version;
-    if (!usedAtMillis.containsKey(pin) && usedAtMillis.size() >= most) {
-      usedAtMillis.remove(stalest().getKey());
+    if (!usedAtMillis.containsKey(pin) && usedAtMillis.size() >= maxPins) {
+      usedAtMillis.remove(leastRecentlyUsed().getKey());
     }
     // A clock that has jumped back must not make the newest pin look the stalest.
     latestMillis = Math.max(latestMillis + 1, nowMillis);
     usedAtMillis.put(pin, latestMillis);
   }
 
-  boolean anyInside(VersionRange span) {
-    return !usedAtMillis.subMap(span.from(), false, span.to(), false).isEmpty();
+  boolean anyInside(VersionRange range) {
+    return !usedAtMillis.subMap(range.from(), false, range.to(), false).isEmpty();
   }
 
   /// Drops the stalest pin if it was last used before this time.
   boolean dropOneUnusedSince(long millis) {
-    if (usedAtMillis.isEmpty() || stalest().getValue() >= millis) {
+    if (usedAtMillis.isEmpty() || leastRecentlyUsed().getValue() >= millis) {
       return false;
     }
-    usedAtMillis.remove(stalest().getKey());
+    usedAtMillis.remove(leastRecentlyUsed().getKey());
     return true;
   }
 
@@ -52,7 +52,7 @@ final class PinnedVersions {
     return Collections.unmodifiableSortedMap(usedAtMillis);
   }
 
-  private Map.Entry<Long, Long> stalest() {
+  private Map.Entry<Long, Long> leastRecentlyUsed() {
     return Collections.min(usedAtMillis.entrySet(), Map.Entry.comparingByValue());
   }
 }

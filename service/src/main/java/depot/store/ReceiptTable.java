@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/// Receipts in order of id, off the heap. Each is sealed, because a flipped bit that turned a
+/// Receipts in order of id, off the heap. Each has a checksum, because a flipped bit that turned a
 /// search the wrong way would let a batch count twice.
 record ReceiptTable(MemorySegment bytes) {
   static final int ROW_BYTES = BatchReceipt.BYTES + RecordChecksum.BYTES;
@@ -22,7 +22,7 @@ record ReceiptTable(MemorySegment bytes) {
   static byte[] encodeRow(BatchReceipt receipt, long row) {
     var bytes = ByteBuffer.allocate(ROW_BYTES);
     receipt.write(bytes);
-    return RecordChecksum.close(bytes, row);
+    return RecordChecksum.append(bytes, row);
   }
 
   /// Streams the receipts of all the tables, in order of id.
@@ -77,7 +77,7 @@ record ReceiptTable(MemorySegment bytes) {
   }
 
   private BatchReceipt read(long row) {
-    byte[] sealed = bytes.asSlice(row * ROW_BYTES, ROW_BYTES).toArray(JAVA_BYTE);
-    return BatchReceipt.read(RecordChecksum.open(sealed, row, "the receipt"));
+    byte[] encoded = bytes.asSlice(row * ROW_BYTES, ROW_BYTES).toArray(JAVA_BYTE);
+    return BatchReceipt.read(RecordChecksum.verify(encoded, row, "the receipt"));
   }
 }

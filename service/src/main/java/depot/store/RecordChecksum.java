@@ -11,16 +11,16 @@ final class RecordChecksum {
 
   private RecordChecksum() {}
 
-  /// Seals a newly allocated buffer that is full but for the seal.
+  /// Appends the checksum to a newly allocated buffer that is full except for those four bytes.
   @SuppressWarnings("ByteBufferBackingArray")
-  static byte[] close(ByteBuffer record, long position) {
+  static byte[] append(ByteBuffer record, long position) {
     byte[] bytes = record.array();
     record.putInt(checksum(bytes, position));
     return bytes;
   }
 
-  /// The record without its seal.
-  static ByteBuffer open(byte[] record, long position, String name) {
+  /// Verifies the checksum, and returns the record without it.
+  static ByteBuffer verify(byte[] record, long position, String name) {
     var bytes = ByteBuffer.wrap(record);
     if (record.length < BYTES
         || bytes.getInt(record.length - BYTES) != checksum(record, position)) {

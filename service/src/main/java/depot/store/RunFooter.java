@@ -6,16 +6,21 @@ import depot.index.DamagedSegmentException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
-/// The layout of a [SortedRun]'s file, big-endian apart from the segment.
+/// The layout of a [SortedRun]'s file, big-endian apart from the segment. The *arrivals* repeat the
+/// drops in order of arrival, and are written only if a version inside the run is pinned.
 ///
 /// ```
-/// run      = segment receipt* arrivals? footer               one for each batch or mark, by id
-/// receipt  = id:16 content:16 version:8 drops:4 seal:4
+/// run      = segment receipt* arrivals? footer               one for each batch, by id
+/// receipt  = id:16 content:16 version:8 drops:4 crc:4
 /// arrivals = (drops so far:4)* (coordinate:8)*               batch by batch, as they came
-/// footer   = "DRUN" format:1 from:8 to:8 segmentBytes:8 arrivalsBytes:4 bodyChecksum:4 seal:4
+/// footer   = "DRUN" format:1 from:8 to:8 segmentBytes:8 arrivalsBytes:4 bodyChecksum:4 crc:4
 /// ```
 record RunFooter(
-    VersionRange span, long segmentBytes, long receiptsBytes, int arrivalsBytes, int bodyChecksum) {
+    VersionRange range,
+    long segmentBytes,
+    long receiptsBytes,
+    int arrivalsBytes,
+    int bodyChecksum) {
   static final int BYTES = 41;
 
   private static final int MAGIC = 'D' << 24 | 'R' << 16 | 'U' << 8 | 'N';
@@ -27,7 +32,7 @@ record RunFooter(
       throw new DamagedSegmentException("a run of only %s bytes".formatted(file.byteSize()));
     }
     ByteBuffer bytes =
-        RecordChecksum.open(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
+        RecordChecksum.verify(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
     int magic = bytes.getInt();
     byte format = bytes.get();
     if (magic != MAGIC) {
@@ -55,9 +60,9 @@ record RunFooter(
 
   byte[] encode() {
     var bytes = ByteBuffer.allocate(BYTES).putInt(MAGIC).put(FORMAT);
-    bytes.putLong(span.from()).putLong(span.to());
+    bytes.putLong(range.from()).putLong(range.to());
     bytes.putLong(segmentBytes).putInt(arrivalsBytes).putInt(bodyChecksum);
-    return RecordChecksum.close(bytes, bodyBytes());
+    return RecordChecksum.append(bytes, bodyBytes());
   }
 
   long bodyBytes() {
@@ -68,8 +73,8 @@ record RunFooter(
     return segmentBytes >= 0
         && segmentBytes <= body
         && arrivalsBytes >= 0
-        && span.batches() <= Math.floorDiv(receiptsBytes, ReceiptTable.ROW_BYTES)
-        && (arrivalsBytes == 0 || arrivalsBytes >= span.batches() * Integer.BYTES)
+        && range.batches() <= Math.floorDiv(receiptsBytes, ReceiptTable.ROW_BYTES)
+        && (arrivalsBytes == 0 || arrivalsBytes >= range.batches() * Integer.BYTES)
         && receiptsBytes % ReceiptTable.ROW_BYTES == 0;
   }
 }

@@ -11,21 +11,21 @@ import java.util.function.LongSupplier;
 
 /// The newest live runs of a partition, which are to become one.
 record RunMerge(List<SortedRun> inputs) {
-  /// Smaller runs count as this large, so that crumbs do not form tiers of their own.
+  /// Smaller runs count as this large, so that tiny runs do not form tiers of their own.
   private static final long MIN_WEIGHT_BYTES = 16 << 10;
 
-  private static final int FEW_PART = 8;
+  private static final int SPARED_SIZE_DIVISOR = 8;
 
   /// Size-tiered: starts at the oldest run that the newer ones together outweigh `ratio` times.
   /// When there is none, sizes fall geometrically, so the runs are logarithmic in number.
   ///
-  /// @param roomBytes the most that the inputs may weigh
-  static Optional<RunMerge> choose(List<SortedRun> live, double ratio, LongSupplier roomBytes) {
+  /// @param freeBytes the largest total size of the inputs
+  static Optional<RunMerge> choose(List<SortedRun> live, double ratio, LongSupplier freeBytes) {
     int first = live.size();
     long newerBytes = 0;
     for (int run = live.size() - 1; run >= 0; run--) {
       long bytes = Math.max(live.get(run).sizeBytes(), MIN_WEIGHT_BYTES);
-      if (newerBytes >= ratio * bytes && newerBytes + bytes <= roomBytes.getAsLong()) {
+      if (newerBytes >= ratio * bytes && newerBytes + bytes <= freeBytes.getAsLong()) {
         first = run;
       }
       newerBytes += bytes;
@@ -35,17 +35,18 @@ record RunMerge(List<SortedRun> inputs) {
         : Optional.of(new RunMerge(live.subList(first, live.size())));
   }
 
-  /// Leaves out the few newest runs if a pinned version comes before them. With them, the pin would
-  /// keep all the inputs on disk beside the result: after a backfill, every drop twice.
-  RunMerge sparing(Collection<Long> pins) {
+  /// Leaves out the newest runs, up to an eighth of the bytes, if a pinned version comes before
+  /// them. With them, the pin would keep all the inputs on disk beside the result: after a
+  /// backfill, every drop twice.
+  RunMerge excludingPinnedTail(Collection<Long> pins) {
     long allBytes = RunSet.sizeBytes(inputs);
     long newerBytes = 0;
     int kept = inputs.size();
     for (int run = inputs.size() - 1; run >= 2; run--) {
       newerBytes += inputs.get(run).sizeBytes();
-      VersionRange span = inputs.get(run).span();
-      if (newerBytes <= allBytes / FEW_PART
-          && pins.stream().anyMatch(pin -> pin >= span.from() && pin < span.to())) {
+      VersionRange range = inputs.get(run).range();
+      if (newerBytes <= allBytes / SPARED_SIZE_DIVISOR
+          && pins.stream().anyMatch(pin -> pin >= range.from() && pin < range.to())) {
         kept = run;
       }
     }
@@ -53,12 +54,12 @@ record RunMerge(List<SortedRun> inputs) {
   }
 
   SortedRun writeInto(Path directory, BooleanSupplier abandoned) throws IOException {
-    var span = new VersionRange(inputs.getFirst().span().from(), inputs.getLast().span().to());
+    var range = new VersionRange(inputs.getFirst().range().from(), inputs.getLast().range().to());
     List<Segment> segments = inputs.stream().map(SortedRun::segment).toList();
-    try (var writer = new RunWriter(directory.resolve(span + ".merged"), abandoned)) {
+    try (var writer = new RunWriter(directory.resolve(range + ".merged"), abandoned)) {
       Segment.merge(segments.getFirst().space(), segments, writer);
       ReceiptTable.merge(inputs.stream().map(SortedRun::receipts).toList(), writer::add);
-      SortedRun merged = writer.finish(span);
+      SortedRun merged = writer.finish(range);
       long drops = segments.stream().mapToLong(Segment::drops).sum();
       if (merged.segment().drops() != drops) {
         merged.delete();

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 /// Every run of a partition: the *live* ones, which lie end to end from version 0, and those that
 /// have since been merged but that a pinned version still needs.
 ///
-/// Merges join whole neighbours, so any two spans are nested or apart. Taking the longest run that
-/// fits, again and again, therefore reaches every version that any choice of runs could.
+/// Merges join whole neighbours, so any two runs' ranges are nested or disjoint. Taking the longest
+/// run that fits, again and again, therefore reaches every version that any choice of runs could.
 final class RunSet {
   /// The runs that hold exactly the batches up to `reach`, and the run, if any, whose arrivals go
   /// on from there to the version that was asked for.
@@ -26,18 +26,18 @@ final class RunSet {
     }
   }
 
-  private final NavigableMap<VersionRange, SortedRun> bySpan = new TreeMap<>();
+  private final NavigableMap<VersionRange, SortedRun> byRange = new TreeMap<>();
   private volatile List<SortedRun> live = List.of();
 
   void add(SortedRun run) {
-    if (run.span().batches() == 0 || bySpan.putIfAbsent(run.span(), run) != null) {
-      throw new IllegalArgumentException("an empty or second run of versions " + run.span());
+    if (run.range().batches() == 0 || byRange.putIfAbsent(run.range(), run) != null) {
+      throw new IllegalArgumentException("an empty or second run of versions " + run.range());
     }
     live = List.copyOf(cover(Long.MAX_VALUE).whole());
   }
 
   List<SortedRun> all() {
-    return List.copyOf(bySpan.values());
+    return List.copyOf(byRange.values());
   }
 
   /// Oldest first.
@@ -46,7 +46,7 @@ final class RunSet {
   }
 
   long lastVersion() {
-    return live.isEmpty() ? 0 : live.getLast().span().to();
+    return live.isEmpty() ? 0 : live.getLast().range().to();
   }
 
   long liveDrops() {
@@ -59,7 +59,7 @@ final class RunSet {
 
   /// The disk that is spent on old versions alone.
   long retainedBytes() {
-    return sizeBytes(bySpan.values()) - liveBytes();
+    return sizeBytes(byRange.values()) - liveBytes();
   }
 
   Optional<BatchReceipt> find(Digest id) {
@@ -77,12 +77,12 @@ final class RunSet {
     long reach = 0;
     while (reach < version) {
       var rest = new VersionRange(reach, version);
-      Map.Entry<VersionRange, SortedRun> longest = bySpan.floorEntry(rest);
+      Map.Entry<VersionRange, SortedRun> longest = byRange.floorEntry(rest);
       if (longest == null || longest.getKey().from() != reach) {
         Optional<SortedRun> partly =
-            Optional.ofNullable(bySpan.higherEntry(rest))
+            Optional.ofNullable(byRange.higherEntry(rest))
                 .map(Map.Entry::getValue)
-                .filter(run -> run.span().from() == rest.from() && run.hasArrivals());
+                .filter(run -> run.range().from() == rest.from() && run.hasArrivals());
         return new Cover(whole, reach, partly);
       }
       whole.add(longest.getValue());
@@ -97,7 +97,7 @@ final class RunSet {
     versions.forEach(version -> needed.addAll(cover(version).runs()));
     for (SortedRun run : all()) {
       if (!needed.contains(run)) {
-        bySpan.remove(run.span());
+        byRange.remove(run.range());
         run.delete();
       }
     }

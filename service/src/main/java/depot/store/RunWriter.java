@@ -21,7 +21,8 @@ import java.util.zip.CRC32C;
 final class RunWriter implements Segment.Sink, AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /// A long file is synced as it grows, or the checkpoint that takes it would stall on the backlog.
+  /// A long file is synced as it grows, or the checkpoint that links it would wait for all of it to
+  /// be written.
   private static final int SYNC_EVERY_BYTES = 32 << 20;
 
   private final Path path;
@@ -60,14 +61,14 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
     append(ReceiptTable.encodeRow(receipt, receipts++), ReceiptTable.ROW_BYTES);
   }
 
-  SortedRun finish(VersionRange span) throws IOException {
-    return finish(span, new byte[0]);
+  SortedRun finish(VersionRange range) throws IOException {
+    return finish(range, new byte[0]);
   }
 
-  SortedRun finish(VersionRange span, byte[] arrivals) throws IOException {
-    if (receipts - restoredReceipts != span.batches()) {
+  SortedRun finish(VersionRange range, byte[] arrivals) throws IOException {
+    if (receipts - restoredReceipts != range.batches()) {
       throw new IllegalStateException(
-          "%s receipts for versions %s".formatted(receipts - restoredReceipts, span));
+          "%s receipts for versions %s".formatted(receipts - restoredReceipts, range));
     }
     long receiptsBytes = receipts * ReceiptTable.ROW_BYTES;
     long segmentBytes = bodyBytes - receiptsBytes;
@@ -75,7 +76,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
     drain();
     var footer =
         new RunFooter(
-            span, segmentBytes, receiptsBytes, arrivals.length, (int) checksum.getValue());
+            range, segmentBytes, receiptsBytes, arrivals.length, (int) checksum.getValue());
     append(footer.encode(), RunFooter.BYTES);
     drain();
     SortedRun run = SortedRun.open(path);

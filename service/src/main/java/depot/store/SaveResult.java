@@ -2,7 +2,7 @@ package depot.store;
 
 /// What became of a batch, or of a part of one.
 public sealed interface SaveResult {
-  /// The batch is in the partition, whether since now or since long ago.
+  /// The batch is in the partition, whether this call or an earlier one saved it.
   ///
   /// @param drops those of the batch alone
   record Saved(long version, int drops) implements SaveResult {}

@@ -3,19 +3,19 @@ package depot.store;
 import depot.query.PartitionSnapshot;
 import java.util.List;
 
-/// Keeps the segments of a holding mapped, whatever becomes of their files, until it is closed. For
-/// one thread.
+/// Keeps the segments of a snapshot mapped, whatever becomes of their files, until it is closed.
+/// For one thread.
 public final class SnapshotLease implements AutoCloseable {
-  private final PartitionSnapshot holding;
+  private final PartitionSnapshot snapshot;
   private List<SortedRun> held;
 
-  SnapshotLease(PartitionSnapshot holding, List<SortedRun> held) {
-    this.holding = holding;
+  SnapshotLease(PartitionSnapshot snapshot, List<SortedRun> held) {
+    this.snapshot = snapshot;
     this.held = held;
   }
 
-  public PartitionSnapshot holding() {
-    return holding;
+  public PartitionSnapshot snapshot() {
+    return snapshot;
   }
 
   @Override

@@ -18,16 +18,17 @@ import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /// An immutable mapped file with the drops and the receipts of consecutive batches; see
-/// [RunFooter]. It stays mapped until its last holder lets go, even once the file is deleted.
+/// [RunFooter]. It stays mapped until its last reference is released, even once the file is
+/// deleted.
 final class SortedRun {
-  private static final int CHECK_BYTES = 64 << 10;
+  private static final int VERIFY_BUFFER_BYTES = 64 << 10;
 
   private final Path path;
   private final Arena arena;
   private final MemorySegment bytes;
   private final RunFooter footer;
   private final Segment segment;
-  private final AtomicInteger holders = new AtomicInteger(1);
+  private final AtomicInteger references = new AtomicInteger(1);
 
   private SortedRun(Path path, Arena arena, MemorySegment bytes) {
     this.path = path;
@@ -37,8 +38,8 @@ final class SortedRun {
     this.segment = Segment.open(bytes.asSlice(0, footer.segmentBytes()));
   }
 
-  /// The caller becomes the first holder.
-  @SuppressWarnings("MustBeClosedChecker") // The last holder closes the arena.
+  /// The caller owns the first reference.
+  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
   static SortedRun open(Path path) throws IOException {
     Arena arena = Arena.ofShared();
     try (var file = FileChannel.open(path)) {
@@ -50,8 +51,8 @@ final class SortedRun {
     }
   }
 
-  VersionRange span() {
-    return footer.span();
+  VersionRange range() {
+    return footer.range();
   }
 
   String fileName() {
@@ -70,21 +71,23 @@ final class SortedRun {
     return new ReceiptTable(bytes.asSlice(footer.segmentBytes(), footer.receiptsBytes()));
   }
 
-  /// Whether it can tell its batches apart, and so serve the versions inside its span.
+  /// Whether it can tell its batches apart, and so serve the versions inside its range.
   boolean hasArrivals() {
     return footer.arrivalsBytes() > 0;
   }
 
-  /// The drops of this run's batches up to a version inside its span.
+  /// The drops of this run's batches up to a version inside its range.
   Points arrivalsUpTo(long version) {
     check(_ -> {});
     long start = footer.bodyBytes() - footer.arrivalsBytes();
     var arrivals = ByteBuffer.wrap(bytes.asSlice(start, footer.arrivalsBytes()).toArray(JAVA_BYTE));
-    int drops = arrivals.asIntBuffer().get((int) (version - span().from()) - 1);
-    var values = arrivals.position((int) span().batches() * Integer.BYTES).asDoubleBuffer();
+    int drops = arrivals.asIntBuffer().get((int) (version - range().from()) - 1);
+    var values = arrivals.position((int) range().batches() * Integer.BYTES).asDoubleBuffer();
     Space space = segment.space();
     if (drops < 0 || drops > values.remaining() / space.axes()) {
-      throw new DamagedSegmentException("%s has no room for %s arrivals".formatted(path, drops));
+      throw new DamagedSegmentException(
+          "%s is too short for the %s drops that it lists in order of arrival"
+              .formatted(path, drops));
     }
     var coordinates = new double[drops * space.axes()];
     values.get(coordinates);
@@ -97,15 +100,15 @@ final class SortedRun {
     return points;
   }
 
-  /// Reads the whole file against its checksums, telling `pace` the size of each piece.
-  void check(IntConsumer pace) {
+  /// Reads the whole file against its checksums, calling `throttle` with the size of each piece.
+  void check(IntConsumer throttle) {
     var checksum = new CRC32C();
-    var piece = new byte[CHECK_BYTES];
-    for (long done = 0; done < footer.bodyBytes(); done += CHECK_BYTES) {
-      int length = (int) Math.min(CHECK_BYTES, footer.bodyBytes() - done);
+    var piece = new byte[VERIFY_BUFFER_BYTES];
+    for (long done = 0; done < footer.bodyBytes(); done += VERIFY_BUFFER_BYTES) {
+      int length = (int) Math.min(VERIFY_BUFFER_BYTES, footer.bodyBytes() - done);
       MemorySegment.copy(bytes, JAVA_BYTE, done, piece, 0, length);
       checksum.update(piece, 0, length);
-      pace.accept(length);
+      throttle.accept(length);
     }
     if ((int) checksum.getValue() != RunFooter.read(bytes).bodyChecksum()) {
       throw new DamagedSegmentException(path + " fails its checksum");
@@ -123,18 +126,18 @@ final class SortedRun {
     Files.createLink(directory.resolve(fileName()), path);
   }
 
-  /// Adds a holder, unless the last has already let go.
-  boolean hold() {
-    return holders.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  /// Adds a reference, and returns false if the last one has already been released.
+  boolean retain() {
+    return references.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   void release() {
-    if (holders.decrementAndGet() == 0) {
+    if (references.decrementAndGet() == 0) {
       arena.close();
     }
   }
 
-  /// For the first holder, in place of [#release].
+  /// For the owner of the first reference, in place of [#release].
   void delete() throws IOException {
     release();
     Files.deleteIfExists(path);

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /// What a checkpoint holds. Big-endian:
 ///
 /// ```
-/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads seal:4
+/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads crc:4
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
@@ -61,8 +61,8 @@ record StoreManifest(
     return manifest;
   }
 
-  static StoreManifest decode(byte[] sealed) {
-    ByteBuffer bytes = RecordChecksum.open(sealed, 0, "the manifest");
+  static StoreManifest decode(byte[] encoded) {
+    ByteBuffer bytes = RecordChecksum.verify(encoded, 0, "the manifest");
     if (bytes.remaining() <= Integer.BYTES || bytes.getInt() != MAGIC) {
       throw new DamagedSegmentException("the manifest does not begin with DMAN");
     }
@@ -118,6 +118,6 @@ record StoreManifest(
     parts.forEach(part -> part.write(bytes));
     bytes.putInt(pins.size());
     pins.forEach((pinned, usedAtMillis) -> bytes.putLong(pinned).putLong(usedAtMillis));
-    return RecordChecksum.close(bytes.put(encodedLoads), 0);
+    return RecordChecksum.append(bytes.put(encodedLoads), 0);
   }
 }

@@ -4,24 +4,24 @@ import java.time.Duration;
 
 /// The sizes and times by which a store works. No answer depends on them.
 ///
-/// @param tailDrops the tail is flushed at this many drops, which bounds the heap and the sorting
-///   that a read must do
-/// @param tailBatches or at this many batches
+/// @param memtableDrops the memtable is flushed at this many drops, which bounds the heap and the
+///   sorting that a read must do
+/// @param memtableBatches or at this many batches
 /// @param busyMergeRatio while batches come, a run is merged with the newer ones once they are this
 ///   many times its size; each drop is then rewritten about log(n) / log(ratio + 1) times
-/// @param quietAfter with no flush for this long, runs are merged far more readily
-/// @param mostPins past this, the pin that has been unused longest is dropped
-/// @param pinLife a pin unused for this long is dropped too, but only if old versions take more
-///   than `freeRetainedBytes` and an eighth of the live runs' size
+/// @param idleAfter with no flush for this long, runs are merged far more readily
+/// @param maxPins past this, the pin that has been unused longest is dropped
+/// @param pinLifetime a pin unused for this long is dropped too, but only if old versions take more
+///   than `allowedRetainedBytes` and an eighth of the live runs' size
 public record StoreSettings(
-    int tailDrops,
-    int tailBatches,
+    int memtableDrops,
+    int memtableBatches,
     int busyMergeRatio,
-    Duration quietAfter,
-    int mostPins,
-    Duration pinLife,
-    long freeRetainedBytes) {
-  public static final StoreSettings USUAL =
+    Duration idleAfter,
+    int maxPins,
+    Duration pinLifetime,
+    long allowedRetainedBytes) {
+  public static final StoreSettings DEFAULT =
       new StoreSettings(
           16_384, 1_024, 7, Duration.ofSeconds(20), 256, Duration.ofMinutes(15), 4 << 20);
 }

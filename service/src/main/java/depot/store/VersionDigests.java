@@ -6,7 +6,7 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /// The digests of a partition's versions. Recent ones are remembered; any other is the current one
-/// less the receipts that came since, which lie in the youngest and so the smallest runs.
+/// less the receipts that came since, which lie in the newest and so the smallest runs.
 final class VersionDigests {
   private static final int MAX_REMEMBERED = 32;
 
@@ -30,9 +30,9 @@ final class VersionDigests {
       if (known != null) {
         return known;
       }
-      digest = contents.digest() - sharesAfter(version, contents.tailReceipts());
-      younger = contents.runs.live().stream().filter(run -> run.span().to() > version).toList();
-      List<SortedRun> held = younger.stream().filter(SortedRun::hold).toList();
+      digest = contents.digest() - sharesAfter(version, contents.memtableReceipts());
+      younger = contents.runs.live().stream().filter(run -> run.range().to() > version).toList();
+      List<SortedRun> held = younger.stream().filter(SortedRun::retain).toList();
       if (held.size() < younger.size()) {
         held.forEach(SortedRun::release);
         return 0;

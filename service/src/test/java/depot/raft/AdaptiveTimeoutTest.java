@@ -9,34 +9,34 @@ class AdaptiveTimeoutTest {
   private static final Duration USUAL = Duration.ofSeconds(1);
 
   private long nowNanos;
-  private final AdaptiveTimeout tempo = new AdaptiveTimeout(() -> nowNanos);
+  private final AdaptiveTimeout adaptiveTimeout = new AdaptiveTimeout(() -> nowNanos);
 
   private void waitFor(long millis) {
     long askedAtNanos = nowNanos;
     nowNanos += Duration.ofMillis(millis).toNanos();
-    tempo.noteArrival(askedAtNanos);
+    adaptiveTimeout.noteArrival(askedAtNanos);
   }
 
   @Test
   void onePauseStretchesNothingHoweverManyWaitedForIt() {
     nowNanos = Duration.ofSeconds(5).toNanos();
     for (int i = 0; i < 100; i++) {
-      tempo.noteArrival(i);
+      adaptiveTimeout.noteArrival(i);
       waitFor(4);
     }
-    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL);
+    assertThat(adaptiveTimeout.stretch(USUAL)).isEqualTo(USUAL);
   }
 
   @Test
   void timeoutsFollowTheThirdLongestStallUpToALimitAndComeBack() {
     waitFor(450);
     waitFor(5_000);
-    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL);
+    assertThat(adaptiveTimeout.stretch(USUAL)).isEqualTo(USUAL);
     waitFor(5_000);
-    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL.multipliedBy(3));
+    assertThat(adaptiveTimeout.stretch(USUAL)).isEqualTo(USUAL.multipliedBy(3));
     waitFor(5_000);
-    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL.multipliedBy(8));
+    assertThat(adaptiveTimeout.stretch(USUAL)).isEqualTo(USUAL.multipliedBy(8));
     nowNanos += Duration.ofMinutes(1).toNanos();
-    assertThat(tempo.stretch(USUAL)).isEqualTo(USUAL);
+    assertThat(adaptiveTimeout.stretch(USUAL)).isEqualTo(USUAL);
   }
 }

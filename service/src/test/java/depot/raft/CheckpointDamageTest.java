@@ -25,36 +25,38 @@ class CheckpointDamageTest {
   private static final int FILE_BYTES = 5 << 20;
 
   @TempDir Path root;
-  private ReplicaDirectory home;
+  private ReplicaDirectory replicaDir;
   private CheckpointManifest.Item item;
 
   @BeforeEach
   void makeDamagedCheckpoint() throws IOException {
-    home = ReplicaDirectory.of(root, new UUID(0, 0), Trial.GROUP);
-    var stored = new StoredReplica(home);
-    stored.found(List.of(new RaftMember("a", "127.0.0.1:1")));
-    Path file = Checkpoint.begin(home.directory()).resolve("large");
+    replicaDir = ReplicaDirectory.of(root, new UUID(0, 0), TestGroup.GROUP);
+    var stored = new StoredReplica(replicaDir);
+    stored.foundGroup(List.of(new RaftMember("a", "127.0.0.1:1")));
+    Path file = Checkpoint.begin(replicaDir.directory()).resolve("large");
     item = CheckpointManifest.Item.describe(Files.write(file, new byte[FILE_BYTES]), _ -> {});
-    Trial.flipBit(file, 100);
+    TestGroup.flipBit(file, 100);
     stored.install(
         new CheckpointManifest(
             CheckpointManifest.FORMAT,
-            home.id().getUuid(),
+            replicaDir.id().getUuid(),
             new LogPosition(2, 9),
-            stored.standing().members(),
+            stored.peerState().members(),
             List.of(item)));
   }
 
   @Test
   void aDonorWithholdsTheLastPieceAndReportsItsOwnDamage() throws IOException {
     var reports = new ArrayList<String>();
-    var donor = new CatchUpSource(home, reports::add);
+    var donor = new CatchUpSource(replicaDir, reports::add);
     donor.manifest();
     assertThatThrownBy(
             () -> {
               for (long lent = 0; lent < FILE_BYTES; ) {
                 lent +=
-                    donor.piece(new PeerMethod.FileRange(Trial.GROUP, item.digest(), lent)).size();
+                    donor
+                        .piece(new PeerMethod.FileRange(TestGroup.GROUP, item.digest(), lent))
+                        .size();
               }
             })
         .hasMessageContaining("fails its checksum");
@@ -63,29 +65,29 @@ class CheckpointDamageTest {
 
   @Test
   void damageThatWasFoundIsNotForgottenInARestart() throws IOException {
-    var first = new StoredReplica(home);
-    assertThat(first.whole()).isTrue();
+    var first = new StoredReplica(replicaDir);
+    assertThat(first.hasValidCheckpoint()).isTrue();
     first.verifyIfSuspect(true);
-    assertThat(first.whole()).isFalse();
+    assertThat(first.hasValidCheckpoint()).isFalse();
 
-    var restarted = new StoredReplica(home);
-    assertThat(restarted.lendable()).isFalse();
+    var restarted = new StoredReplica(replicaDir);
+    assertThat(restarted.canServeCheckpoint()).isFalse();
     restarted.verifyIfSuspect(false);
-    assertThat(restarted.whole()).isFalse();
+    assertThat(restarted.hasValidCheckpoint()).isFalse();
   }
 
   @Test
   void anEarlierCheckpointThatWouldCostEntriesIsRefused() throws IOException {
-    var stored = new StoredReplica(home);
-    Checkpoint.begin(home.directory());
+    var stored = new StoredReplica(replicaDir);
+    Checkpoint.begin(replicaDir.directory());
     var earlier =
         new CheckpointManifest(
             CheckpointManifest.FORMAT,
-            home.id().getUuid(),
+            replicaDir.id().getUuid(),
             new LogPosition(2, 5),
-            stored.standing().members(),
+            stored.peerState().members(),
             List.of());
     assertThatThrownBy(() -> stored.install(earlier)).hasMessageContaining("would give up");
-    assertThat(new StoredReplica(home).log().last()).isEqualTo(new LogPosition(2, 9));
+    assertThat(new StoredReplica(replicaDir).log().last()).isEqualTo(new LogPosition(2, 9));
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.StoredReplica;
 import java.nio.file.Path;
@@ -28,18 +28,21 @@ class ComingBackTest {
     EMPTY
   }
 
-  /// Ten entries are acknowledged, the last five only on A and B, and then B's disk goes back.
+  /// Ten entries are acknowledged, the last five only on A and B, and then B's disk is rolled back.
   private record Setting(Node a, Node b, Node c) {
-    static Setting prepare(Trial trial, Loss loss) throws Exception {
-      trial.write(4);
-      trial.assertNothingLost();
-      Node c = trial.followers().getFirst();
-      trial.isolate(c, true);
-      Node a = trial.leader();
+    static Setting prepare(TestGroup testGroup, Loss loss) throws Exception {
+      testGroup.write(4);
+      testGroup.assertNothingLost();
+      Node c = testGroup.followers().getFirst();
+      testGroup.isolate(c, true);
+      Node a = testGroup.leader();
       Node b =
-          trial.nodes().stream().filter(n -> !n.equals(a) && !n.equals(c)).findAny().orElseThrow();
+          testGroup.nodes().stream()
+              .filter(n -> !n.equals(a) && !n.equals(c))
+              .findAny()
+              .orElseThrow();
       Callable<Path> rollBack = b.backUp();
-      trial.write(5);
+      testGroup.write(5);
       b.stop();
       rollBack.call();
       if (loss == Loss.EMPTY) {
@@ -52,119 +55,122 @@ class ComingBackTest {
   @ParameterizedTest
   @EnumSource
   void aReplicaWaitsForTheOnlyOtherHolder(Loss loss) throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      var nodes = Setting.prepare(trial, loss);
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      var nodes = Setting.prepare(testGroup, loss);
       nodes.a.stop();
-      trial.isolate(nodes.c, false);
+      testGroup.isolate(nodes.c, false);
       nodes.b.start();
-      Trial.forAWhile(() -> nodes.b.phase() == Phase.WAITING && nodes.c.phase() != Phase.LEADING);
+      TestGroup.holdsThroughout(
+          () -> nodes.b.phase() == Phase.WAITING && nodes.c.phase() != Phase.LEADING);
       assertThat(nodes.b.replica().status().detail()).contains("[" + nodes.a.id() + "]");
       nodes.a.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @ParameterizedTest
   @EnumSource
   void afterAPowerLossTwoThatAreBehindCopyBeforeTheyVote(Loss loss) throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      var nodes = Setting.prepare(trial, loss);
-      trial.stopAll();
-      LogPosition held = new StoredReplica(nodes.a.home()).log().last();
-      trial.isolate(nodes.c, false);
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      var nodes = Setting.prepare(testGroup, loss);
+      testGroup.stopAll();
+      LogPosition held = new StoredReplica(nodes.a.replicaDir()).log().last();
+      testGroup.isolate(nodes.c, false);
       // The holder answers but can't call, so it never runs: no leader feeds the other two.
-      trial.link(nodes.a, nodes.b).cut(true);
-      trial.link(nodes.a, nodes.c).cut(true);
-      for (Node node : trial.nodes()) {
+      testGroup.link(nodes.a, nodes.b).cut(true);
+      testGroup.link(nodes.a, nodes.c).cut(true);
+      for (Node node : testGroup.nodes()) {
         node.start();
       }
-      trial.assertNothingLost(List.of(nodes.b, nodes.c));
+      testGroup.assertNothingLost(List.of(nodes.b, nodes.c));
       assertThat(nodes.a.phase()).isEqualTo(Phase.WAITING);
       assertThat(nodes.b.replica().status().term()).isGreaterThan(held.term());
-      trial.isolate(nodes.a, false);
-      trial.assertNothingLost();
+      testGroup.isolate(nodes.a, false);
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void anOldDiskDoesNotHelpADeposedLeaderToCommit() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.assertNothingLost();
-      Node deposed = trial.leader();
-      Node b = trial.followers().getFirst();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.assertNothingLost();
+      Node deposed = testGroup.leader();
+      Node b = testGroup.followers().getFirst();
       Callable<Path> rollBack = b.backUp();
-      trial.isolate(deposed, true);
-      trial.write(5);
+      testGroup.isolate(deposed, true);
+      testGroup.write(5);
       b.stop();
       rollBack.call();
-      trial.nodes().forEach(node -> trial.isolate(node, true));
-      trial.link(deposed, b).cut(false);
-      trial.link(b, deposed).cut(false);
+      testGroup.nodes().forEach(node -> testGroup.isolate(node, true));
+      testGroup.link(deposed, b).cut(false);
+      testGroup.link(b, deposed).cut(false);
       b.start();
       byte[] conflicting = "conflicting".getBytes(UTF_8);
-      Trial.forAWhile(() ->
+      TestGroup.holdsThroughout(() ->
           !(deposed.replica().submit(conflicting, Duration.ofSeconds(1)).join()
               instanceof RaftReply.Done));
-      trial.nodes().forEach(node -> trial.isolate(node, false));
-      trial.assertNothingLost();
+      testGroup.nodes().forEach(node -> testGroup.isolate(node, false));
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aLeaderThatIsCutOffAnswersNoRead() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(1);
-      Node deposed = trial.leader();
-      trial.isolate(deposed, true);
-      assertThat(deposed.replica().submit(new byte[0], Trial.TIMEOUT).join())
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(1);
+      Node deposed = testGroup.leader();
+      testGroup.isolate(deposed, true);
+      assertThat(deposed.replica().submit(new byte[0], TestGroup.TIMEOUT).join())
           .isInstanceOf(RaftReply.NotLeader.class);
     }
   }
 
   @Test
   void anEmptiedFollowerRejoinsUnderTheSameLeader() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      Node follower = trial.followers().getFirst();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      Node follower = testGroup.followers().getFirst();
       follower.stop();
       follower.wipe();
       follower.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
-  void anOperatorCanWaiveAPeerThatIsLost() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      trial.stopAll();
-      List<Node> survivors = trial.nodes().subList(0, 2);
+  void anOperatorCanDeclareAPeerLost() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      testGroup.stopAll();
+      List<Node> survivors = testGroup.nodes().subList(0, 2);
       for (Node node : survivors) {
         node.start();
       }
-      Trial.forAWhile(() -> survivors.stream().allMatch(node -> node.phase() == Phase.WAITING));
+      TestGroup.holdsThroughout(
+          () -> survivors.stream().allMatch(node -> node.phase() == Phase.WAITING));
       survivors.forEach(node -> node.replication().declareLost("c"));
-      trial.assertNothingLost(survivors);
+      testGroup.assertNothingLost(survivors);
     }
   }
 
-  /// The gate leaves guard 4 one case: a waiver of the very leader that counted on the lost disk.
+  /// The gate leaves guard 4 one case: a declared loss of the very leader that counted on the lost
+  /// disk.
   @Test
   void aLeaderResignsWhenAFollowerLacksWhatItAcknowledged() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.assertNothingLost();
-      Node follower = trial.followers().getFirst();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.assertNothingLost();
+      Node follower = testGroup.followers().getFirst();
       Callable<Path> rollBack = follower.backUp();
-      trial.write(5);
-      trial.assertNothingLost();
-      long term = trial.leader().replica().status().term();
+      testGroup.write(5);
+      testGroup.assertNothingLost();
+      long term = testGroup.leader().replica().status().term();
       follower.stop();
       rollBack.call();
-      trial.nodes().forEach(node -> trial.link(follower, node).cut(true));
+      testGroup.nodes().forEach(node -> testGroup.link(follower, node).cut(true));
       follower.start();
-      trial.nodes().forEach(node -> follower.replication().declareLost(node.id()));
-      trial.assertNothingLost();
-      assertThat(trial.leader().replica().status().term()).isGreaterThan(term);
+      testGroup.nodes().forEach(node -> follower.replication().declareLost(node.id()));
+      testGroup.assertNothingLost();
+      assertThat(testGroup.leader().replica().status().term()).isGreaterThan(term);
     }
   }
 }

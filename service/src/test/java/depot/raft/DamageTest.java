@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.LogFile;
 import depot.raft.storage.LogPosition;
@@ -34,21 +34,25 @@ class DamageTest {
   @TempDir Path root;
 
   private static Checkpoint checkpoint(Node node) throws IOException {
-    Trial.eventually(() -> {
+    TestGroup.eventually(() -> {
       node.replica().requestCheckpoint();
-      return !Checkpoint.latest(node.home().directory()).orElseThrow().manifest().items().isEmpty();
+      return !Checkpoint.latest(node.replicaDir().directory())
+          .orElseThrow()
+          .manifest()
+          .items()
+          .isEmpty();
     });
-    return Checkpoint.latest(node.home().directory()).orElseThrow();
+    return Checkpoint.latest(node.replicaDir().directory()).orElseThrow();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"log_", "raft-meta", "manifest", "000000000"})
   void aFlippedBitIsRepairedFromAPeer(String prefix) throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      Node victim = trial.node("b");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      Node victim = testGroup.node("b");
       checkpoint(victim);
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
       victim.stop();
       try (var paths = Files.walk(victim.directory)) {
         // Hard links would be flipped back, so of each name only the newest is.
@@ -59,52 +63,52 @@ class DamageTest {
             .forEach(p -> newest.put(DurableFiles.name(p), p));
         assertThat(newest).isNotEmpty();
         for (Path file : newest.values()) {
-          Trial.flipBit(file, Files.size(file) / 2);
+          TestGroup.flipBit(file, Files.size(file) / 2);
         }
       }
       victim.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void reportedDamageIsRepairedWithTheThirdMemberDead() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      Node victim = trial.node("a");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      Node victim = testGroup.node("a");
       Checkpoint damaged = checkpoint(victim);
-      trial.assertNothingLost();
-      trial.node("c").stop();
-      Trial.flipBit(damaged.files().resolve("000000000"), 2);
+      testGroup.assertNothingLost();
+      testGroup.node("c").stop();
+      TestGroup.flipBit(damaged.files().resolve("000000000"), 2);
       victim.replica().reportDamage("a scrub found it");
-      Trial.eventually(() -> !Files.exists(damaged.directory()));
-      trial.assertNothingLost(trial.nodes().subList(0, 2));
+      TestGroup.eventually(() -> !Files.exists(damaged.directory()));
+      testGroup.assertNothingLost(testGroup.nodes().subList(0, 2));
     }
   }
 
   @Test
   void aBitThatFlipsBeforeTheFirstCheckpointIsNeitherKeptNorCopied() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      trial.assertNothingLost();
-      Node victim = trial.node("a");
-      victim.diary.flipNextFile = true;
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      testGroup.assertNothingLost();
+      Node victim = testGroup.node("a");
+      victim.machine.flipNextFile = true;
       checkpoint(victim);
-      Node borrower = trial.node("b");
+      Node borrower = testGroup.node("b");
       borrower.stop();
       borrower.wipe();
       borrower.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aBitThatFlipsInTheNetworkIsNotStored() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.assertNothingLost();
-      trial.link(trial.leader(), trial.followers().getFirst()).damageNext("line2");
-      trial.write(2);
-      trial.assertNothingLost();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.assertNothingLost();
+      testGroup.link(testGroup.leader(), testGroup.followers().getFirst()).damageNext("line2");
+      testGroup.write(2);
+      testGroup.assertNothingLost();
     }
   }
 
@@ -127,41 +131,44 @@ class DamageTest {
     "WHOLE_DIRECTORY, true"
   })
   void aRunningReplicaRepairsItsFiles(Target target, boolean deleted) throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      Node victim = trial.node("a");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      Node victim = testGroup.node("a");
       Checkpoint checkpoint = checkpoint(victim);
-      trial.assertNothingLost();
-      ReplicaDirectory home = victim.home();
-      LogPosition held = new StoredLog(home.log(), checkpoint.position()).last();
+      testGroup.assertNothingLost();
+      ReplicaDirectory replicaDir = victim.replicaDir();
+      LogPosition held = new StoredLog(replicaDir.log(), checkpoint.position()).last();
       Path file =
           switch (target) {
-            case OPEN_LOG_FILE -> LogFile.all(home.log()).getLast().path();
-            case TERM_FILE -> home.log().resolve("raft-meta");
+            case OPEN_LOG_FILE -> LogFile.all(replicaDir.log()).getLast().path();
+            case TERM_FILE -> replicaDir.log().resolve("raft-meta");
             case MANIFEST ->
-                Checkpoint.latest(home.directory()).orElseThrow().directory().resolve("manifest");
+                Checkpoint.latest(replicaDir.directory())
+                    .orElseThrow()
+                    .directory()
+                    .resolve("manifest");
             case CHECKPOINT_FILE -> checkpoint.files().resolve("000000000");
-            case WHOLE_DIRECTORY -> home.directory();
+            case WHOLE_DIRECTORY -> replicaDir.directory();
           };
       if (deleted) {
         DurableFiles.deleteTree(file);
       } else {
-        Trial.flipBit(file, target == Target.OPEN_LOG_FILE ? 20 : 2);
+        TestGroup.flipBit(file, target == Target.OPEN_LOG_FILE ? 20 : 2);
       }
-      Trial.eventually(() -> isGoodCopy(home, held));
-      trial.assertNothingLost();
+      TestGroup.eventually(() -> isGoodCopy(replicaDir, held));
+      testGroup.assertNothingLost();
     }
   }
 
-  private static boolean isGoodCopy(ReplicaDirectory home, LogPosition held) {
+  private static boolean isGoodCopy(ReplicaDirectory replicaDir, LogPosition held) {
     try {
-      Optional<Checkpoint> checkpoint = Checkpoint.latest(home.directory());
+      Optional<Checkpoint> checkpoint = Checkpoint.latest(replicaDir.directory());
       if (checkpoint.isEmpty()) {
         return false;
       }
       checkpoint.get().verify(true);
-      return Files.exists(home.log().resolve("raft-meta"))
-          && !new StoredLog(home.log(), checkpoint.get().position()).last().precedes(held);
+      return Files.exists(replicaDir.log().resolve("raft-meta"))
+          && !new StoredLog(replicaDir.log(), checkpoint.get().position()).last().precedes(held);
     } catch (IOException damaged) {
       return false;
     }
@@ -169,64 +176,65 @@ class DamageTest {
 
   @Test
   void entriesAreNotAcknowledgedIntoADeletedFile() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.assertNothingLost();
-      Node leader = trial.leader();
-      Node victim = trial.followers().getFirst();
-      trial.isolate(trial.followers().getLast(), true);
-      Files.delete(LogFile.all(victim.home().log()).getLast().path());
-      trial.write(1);
-      trial.stopAll();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.assertNothingLost();
+      Node leader = testGroup.leader();
+      Node victim = testGroup.followers().getFirst();
+      testGroup.isolate(testGroup.followers().getLast(), true);
+      Files.delete(LogFile.all(victim.replicaDir().log()).getLast().path());
+      testGroup.write(1);
+      testGroup.stopAll();
       leader.wipe();
-      for (Node node : trial.nodes()) {
-        trial.isolate(node, false);
+      for (Node node : testGroup.nodes()) {
+        testGroup.isolate(node, false);
         node.start();
       }
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aLogFileThatCannotBeReadIsReplaced() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(5);
-      Node victim = trial.node("b");
-      trial.assertNothingLost();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      Node victim = testGroup.node("b");
+      testGroup.assertNothingLost();
       victim.stop();
       // Reading a directory fails, as reading a bad sector does.
-      Path file = LogFile.all(victim.home().log()).getLast().path();
+      Path file = LogFile.all(victim.replicaDir().log()).getLast().path();
       Files.delete(file);
       Files.createDirectories(file.resolve("unreadable"));
       victim.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aFaultInAMappedFileDoesNotEndTheReplica() throws Exception {
-    try (var trial = new Trial(root, 1, 1)) {
-      Node only = trial.node("a");
-      trial.write(2);
+    try (var testGroup = new TestGroup(root, 1, 1)) {
+      Node only = testGroup.node("a");
+      testGroup.write(2);
       only.stop();
-      only.diary.faultInNextRestore = true;
+      only.machine.faultInNextRestore = true;
       only.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void theOnlyCopyDoesNotGoOnPastAClosedFileThatIsCutShort() throws Exception {
-    try (var trial = new Trial(root, 1, 1)) {
-      Node only = trial.node("a");
-      trial.write(5, 1000);
+    try (var testGroup = new TestGroup(root, 1, 1)) {
+      Node only = testGroup.node("a");
+      testGroup.write(5, 1000);
       only.stop();
-      new StoredReplica(only.home()).log().tidy();
+      new StoredReplica(only.replicaDir()).log().normalize();
       try (var file =
-          new RandomAccessFile(LogFile.all(only.home().log()).getLast().path().toFile(), "rw")) {
+          new RandomAccessFile(
+              LogFile.all(only.replicaDir().log()).getLast().path().toFile(), "rw")) {
         file.setLength(file.length() / 2);
       }
       only.start();
-      Trial.eventually(() -> only.phase() != Phase.WAITING);
+      TestGroup.eventually(() -> only.phase() != Phase.WAITING);
       assertThat(only.phase()).isEqualTo(Phase.FAILED);
       assertThat(only.replica().status().detail()).contains("corrupt");
     }
@@ -234,13 +242,13 @@ class DamageTest {
 
   @Test
   void theOnlyCopyDoesNotGoOnWithoutItsOpenFile() throws Exception {
-    try (var trial = new Trial(root, 1, 1)) {
-      Node only = trial.node("a");
-      trial.write(5);
+    try (var testGroup = new TestGroup(root, 1, 1)) {
+      Node only = testGroup.node("a");
+      testGroup.write(5);
       only.stop();
-      Files.delete(LogFile.all(only.home().log()).getLast().path());
+      Files.delete(LogFile.all(only.replicaDir().log()).getLast().path());
       only.start();
-      Trial.eventually(() -> only.phase() != Phase.WAITING);
+      TestGroup.eventually(() -> only.phase() != Phase.WAITING);
       assertThat(only.phase()).isEqualTo(Phase.FAILED);
       assertThat(only.replica().status().detail()).contains("missing");
     }
@@ -248,80 +256,83 @@ class DamageTest {
 
   @Test
   void aReplicaWithReportedDamageStopsCountingAtOnce() throws Exception {
-    try (var trial = new Trial(root, 1, 1)) {
-      Node only = trial.node("a");
-      trial.write(1);
+    try (var testGroup = new TestGroup(root, 1, 1)) {
+      Node only = testGroup.node("a");
+      testGroup.write(1);
       // The replica's own thread is held up in a checkpoint, and so can't stop it.
-      synchronized (only.diary) {
+      synchronized (only.machine) {
         only.requestCheckpoint();
-        Trial.eventually(() -> Files.exists(only.home().directory().resolve("unfinished")));
+        TestGroup.eventually(
+            () -> Files.exists(only.replicaDir().directory().resolve("unfinished")));
         only.replica().reportDamage("a bad sector");
         assertThat(only.phase().running()).isFalse();
       }
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aReplicaThatCannotWriteSaysSoAndRecovers() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node victim = trial.leader();
-      victim.diary.failing = true;
-      trial.write(3);
-      Trial.eventually(() -> victim.replica().status().detail().contains("No space left"));
-      victim.diary.failing = false;
-      trial.assertNothingLost();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node victim = testGroup.leader();
+      victim.machine.failing = true;
+      testGroup.write(3);
+      TestGroup.eventually(() -> victim.replica().status().detail().contains("No space left"));
+      victim.machine.failing = false;
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void candidatesThatCouldNotWriteTheirTermTryAgain() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(2);
-      trial.assertNothingLost();
-      List<Node> followers = trial.followers();
-      Node leader = trial.leader();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(2);
+      testGroup.assertNothingLost();
+      List<Node> followers = testGroup.followers();
+      Node leader = testGroup.leader();
       // Ratis writes its term through a file of this name, so this fails as a full disk does.
       var obstacles = new ArrayList<Path>();
       for (Node node : followers) {
-        obstacles.add(Files.createDirectories(node.home().log().resolve("raft-meta.tmp/full")));
+        obstacles.add(
+            Files.createDirectories(node.replicaDir().log().resolve("raft-meta.tmp/full")));
       }
       leader.stop();
-      Trial.forAWhile(() -> followers.stream().noneMatch(node -> node.phase() == Phase.LEADING));
+      TestGroup.holdsThroughout(
+          () -> followers.stream().noneMatch(node -> node.phase() == Phase.LEADING));
       for (Path obstacle : obstacles) {
         DurableFiles.deleteTree(requireNonNull(obstacle.getParent()));
       }
-      trial.assertNothingLost(followers);
+      testGroup.assertNothingLost(followers);
     }
   }
 
   @Test
   void theOnlyCopySurvivesATornTail() throws Exception {
-    try (var trial = new Trial(root, 1, 1)) {
-      Node only = trial.node("a");
-      trial.write(5);
+    try (var testGroup = new TestGroup(root, 1, 1)) {
+      Node only = testGroup.node("a");
+      testGroup.write(5);
       only.stop();
-      Path last = LogFile.all(only.home().log()).getLast().path();
+      Path last = LogFile.all(only.replicaDir().log()).getLast().path();
       Files.write(last, new byte[] {40, 8, 2, 16, 0, 0, 0}, StandardOpenOption.APPEND);
       only.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void theOnlyCopyDoesNotGoOnPastACorruptEntry() throws Exception {
-    try (var trial = new Trial(root, 1, 1)) {
-      Node only = trial.node("a");
-      trial.write(5, 1000);
+    try (var testGroup = new TestGroup(root, 1, 1)) {
+      Node only = testGroup.node("a");
+      testGroup.write(5, 1000);
       only.stop();
-      Path last = LogFile.all(only.home().log()).getLast().path();
-      Trial.flipBit(last, Files.size(last) / 2);
+      Path last = LogFile.all(only.replicaDir().log()).getLast().path();
+      TestGroup.flipBit(last, Files.size(last) / 2);
       only.start();
-      Trial.eventually(() -> only.phase() == Phase.FAILED);
+      TestGroup.eventually(() -> only.phase() == Phase.FAILED);
       assertThat(only.replica().status().detail()).contains("corrupt");
       only.replication().declareLost("a");
-      trial.leader();
-      assertThat(only.diary.lines()).containsExactly("line1", "line2");
+      testGroup.leader();
+      assertThat(only.machine.lines()).containsExactly("line1", "line2");
     }
   }
 }

@@ -1,7 +1,7 @@
 package depot.raft;
 
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,61 +15,63 @@ class DeclaredLossTest {
 
   @Test
   void aReplicaThatHasRunSinceTheDeclarationWaitsAgain() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node a = testGroup.node("a"), b = testGroup.node("b"), c = testGroup.node("c");
       long declaredAtNanos = System.nanoTime();
       b.replication().declareLost("a", declaredAtNanos);
-      trial.isolate(c, true);
-      trial.write(3);
+      testGroup.isolate(c, true);
+      testGroup.write(3);
       a.stop();
 
       // The disk is emptied under a running process, and the declaration is delivered once more.
-      b.replication().discard(Trial.GROUP, List.of());
-      Replica emptied = b.replication().host(Trial.GROUP, b.hints, b.diary);
+      b.replication().discard(TestGroup.GROUP, List.of());
+      Replica emptied = b.replication().host(TestGroup.GROUP, b.knownMembers, b.machine);
       b.replication().declareLost("a", declaredAtNanos);
-      trial.isolate(c, false);
+      testGroup.isolate(c, false);
 
-      Trial.forAWhile(() -> emptied.status().phase() == Phase.WAITING);
+      TestGroup.holdsThroughout(() -> emptied.status().phase() == Phase.WAITING);
       a.start();
       b.stop();
       b.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aReplicaThatWasStillWaitingForAnotherPeerHeedsAWithdrawal() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node b = trial.node("b");
-      trial.write(2);
-      trial.stopAll();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node b = testGroup.node("b");
+      testGroup.write(2);
+      testGroup.stopAll();
       b.start();
       b.replication().declareLost("a");
       b.replication().withdrawLoss("a");
 
-      trial.node("c").start();
+      testGroup.node("c").start();
 
-      Trial.forAWhile(() -> b.phase() == Phase.WAITING);
+      TestGroup.holdsThroughout(() -> b.phase() == Phase.WAITING);
     }
   }
 
   @Test
   void aMajorityFoundsTheGroupWithoutAMemberThatIsDeclaredLost() throws Exception {
-    try (var trial = new Trial(root, 0, 4)) {
-      Node a = trial.node("a"), b = trial.node("b"), d = trial.node("d");
-      trial.nodes().forEach(node -> node.hints = Trial.peers(trial.nodes().subList(0, 3)));
+    try (var testGroup = new TestGroup(root, 0, 4)) {
+      Node a = testGroup.node("a"), b = testGroup.node("b"), d = testGroup.node("d");
+      testGroup
+          .nodes()
+          .forEach(node -> node.knownMembers = TestGroup.peers(testGroup.nodes().subList(0, 3)));
       a.start();
       a.replication().declareLost("b");
       a.replication().declareLost("c");
-      Trial.forAWhile(() -> a.phase() == Phase.WAITING);
+      TestGroup.holdsThroughout(() -> a.phase() == Phase.WAITING);
 
       b.start();
       b.replication().declareLost("c");
-      trial.write(2);
+      testGroup.write(2);
 
       d.start();
-      trial.changeMembers(a, b, d);
-      trial.assertNothingLost(List.of(a, b, d));
+      testGroup.changeMembers(a, b, d);
+      testGroup.assertNothingLost(List.of(a, b, d));
     }
   }
 }

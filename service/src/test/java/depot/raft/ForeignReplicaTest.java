@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.GroupMembers;
@@ -29,42 +29,42 @@ class ForeignReplicaTest {
 
   @Test
   void aNodeOfAnotherClusterGetsNothingThoughItsNameAndSecretAreRight() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(3);
-      Node foreign = trial.node("b");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(3);
+      Node foreign = testGroup.node("b");
       foreign.stop();
       foreign.wipe();
       foreign.cluster = OTHER;
       foreign.start();
 
-      Trial.forAWhile(() -> foreign.phase() == Phase.WAITING);
-      trial.assertNothingLost(List.of(trial.node("a"), trial.node("c")));
+      TestGroup.holdsThroughout(() -> foreign.phase() == Phase.WAITING);
+      testGroup.assertNothingLost(List.of(testGroup.node("a"), testGroup.node("c")));
     }
   }
 
   @Test
   void aForeignCheckpointInAGoodReplicaIsNoticed() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(3);
-      Node victim = trial.node("b");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(3);
+      Node victim = testGroup.node("b");
       victim.stop();
-      plantCheckpoint(victim, ReplicaDirectory.of(root, OTHER, Trial.GROUP));
+      plantCheckpoint(victim, ReplicaDirectory.of(root, OTHER, TestGroup.GROUP));
 
-      assertThat(Replication.clustersOnDisk(victim.directory).get(victim.home().directory()))
+      assertThat(Replication.clustersOnDisk(victim.directory).get(victim.replicaDir().directory()))
           .containsOnly(victim.cluster, OTHER);
-      assertThat(new StoredReplica(victim.home()).damage().orElseThrow())
+      assertThat(new StoredReplica(victim.replicaDir()).damage().orElseThrow())
           .contains("another cluster");
     }
   }
 
   @Test
   void aCheckpointOfAnUnknownFormatStopsTheReplicaAndIsKept() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(3);
-      Node victim = trial.node("b");
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(3);
+      Node victim = testGroup.node("b");
       victim.stop();
       Path file =
-          Checkpoint.latest(victim.home().directory())
+          Checkpoint.latest(victim.replicaDir().directory())
               .orElseThrow()
               .directory()
               .resolve("manifest");
@@ -73,21 +73,21 @@ class ForeignReplicaTest {
       Files.writeString(file, later);
       victim.start();
 
-      Trial.eventually(() -> victim.replica().status().detail().contains("cannot read"));
-      trial.assertNothingLost(List.of(trial.node("a"), trial.node("c")));
+      TestGroup.eventually(() -> victim.replica().status().detail().contains("cannot read"));
+      testGroup.assertNothingLost(List.of(testGroup.node("a"), testGroup.node("c")));
       assertThat(file).hasContent(later);
     }
   }
 
   private static void plantCheckpoint(Node victim, ReplicaDirectory of) throws IOException {
-    Checkpoint.begin(victim.home().directory());
+    Checkpoint.begin(victim.replicaDir().directory());
     Checkpoint.finish(
-        victim.home().directory(),
+        victim.replicaDir().directory(),
         new CheckpointManifest(
             CheckpointManifest.FORMAT,
             of.id().getUuid(),
             new LogPosition(99, 999),
-            GroupMembers.of(victim.hints),
+            GroupMembers.of(victim.knownMembers),
             List.of()));
   }
 }

@@ -1,6 +1,6 @@
 package depot.raft;
 
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,19 +39,19 @@ class RandomFaultsTest {
   @Test
   void nothingAcknowledgedIsLost() throws Exception {
     var writing = new AtomicBoolean(true);
-    try (var trial = new Trial(root, 3, 5);
+    try (var testGroup = new TestGroup(root, 3, 5);
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      members.addAll(trial.nodes().subList(0, 3));
+      members.addAll(testGroup.nodes().subList(0, 3));
       List<Future<?>> writers = new ArrayList<>();
       for (int i = 0; i < 3; i++) {
-        writers.add(threads.submit(() -> write(trial, writing)));
+        writers.add(threads.submit(() -> write(testGroup, writing)));
       }
       try {
         for (int round = 0; round < ROUNDS; round++) {
           Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
-          inject(trial, fault, members.get(random.nextInt(members.size())));
+          inject(testGroup, fault, members.get(random.nextInt(members.size())));
           // One disk may be damaged only once the last has been repaired.
-          Trial.eventually(() -> members.stream().allMatch(node -> node.phase().running()));
+          TestGroup.eventually(() -> members.stream().allMatch(node -> node.phase().running()));
         }
       } finally {
         writing.set(false);
@@ -59,41 +59,42 @@ class RandomFaultsTest {
       for (Future<?> writer : writers) {
         writer.get();
       }
-      trial.assertNothingLost(members);
+      testGroup.assertNothingLost(members);
     }
   }
 
-  private static boolean write(Trial trial, AtomicBoolean writing) throws InterruptedException {
+  private static boolean write(TestGroup testGroup, AtomicBoolean writing)
+      throws InterruptedException {
     for (int count = 1; writing.get(); count++) {
-      trial.write(1, count % 8 == 0 ? 500_000 : 0);
+      testGroup.write(1, count % 8 == 0 ? 500_000 : 0);
       if (count % 50 == 0) {
-        trial.nodes().forEach(Node::requestCheckpoint);
+        testGroup.nodes().forEach(Node::requestCheckpoint);
       }
       Thread.sleep(10);
     }
     return true;
   }
 
-  private void inject(Trial trial, Fault fault, Node victim) throws Exception {
+  private void inject(TestGroup testGroup, Fault fault, Node victim) throws Exception {
     switch (fault) {
       case RESTART -> restart(victim, () -> root);
       case WIPE -> restart(victim, victim::wipe);
       case ROLL_BACK -> restart(victim, backUpAndGoOn(victim));
       case ALL_STOP_AND_ONE_ROLLS_BACK -> {
         Callable<Path> rollBack = backUpAndGoOn(victim);
-        trial.stopAll();
+        testGroup.stopAll();
         rollBack.call();
         for (Node member : members) {
           member.start();
         }
       }
       case ISOLATE -> {
-        trial.isolate(victim, true);
+        testGroup.isolate(victim, true);
         pause();
-        trial.isolate(victim, false);
+        testGroup.isolate(victim, false);
       }
       case CUT_ONE_WAY -> {
-        Link link = trial.link(victim, members.get(random.nextInt(members.size())));
+        TcpRelay link = testGroup.link(victim, members.get(random.nextInt(members.size())));
         link.cut(true);
         pause();
         link.cut(false);
@@ -102,7 +103,7 @@ class RandomFaultsTest {
         victim.replica().reportDamage("injected");
         pause();
       }
-      case REPLACE -> replace(trial, victim);
+      case REPLACE -> replace(testGroup, victim);
     }
   }
 
@@ -119,15 +120,15 @@ class RandomFaultsTest {
     return rollBack;
   }
 
-  private void replace(Trial trial, Node leaver) throws Exception {
-    List<Node> spares = trial.nodes().stream().filter(node -> !members.contains(node)).toList();
+  private void replace(TestGroup testGroup, Node leaver) throws Exception {
+    List<Node> spares = testGroup.nodes().stream().filter(node -> !members.contains(node)).toList();
     Node newcomer = spares.get(random.nextInt(spares.size()));
-    newcomer.hints = Trial.peers(members);
+    newcomer.knownMembers = TestGroup.peers(members);
     newcomer.start();
     members.set(members.indexOf(leaver), newcomer);
-    trial.changeMembers(members.toArray(Node[]::new));
-    members.forEach(member -> member.hints = Trial.peers(members));
-    leaver.replication().discard(Trial.GROUP, Trial.peers(members));
+    testGroup.changeMembers(members.toArray(Node[]::new));
+    members.forEach(member -> member.knownMembers = TestGroup.peers(members));
+    leaver.replication().discard(TestGroup.GROUP, TestGroup.peers(members));
     leaver.stop();
   }
 

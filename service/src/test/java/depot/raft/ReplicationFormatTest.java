@@ -18,8 +18,8 @@ class ReplicationFormatTest {
         CheckpointManifest::encode);
     FormatSamples.check(
         "replica states",
-        PeerMethod.Standings.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.Standings.class),
+        PeerMethod.PeerStates.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.PeerStates.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "replica state kinds",
@@ -33,8 +33,8 @@ class ReplicationFormatTest {
         ReplicationJson::encode);
     FormatSamples.check(
         "invitation",
-        PeerMethod.Summons.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.Summons.class),
+        PeerMethod.LeaderNotice.class,
+        bytes -> ReplicationJson.decode(bytes, PeerMethod.LeaderNotice.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "entries request",

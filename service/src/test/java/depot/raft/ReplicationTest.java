@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -28,52 +28,52 @@ class ReplicationTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aGroupKeepsItsCommandsAcrossARestart(int members) throws Exception {
-    try (var trial = new Trial(root, members, members)) {
-      trial.write(5);
-      trial.leader().replica().requestCheckpoint();
-      trial.write(2, Replica.MAX_COMMAND_BYTES - 10);
-      trial.stopAll();
-      for (Node node : trial.nodes()) {
+    try (var testGroup = new TestGroup(root, members, members)) {
+      testGroup.write(5);
+      testGroup.leader().replica().requestCheckpoint();
+      testGroup.write(2, Replica.MAX_COMMAND_BYTES - 10);
+      testGroup.stopAll();
+      for (Node node : testGroup.nodes()) {
         node.start();
-        assertThat(node.replication().stored()).containsExactly(Trial.GROUP);
+        assertThat(node.replication().stored()).containsExactly(TestGroup.GROUP);
       }
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aFollowerNamesTheLeaderAndCanTakeOver() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node heir = trial.followers().getFirst();
-      trial.request(replica -> replica.transferLeadership(heir.id(), Trial.TIMEOUT));
-      Trial.eventually(() -> heir.phase() == Phase.LEADING);
-      Node follower = trial.followers().getFirst();
-      Trial.eventually(() ->
-          follower.replica().submit(new byte[0], Trial.TIMEOUT).join()
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node heir = testGroup.followers().getFirst();
+      testGroup.request(replica -> replica.transferLeadership(heir.id(), TestGroup.TIMEOUT));
+      TestGroup.eventually(() -> heir.phase() == Phase.LEADING);
+      Node follower = testGroup.followers().getFirst();
+      TestGroup.eventually(() ->
+          follower.replica().submit(new byte[0], TestGroup.TIMEOUT).join()
                   instanceof RaftReply.NotLeader(Optional<RaftMember> hint)
-              && hint.map(RaftMember::id).equals(Optional.of(trial.leader().id())));
+              && hint.map(RaftMember::id).equals(Optional.of(testGroup.leader().id())));
     }
   }
 
   @Test
-  void anIdleGroupElectsAnotherLeaderOnceThePulseStops() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node leader = trial.leader();
-      trial.isolate(leader, true);
-      Trial.eventually(() ->
+  void anIdleGroupElectsAnotherLeaderOnceHeartbeatsStop() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node leader = testGroup.leader();
+      testGroup.isolate(leader, true);
+      TestGroup.eventually(() ->
           leader.phase() != Phase.LEADING
-              && trial.nodes().stream().anyMatch(node -> node.phase() == Phase.LEADING));
+              && testGroup.nodes().stream().anyMatch(node -> node.phase() == Phase.LEADING));
     }
   }
 
   @Test
   void theLeaderReportsAFollowerThatIsAway() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node away = trial.followers().getFirst();
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node away = testGroup.followers().getFirst();
       away.stop();
-      trial.write(7);
-      Trial.eventually(() ->
-          trial.leader().replica().status().followers().stream()
+      testGroup.write(7);
+      TestGroup.eventually(() ->
+          testGroup.leader().replica().status().followers().stream()
               .filter(follower -> follower.lagEntries() >= 7)
               .filter(follower -> follower.silence().toSeconds() >= 1)
               .map(follower -> follower.peer().id())
@@ -84,58 +84,58 @@ class ReplicationTest {
 
   @Test
   void aFollowerBehindTheTrimmedLogCopiesACheckpointWithTheThirdMemberDead() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node behind = trial.followers().getFirst();
-      trial.isolate(behind, true);
-      trial.write(20, 1_000_000);
-      Node leader = trial.leader();
-      Trial.eventually(() -> LogFile.all(leader.home().log()).getFirst().first() > 10);
-      trial.nodes().stream()
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node behind = testGroup.followers().getFirst();
+      testGroup.isolate(behind, true);
+      testGroup.write(20, 1_000_000);
+      Node leader = testGroup.leader();
+      TestGroup.eventually(() -> LogFile.all(leader.replicaDir().log()).getFirst().first() > 10);
+      testGroup.nodes().stream()
           .filter(n -> !n.equals(leader) && !n.equals(behind))
           .forEach(Node::stop);
-      trial.isolate(behind, false);
-      trial.assertNothingLost(List.of(leader, behind));
+      testGroup.isolate(behind, false);
+      testGroup.assertNothingLost(List.of(leader, behind));
     }
   }
 
   @Test
   void aLeaderThatCannotCommitRefusesMoreThanItCanHold() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node leader = trial.leader();
-      trial.isolate(leader, true);
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node leader = testGroup.leader();
+      testGroup.isolate(leader, true);
       var command = ("bulk " + "x".repeat(1_000_000)).getBytes(UTF_8);
       List<CompletableFuture<RaftReply>> replies =
           IntStream.range(0, 20)
-              .mapToObj(_ -> leader.replica().submit(command, Trial.TIMEOUT))
+              .mapToObj(_ -> leader.replica().submit(command, TestGroup.TIMEOUT))
               .toList();
       assertThat(replies.getLast().join()).isInstanceOf(RaftReply.Overloaded.class);
       assertThat(replies.getFirst().join()).isInstanceOf(RaftReply.NotLeader.class);
-      trial.write(1);
-      trial.isolate(leader, false);
-      trial.assertNothingLost();
-      assertThat(leader.diary.lines()).doesNotContain("bulk");
+      testGroup.write(1);
+      testGroup.isolate(leader, false);
+      testGroup.assertNothingLost();
+      assertThat(leader.machine.lines()).doesNotContain("bulk");
     }
   }
 
   @Test
   void strangersAndGarbageChangeNothing() throws Exception {
-    try (var trial = new Trial(root, 3, 4)) {
-      trial.write(3);
-      Node stranger = trial.node("d");
+    try (var testGroup = new TestGroup(root, 3, 4)) {
+      testGroup.write(3);
+      Node stranger = testGroup.node("d");
       stranger.secret = Optional.of("guessed");
       stranger.start();
       var garbage = new byte[100_000];
       new Random(1).nextBytes(garbage);
       for (String opening : List.of("", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")) {
         try (var socket = new Socket()) {
-          socket.connect(trial.leader().bind);
+          socket.connect(testGroup.leader().bind);
           socket.getOutputStream().write(opening.getBytes(UTF_8));
           socket.getOutputStream().write(garbage, 0, 1000);
         }
       }
       // With the secret, it would have learnt that it is an outsider.
-      Trial.forAWhile(() -> stranger.phase() == Phase.WAITING);
-      trial.assertNothingLost(trial.nodes().subList(0, 3));
+      TestGroup.holdsThroughout(() -> stranger.phase() == Phase.WAITING);
+      testGroup.assertNothingLost(testGroup.nodes().subList(0, 3));
     }
   }
 }

@@ -3,7 +3,7 @@ package depot.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,28 +14,28 @@ class UnknownEntryTest {
 
   @Test
   void aReplicaStopsAtAnEntryThatItCannotParseAndResumesAfterAnUpgrade() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      trial.write(1);
-      trial.assertNothingLost();
-      Node old = trial.node("b");
-      List<String> before = old.diary.lines();
-      old.diary.outdated = true;
-      trial.write(3);
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(1);
+      testGroup.assertNothingLost();
+      Node old = testGroup.node("b");
+      List<String> before = old.machine.lines();
+      old.machine.outdated = true;
+      testGroup.write(3);
 
-      Trial.eventually(() -> old.phase() == Phase.FAILED);
-      Trial.forAWhile(() -> old.phase() == Phase.FAILED);
+      TestGroup.eventually(() -> old.phase() == Phase.FAILED);
+      TestGroup.holdsThroughout(() -> old.phase() == Phase.FAILED);
       assertThat(old.replica().status().detail()).contains("cannot read", "committed entry");
-      assertThat(old.diary.lines()).isEqualTo(before);
+      assertThat(old.machine.lines()).isEqualTo(before);
 
       // The stopped replica does not keep a peer from starting.
-      trial.node("a").stop();
-      trial.node("a").start();
-      trial.write(1);
+      testGroup.node("a").stop();
+      testGroup.node("a").start();
+      testGroup.write(1);
 
       old.stop();
-      old.diary.outdated = false;
+      old.machine.outdated = false;
       old.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 }

@@ -117,7 +117,7 @@ class PartitionStoreTest {
       try (SnapshotLease lease = rig.store.read(1).orElseThrow()) {
         rig.store.close();
         assertThat(StoreRig.filesIn(rig.scratch)).isEmpty();
-        assertThat(StoreRig.count(lease.holding().segments())).isEqualTo(rig.expected(1));
+        assertThat(StoreRig.count(lease.snapshot().segments())).isEqualTo(rig.expected(1));
       }
     }
   }
@@ -137,7 +137,7 @@ class PartitionStoreTest {
 
   @Test
   void pinningEveryVersionKeepsTheFilesBounded() throws IOException {
-    var fewPins = new StoreSettings(40, 6, 2, TINY.quietAfter(), 10, TINY.pinLife(), 0);
+    var fewPins = new StoreSettings(40, 6, 2, TINY.idleAfter(), 10, TINY.pinLifetime(), 0);
     try (var rig = new StoreRig(Space.GEO, fewPins)) {
       addMany(rig, 8);
       long longSearch = rig.store.pin().version();
@@ -159,8 +159,9 @@ class PartitionStoreTest {
   @Test
   void aStalePinGoesOnlyIfItCostsDisk() throws IOException {
     for (long freeBytes : List.of(0L, 1L << 20)) {
-      var tuning = new StoreSettings(40, 6, 2, TINY.quietAfter(), 10, TINY.pinLife(), freeBytes);
-      try (var rig = new StoreRig(Space.GEO, tuning)) {
+      var settings =
+          new StoreSettings(40, 6, 2, TINY.idleAfter(), 10, TINY.pinLifetime(), freeBytes);
+      try (var rig = new StoreRig(Space.GEO, settings)) {
         addMany(rig, 50);
         rig.store.pin();
         addMany(rig, 150);
@@ -263,7 +264,7 @@ class PartitionStoreTest {
       }
       try (SnapshotLease lease = rig.store.read(50).orElseThrow()) {
         for (long version = 0; version <= 50; version++) {
-          assertThat(lease.holding().digests().applyAsLong(version))
+          assertThat(lease.snapshot().digests().applyAsLong(version))
               .isEqualTo(rig.digestAt(version));
         }
       }

@@ -32,13 +32,13 @@ final class StoreRig implements AutoCloseable {
   final Path scratch = root.resolve("scratch");
   final List<Points> batches = new CopyOnWriteArrayList<>();
   final Space space;
-  private final StoreSettings tuning;
+  private final StoreSettings settings;
   PartitionStore store;
   private Instant now = Instant.parse("2027-01-04T02:00:00Z");
 
-  StoreRig(Space space, StoreSettings tuning) throws IOException {
+  StoreRig(Space space, StoreSettings settings) throws IOException {
     this.space = space;
-    this.tuning = tuning;
+    this.settings = settings;
     this.store = open(Files.createTempDirectory(root, "empty"));
   }
 
@@ -93,7 +93,7 @@ final class StoreRig implements AutoCloseable {
         .read(version)
         .map(lease -> {
           try (lease) {
-            return count(lease.holding().segments());
+            return count(lease.snapshot().segments());
           }
         });
   }
@@ -134,7 +134,7 @@ final class StoreRig implements AutoCloseable {
   }
 
   private PartitionStore open(Path checkpoint) throws IOException {
-    return new PartitionStore(PARTITION, space, checkpoint, scratch, tuning, () -> now);
+    return new PartitionStore(PARTITION, space, checkpoint, scratch, settings, () -> now);
   }
 
   static Digest digest(String text) {

@@ -48,7 +48,7 @@ public final class PartitionTargets {
                 0,
                 Space.GEO,
                 scratch.root(),
-                StoreSettings.USUAL,
+                StoreSettings.DEFAULT,
                 InstantSource.system(),
                 damage -> FuzzTarget.require(false, "no command damages a store: " + damage))) {
       machine.restore(scratch.directory("empty"));

@@ -70,7 +70,7 @@ public final class StoreBench implements Callable<Integer> {
         feed(store, workload.chunk(partition, chunk));
       }
       report("busy", store);
-      now = now.plus(StoreSettings.USUAL.quietAfter());
+      now = now.plus(StoreSettings.DEFAULT.idleAfter());
       compact(store);
       report("quiet", store);
     } finally {
@@ -80,15 +80,15 @@ public final class StoreBench implements Callable<Integer> {
   }
 
   private StoreSettings tuning() {
-    StoreSettings usual = StoreSettings.USUAL;
+    StoreSettings usual = StoreSettings.DEFAULT;
     return new StoreSettings(
-        usual.tailDrops(),
-        usual.tailBatches(),
+        usual.memtableDrops(),
+        usual.memtableBatches(),
         ratio,
-        usual.quietAfter(),
-        usual.mostPins(),
-        usual.pinLife(),
-        usual.freeRetainedBytes());
+        usual.idleAfter(),
+        usual.maxPins(),
+        usual.pinLifetime(),
+        usual.allowedRetainedBytes());
   }
 
   private void feed(PartitionStore store, Points chunk) throws IOException {
@@ -117,7 +117,7 @@ public final class StoreBench implements Callable<Integer> {
   private void read(PartitionStore store) {
     long start = System.nanoTime();
     try (SnapshotLease lease = store.read(store.pin().version()).orElseThrow()) {
-      mostSegments = Math.max(mostSegments, lease.holding().segments().size());
+      mostSegments = Math.max(mostSegments, lease.snapshot().segments().size());
     }
     readNanos += System.nanoTime() - start;
   }

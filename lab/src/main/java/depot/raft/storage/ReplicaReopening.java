@@ -19,7 +19,7 @@ public record ReplicaReopening(long lastIndex, Optional<String> damage) {
             .orElse(new UUID(0, 0));
     var stored = new StoredReplica(ReplicaDirectory.of(groups, cluster, group));
     Optional<String> damage = stored.damage();
-    stored.tidy();
+    stored.cleanUp();
     return new ReplicaReopening(Math.max(0, stored.log().last().index()), damage);
   }
 }

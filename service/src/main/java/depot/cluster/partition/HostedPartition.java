@@ -109,7 +109,7 @@ record HostedPartition(
 
   private static <R> R readAndClose(SnapshotLease lease, Function<PartitionSnapshot, R> reader) {
     try (lease) {
-      return reader.apply(lease.holding());
+      return reader.apply(lease.snapshot());
     }
   }
 }

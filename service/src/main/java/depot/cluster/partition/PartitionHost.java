@@ -84,7 +84,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
             partition,
             topology.map().space(),
             scratch,
-            StoreSettings.USUAL,
+            StoreSettings.DEFAULT,
             clock,
             reason -> {
               var _ = replica.thenAccept(damaged -> damaged.reportDamage(reason));
@@ -125,7 +125,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
           .machine()
           .use(store -> {
             try (SnapshotLease lease = store.peek()) {
-              QueryWarmUp.run(topology.map().space(), lease.holding());
+              QueryWarmUp.run(topology.map().space(), lease.snapshot());
             }
             return Optional.empty();
           });

@@ -21,10 +21,10 @@ import java.util.UUID;
 /// HOST/   ca.crt node.crt node.key   all that one machine needs
 /// ```
 public final class CertificateAuthority {
-  private static final int OWN_DAYS = 3650;
+  private static final int CA_VALIDITY_DAYS = 3650;
 
   /// Certificates start this much early, for machines whose clocks are behind.
-  private static final Duration CLOCK_SLACK = Duration.ofHours(1);
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
 
   private final Path directory;
   private final InstantSource clock;
@@ -38,7 +38,7 @@ public final class CertificateAuthority {
     key = Pem.read(keyFile(directory));
   }
 
-  /// Whether even half of one is there, which must then never be overwritten.
+  /// Whether the directory has a CA's certificate or key. Neither may then be overwritten.
   public static boolean existsIn(Path directory) {
     return Files.exists(certificateFile(directory)) || Files.exists(keyFile(directory));
   }
@@ -51,22 +51,22 @@ public final class CertificateAuthority {
     return directory.resolve("ca.key");
   }
 
-  /// Makes one first, if there is none.
+  /// Opens the CA in a directory, and first creates one if there is none.
   public static CertificateAuthority in(Path directory, InstantSource clock) throws IOException {
     if (!existsIn(directory)) {
       // Authorities of one name would be taken for each other when one replaces the other.
-      var order =
-          new Keytool.Order(
+      var request =
+          new Keytool.CertificateRequest(
               "depot CA " + UUID.randomUUID().toString().substring(0, 8),
-              clock.instant().minus(CLOCK_SLACK),
-              OWN_DAYS,
+              clock.instant().minus(MAX_CLOCK_SKEW),
+              CA_VALIDITY_DAYS,
               List.of(
                   "BasicConstraints:critical=ca:true,pathlen:0",
                   "KeyUsage:critical=keyCertSign,cRLSign"));
       try {
-        Keytool.Pair made = Keytool.make(order, Optional.empty());
-        PrivateFiles.SECRET.create(keyFile(directory), Pem.encode(made.key()));
-        PrivateFiles.PUBLIC.create(certificateFile(directory), Pem.encode(made.certificate()));
+        Keytool.CertifiedKey generated = Keytool.generate(request, Optional.empty());
+        PrivateFiles.SECRET.create(keyFile(directory), Pem.encode(generated.key()));
+        PrivateFiles.PUBLIC.create(certificateFile(directory), Pem.encode(generated.certificate()));
       } catch (GeneralSecurityException e) {
         throw new IOException("cannot make a CA: " + e.getMessage(), e);
       }
@@ -81,10 +81,10 @@ public final class CertificateAuthority {
   /// Gives a host a new key and certificate, in place of any that it had. A node is both a server
   /// and a client of its peers.
   public TlsFiles issue(HostNames host, int days) throws IOException {
-    Instant start = clock.instant().minus(CLOCK_SLACK);
+    Instant start = clock.instant().minus(MAX_CLOCK_SKEW);
     X509Certificate own = signerUntil(start.plus(Duration.ofDays(days)));
-    var order =
-        new Keytool.Order(
+    var request =
+        new Keytool.CertificateRequest(
             host.commonName(),
             start,
             days,
@@ -95,12 +95,13 @@ public final class CertificateAuthority {
                 "ExtendedKeyUsage=serverAuth,clientAuth"));
     TlsFiles files = filesOf(directory, host);
     try {
-      Keytool.Pair made =
-          Keytool.make(order, Optional.of(new Keytool.Pair(own, key.keyOf(certificates))));
-      made.certificate().verify(own.getPublicKey());
+      Keytool.CertifiedKey generated =
+          Keytool.generate(
+              request, Optional.of(new Keytool.CertifiedKey(own, key.keyOf(certificates))));
+      generated.certificate().verify(own.getPublicKey());
       PrivateFiles.PUBLIC.replace(files.authorities(), certificates.text());
-      PrivateFiles.SECRET.replace(files.key(), Pem.encode(made.key()));
-      PrivateFiles.PUBLIC.replace(files.certificate(), Pem.encode(made.certificate()));
+      PrivateFiles.SECRET.replace(files.key(), Pem.encode(generated.key()));
+      PrivateFiles.PUBLIC.replace(files.certificate(), Pem.encode(generated.certificate()));
       return files;
     } catch (SignatureException e) {
       throw key.notKeyOf(certificates, e);

@@ -12,7 +12,7 @@ public record HostNames(List<String> names) {
   private static final Pattern DNS_NAME = Pattern.compile("(%1$s\\.){0,30}%1$s".formatted(LABEL));
   private static final Pattern ADDRESS =
       Pattern.compile("\\d+(\\.\\d+){3}|[0-9A-Fa-f.]*:[0-9A-Fa-f:.]*");
-  private static final int MAX_COMMON_NAME = 64;
+  private static final int MAX_COMMON_NAME_CHARS = 64;
 
   public HostNames {
     names = List.copyOf(names);
@@ -24,7 +24,7 @@ public record HostNames(List<String> names) {
     }
   }
 
-  /// From the likes of `a.example,10.0.0.1`.
+  /// Parses a list such as `a.example,10.0.0.1`.
   public static HostNames parse(String text) {
     return new HostNames(List.of(text.split(",", -1)));
   }
@@ -33,9 +33,9 @@ public record HostNames(List<String> names) {
     return names.getFirst();
   }
 
-  /// For people. Peers look only at the alternative names.
+  /// Only for display. Peers look only at the alternative names.
   String commonName() {
-    return first().substring(0, Math.min(first().length(), MAX_COMMON_NAME));
+    return first().substring(0, Math.min(first().length(), MAX_COMMON_NAME_CHARS));
   }
 
   String extension() {

@@ -20,19 +20,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
-/// Has the JDK's own `keytool` make a key and its certificate, since the JDK has no API for that.
-/// Keys pass through a store in a private directory, under a password that is never written down.
+/// Runs the JDK's own `keytool` to generate a key and its certificate, since the JDK has no API for
+/// that. Keys pass through a store in a private directory, under a password that is never stored.
 final class Keytool {
-  private static final String MADE = "made";
-  private static final String SIGNER = "signer";
+  private static final String NEW_ALIAS = "made";
+  private static final String SIGNER_ALIAS = "signer";
   private static final String PASSWORD_VARIABLE = "DEPOT_STORE_PASSWORD";
-  private static final DateTimeFormatter START =
+  private static final DateTimeFormatter START_DATE_FORMAT =
       DateTimeFormatter.ofPattern("yyyy/MM/dd HH:mm:ss").withZone(ZoneOffset.UTC);
 
-  record Pair(X509Certificate certificate, PrivateKey key) {}
+  record CertifiedKey(X509Certificate certificate, PrivateKey key) {}
 
   /// @param extensions as `keytool -ext` takes them
-  record Order(String commonName, Instant start, int days, List<String> extensions) {}
+  record CertificateRequest(String commonName, Instant start, int days, List<String> extensions) {}
 
   private final Path file;
   private final char[] password = UUID.randomUUID().toString().toCharArray();
@@ -42,24 +42,24 @@ final class Keytool {
   }
 
   /// @param signer without one, the certificate signs itself
-  static Pair make(Order order, Optional<Pair> signer)
+  static CertifiedKey generate(CertificateRequest request, Optional<CertifiedKey> signer)
       throws IOException, GeneralSecurityException {
     Path scratch = Files.createTempDirectory("depot-certs");
     try {
       var keytool = new Keytool(scratch.resolve("store.p12"));
-      List<String> command = keytool.command(order);
+      List<String> command = keytool.command(request);
       if (signer.isPresent()) {
         keytool.store(signer.get());
-        command.addAll(List.of("-signer", SIGNER));
+        command.addAll(List.of("-signer", SIGNER_ALIAS));
       }
       keytool.run(command);
-      return keytool.made();
+      return keytool.readGenerated();
     } finally {
       DurableFiles.deleteTree(scratch);
     }
   }
 
-  private List<String> command(Order order) {
+  private List<String> command(CertificateRequest request) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of("-J-XX:+UseSerialGC", "-J-XX:TieredStopAtLevel=1"));
@@ -67,17 +67,23 @@ final class Keytool {
     command.addAll(List.of("-J-Duser.timezone=UTC", "-J-Duser.language=en", "-J-Duser.country=US"));
     command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1"));
     command.addAll(List.of("-keystore", file.toString(), "-storepass:env", PASSWORD_VARIABLE));
-    command.addAll(List.of("-alias", MADE, "-dname", "CN=" + order.commonName() + ",O=depot"));
     command.addAll(
-        List.of("-startdate", START.format(order.start()), "-validity", "" + order.days()));
-    order.extensions().forEach(extension -> command.addAll(List.of("-ext", extension)));
+        List.of("-alias", NEW_ALIAS, "-dname", "CN=" + request.commonName() + ",O=depot"));
+    command.addAll(
+        List.of(
+            "-startdate",
+            START_DATE_FORMAT.format(request.start()),
+            "-validity",
+            "" + request.days()));
+    request.extensions().forEach(extension -> command.addAll(List.of("-ext", extension)));
     return command;
   }
 
-  private void store(Pair signer) throws IOException, GeneralSecurityException {
+  private void store(CertifiedKey signer) throws IOException, GeneralSecurityException {
     var store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
-    store.setKeyEntry(SIGNER, signer.key(), password, new Certificate[] {signer.certificate()});
+    store.setKeyEntry(
+        SIGNER_ALIAS, signer.key(), password, new Certificate[] {signer.certificate()});
     try (OutputStream out = Files.newOutputStream(file)) {
       store.store(out, password);
     }
@@ -94,9 +100,10 @@ final class Keytool {
     }
   }
 
-  private Pair made() throws IOException, GeneralSecurityException {
+  private CertifiedKey readGenerated() throws IOException, GeneralSecurityException {
     var store = KeyStore.getInstance(file.toFile(), password);
-    return new Pair(
-        (X509Certificate) store.getCertificate(MADE), (PrivateKey) store.getKey(MADE, password));
+    return new CertifiedKey(
+        (X509Certificate) store.getCertificate(NEW_ALIAS),
+        (PrivateKey) store.getKey(NEW_ALIAS, password));
   }
 }

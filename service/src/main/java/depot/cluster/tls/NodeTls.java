@@ -9,12 +9,12 @@ import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// A node's certificate and whom it trusts, for both its ports and both directions. It follows its
-/// files, so a renewal needs no restart. Files that do not fit, as when only one of two has been
-/// replaced yet, leave the last good ones in use. See journal/tls.md.
+/// A node's certificate and trusted authorities, for both its ports and both directions. It reloads
+/// its files, so a renewal needs no restart. Files that do not match, as when only one of two has
+/// been replaced yet, leave the last good ones in use. See journal/tls.md.
 public final class NodeTls implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeTls.class);
-  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
+  private static final Duration RELOAD_PERIOD = Duration.ofSeconds(5);
 
   private record Loaded(TlsIdentity identity, SSLContext context) {}
 
@@ -26,7 +26,8 @@ public final class NodeTls implements AutoCloseable {
   private volatile Optional<String> problem = Optional.empty();
 
   /// @param host the name that peers dial
-  /// @throws IllegalArgumentException if the files would not do
+  /// @throws IllegalArgumentException if peers would refuse this certificate, or the key does not
+  ///   match it
   public NodeTls(TlsFiles files, String host, InstantSource clock) throws IOException {
     this.files = files;
     this.host = host;
@@ -45,12 +46,12 @@ public final class NodeTls implements AutoCloseable {
     return loaded.identity().expiry();
   }
 
-  /// When the first of the certificates that vouch for it expires.
+  /// When the first of the certificates of its issuers expires.
   public Instant issuersExpiry() {
     return loaded.identity().issuersExpiry();
   }
 
-  /// What an operator has to put right, as of the last look.
+  /// What an operator must fix, as of the last check of the files.
   public Optional<String> problem() {
     return problem;
   }
@@ -58,15 +59,15 @@ public final class NodeTls implements AutoCloseable {
   private void watch() {
     try {
       while (true) {
-        Thread.sleep(BETWEEN_LOOKS);
-        look();
+        Thread.sleep(RELOAD_PERIOD);
+        checkFiles();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  synchronized void look() {
+  synchronized void checkFiles() {
     Optional<String> found = reload().or(this::expired);
     if (!found.equals(problem)) {
       found.ifPresent(log::error);
@@ -79,7 +80,7 @@ public final class NodeTls implements AutoCloseable {
       TlsIdentity identity = TlsIdentity.read(files);
       if (!identity.equals(loaded.identity())) {
         loaded = new Loaded(identity, identity.contextFor(host));
-        log.info("Took up new TLS files; {} is valid until {}", files.certificate(), expiry());
+        log.info("Loaded new TLS files; {} is valid until {}", files.certificate(), expiry());
       }
       return Optional.empty();
     } catch (IOException e) {

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/// Writes files that are whole or absent, and never for a moment more open than their mode.
+/// Writes files atomically, with their final permissions from the start.
 public enum PrivateFiles {
   SECRET("rw-------"),
   PUBLIC("rw-r--r--");
@@ -23,22 +23,22 @@ public enum PrivateFiles {
 
   /// @throws java.nio.file.FileAlreadyExistsException rather than overwrite, even in a race
   public void create(Path file, String text) throws IOException {
-    Path draft = draft(file, text);
+    Path temporary = writeTemporary(file, text);
     try {
-      Files.createLink(file, draft);
+      Files.createLink(file, temporary);
     } finally {
-      Files.delete(draft);
+      Files.delete(temporary);
     }
   }
 
   void replace(Path file, String text) throws IOException {
-    Files.move(draft(file, text), file, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(writeTemporary(file, text), file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private Path draft(Path file, String text) throws IOException {
+  private Path writeTemporary(Path file, String text) throws IOException {
     Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
     var permissions = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
-    Path draft = Files.createTempFile(directory, ".", ".draft", permissions);
-    return Files.writeString(draft, text, ISO_8859_1, WRITE, SYNC);
+    Path temporary = Files.createTempFile(directory, ".", ".draft", permissions);
+    return Files.writeString(temporary, text, ISO_8859_1, WRITE, SYNC);
   }
 }

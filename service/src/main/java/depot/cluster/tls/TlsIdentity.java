@@ -24,21 +24,21 @@ import javax.net.ssl.SSLParameters;
 /// What a node's [TlsFiles] held at one moment.
 record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
   private static final int BUFFER_BYTES = 128 << 10;
-  private static final int MAX_STEPS = 200;
+  private static final int MAX_HANDSHAKE_STEPS = 200;
 
   static TlsIdentity read(TlsFiles files) throws IOException {
     return new TlsIdentity(
         Pem.read(files.certificate()), Pem.read(files.key()), Pem.read(files.authorities()));
   }
 
-  /// Has the node shake hands with itself, so that it finds whatever its peers would, by the same
-  /// rules. That also loads the code before a peer is waiting.
+  /// Runs a handshake of the node with itself, so that it finds every error that its peers would,
+  /// by the same rules. That also loads the code before a peer is waiting.
   ///
   /// @throws IllegalArgumentException if a peer that dials `host` would refuse it, or be refused
   SSLContext contextFor(String host) throws IOException {
     SSLContext context = TlsContexts.in(authorities, keyManagers());
     try {
-      shakeHands(dialing(context, host), listening(context));
+      handshake(clientEngine(context, host), serverEngine(context));
       return context;
     } catch (SSLException e) {
       if (String.valueOf(e.getMessage()).contains("CertificateVerify")) {
@@ -88,11 +88,12 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
       return managers.getKeyManagers();
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(
-          "%s is unfit: %s".formatted(certificate, e.getMessage()), e);
+          "%s cannot be used as a node's certificate: %s".formatted(certificate, e.getMessage()),
+          e);
     }
   }
 
-  private static SSLEngine dialing(SSLContext context, String host) {
+  private static SSLEngine clientEngine(SSLContext context, String host) {
     SSLEngine engine = context.createSSLEngine(host, 0);
     engine.setUseClientMode(true);
     SSLParameters parameters = engine.getSSLParameters();
@@ -101,19 +102,19 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
     return engine;
   }
 
-  private static SSLEngine listening(SSLContext context) {
+  private static SSLEngine serverEngine(SSLContext context) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(false);
     engine.setNeedClientAuth(true);
     return engine;
   }
 
-  private static void shakeHands(SSLEngine client, SSLEngine server) throws SSLException {
+  private static void handshake(SSLEngine client, SSLEngine server) throws SSLException {
     var toServer = ByteBuffer.allocate(BUFFER_BYTES);
     var toClient = ByteBuffer.allocate(BUFFER_BYTES);
     client.beginHandshake();
     server.beginHandshake();
-    for (int step = 0; step < MAX_STEPS; step++) {
+    for (int step = 0; step < MAX_HANDSHAKE_STEPS; step++) {
       boolean clientDone = advance(client, toClient, toServer);
       if (advance(server, toServer, toClient) && clientDone) {
         return;

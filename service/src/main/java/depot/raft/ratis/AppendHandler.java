@@ -25,29 +25,32 @@ import org.apache.ratis.util.ProtoUtils;
 /// A follower's side of an append. Ratis is sound for appends that come once each and in order, so
 /// this takes them one at a time, and passes on only what is new.
 public final class AppendHandler {
-  private static final Duration TURN = Duration.ofSeconds(1);
-  private static final Duration SYNC = Duration.ofSeconds(60);
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(60);
 
   private record Contact(long term, long atNanos) {}
 
-  private final AdaptiveTimeout tempo;
+  private final AdaptiveTimeout adaptiveTimeout;
   private final RaftServer.Division division;
-  private final RatisStateMachineAdapter applier;
-  private final ReentrantLock turn = new ReentrantLock();
+  private final RatisStateMachineAdapter adapter;
+  private final ReentrantLock appendLock = new ReentrantLock();
 
   private volatile Contact lastContact = new Contact(-1, System.nanoTime());
-  private volatile LogPosition acknowledged = LogPosition.NOWHERE;
+  private volatile LogPosition acknowledged = LogPosition.NONE;
 
   AppendHandler(
-      RaftServer.Division division, RatisStateMachineAdapter applier, AdaptiveTimeout tempo) {
-    this.tempo = tempo;
+      RaftServer.Division division,
+      RatisStateMachineAdapter adapter,
+      AdaptiveTimeout adaptiveTimeout) {
+    this.adaptiveTimeout = adaptiveTimeout;
     this.division = division;
-    this.applier = applier;
+    this.adapter = adapter;
   }
 
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     try {
-      if (!request.hasPreviousLog() || !turn.tryLock(TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (!request.hasPreviousLog()
+          || !appendLock.tryLock(LOCK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
         throw new IOException("an earlier append is still being written");
       }
       try {
@@ -63,7 +66,7 @@ public final class AppendHandler {
         }
         return reply;
       } finally {
-        turn.unlock();
+        appendLock.unlock();
       }
     } catch (InterruptedException e) {
       throw new InterruptedIOException();
@@ -76,15 +79,15 @@ public final class AppendHandler {
   }
 
   /// Never blocks. A replica that has restarted knows of no leader until an append has reached it,
-  /// so a beat cannot hide a disk that went back.
-  public boolean accept(GroupHeartbeat beat) {
+  /// so a heartbeat cannot hide that its disk was rolled back.
+  public boolean accept(GroupHeartbeat heartbeat) {
     boolean accepted =
-        division.getInfo().getCurrentTerm() == beat.term()
+        division.getInfo().getCurrentTerm() == heartbeat.term()
             && division.getInfo().getLeaderId() != null
-            && division.getRaftLog().getLastCommittedIndex() >= beat.commitIndex()
+            && division.getRaftLog().getLastCommittedIndex() >= heartbeat.commitIndex()
             && RatisInternals.postponeElection(division);
     if (accepted) {
-      noteContact(beat.term());
+      noteContact(heartbeat.term());
     }
     return accepted;
   }
@@ -93,21 +96,23 @@ public final class AppendHandler {
     Contact before = lastContact;
     lastContact = new Contact(term, System.nanoTime());
     if (before.term == term) {
-      tempo.noteArrival(before.atNanos + HeartbeatBatcher.PERIOD.toNanos());
+      adaptiveTimeout.noteArrival(before.atNanos + HeartbeatBatcher.PERIOD.toNanos());
     }
   }
 
-  /// Where live leaders have been falling silent, waits longer before replacing this one.
-  void bearWithLeader() {
+  /// If heartbeats from live leaders have recently been late, waits longer before an election.
+  void postponeElectionIfLeadersAreSlow() {
     Contact last = lastContact;
-    Duration grace = tempo.stretch(HeartbeatBatcher.PERIOD).minus(HeartbeatBatcher.PERIOD);
+    Duration grace =
+        adaptiveTimeout.stretch(HeartbeatBatcher.PERIOD).minus(HeartbeatBatcher.PERIOD);
     if (last.term == division.getInfo().getCurrentTerm()
         && System.nanoTime() - last.atNanos < grace.toNanos()) {
       RatisInternals.postponeElection(division);
     }
   }
 
-  /// Guard 3. Ratis acknowledges an entry that it already has in memory, synced or not.
+  /// Guard 3: no acknowledgement before the sync. Ratis acknowledges an entry that it already has
+  /// in memory, synced or not.
   private void withholdUntilSynced(long index) throws PeerRefusedException {
     if (division.getRaftLog().getFlushIndex() < index) {
       throw new PeerRefusedException("entry %d is not synced yet".formatted(index));
@@ -137,41 +142,42 @@ public final class AppendHandler {
       throws IOException, InterruptedException {
     if (request.getEntriesCount() > 0
         && request.getEntries(0).getIndex() < division.getRaftLog().getNextIndex()) {
-      pass(request.toBuilder().setLeaderCommit(0).build());
+      passToRatis(request.toBuilder().setLeaderCommit(0).build());
     }
-    return pass(request);
+    return passToRatis(request);
   }
 
-  private AppendEntriesReplyProto pass(AppendEntriesRequestProto request)
+  private AppendEntriesReplyProto passToRatis(AppendEntriesRequestProto request)
       throws IOException, InterruptedException {
     try {
       return division
           .getRaftServer()
           .appendEntriesAsync(request)
-          .get(SYNC.toMillis(), TimeUnit.MILLISECONDS);
+          .get(SYNC_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } catch (TimeoutException e) {
-      applier.fail("the log was not synced in " + SYNC, e);
+      adapter.fail("the log was not synced in " + SYNC_TIMEOUT, e);
       throw new IOException(e);
     }
   }
 
   /// A member that Ratis started during a joint change doesn't vote until a leader has called it,
-  /// and the election may need its vote. An empty append, which commits nothing, stands in.
-  void awaken() throws IOException {
+  /// and the election may need its vote. This passes it an empty append, which commits nothing, in
+  /// place of that call.
+  void enableVoting() throws IOException {
     RaftPeerId leader =
         Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
     var header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(leader.toByteString())
             .setReplyId(division.getId().toByteString())
-            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(applier.home().id()));
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(adapter.replicaDir().id()));
     append(
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(header)
             .setLeaderTerm(division.getInfo().getCurrentTerm())
-            .setPreviousLog(applier.checkpoint().position().toRatis().toProto())
+            .setPreviousLog(adapter.checkpoint().position().toRatis().toProto())
             .build());
   }
 }

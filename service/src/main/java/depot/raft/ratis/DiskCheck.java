@@ -22,7 +22,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
 /// when it starts, so damage would otherwise count as a good copy until then.
 public final class DiskCheck {
   /// Ratis renames, truncates and replaces its files meanwhile, so one failure proves nothing.
-  private static final int ATTEMPTS = 4;
+  private static final int MAX_ATTEMPTS = 4;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -30,63 +30,65 @@ public final class DiskCheck {
     T run() throws IOException;
   }
 
-  private final RatisStateMachineAdapter applier;
+  private final RatisStateMachineAdapter adapter;
   private final RaftLog log;
-  private final ReplicaDirectory home;
+  private final ReplicaDirectory replicaDir;
 
-  DiskCheck(RatisStateMachineAdapter applier, RaftLog log) {
-    this.applier = applier;
+  DiskCheck(RatisStateMachineAdapter adapter, RaftLog log) {
+    this.adapter = adapter;
     this.log = log;
-    this.home = applier.home();
+    this.replicaDir = adapter.replicaDir();
   }
 
   /// Checks that every file is there, and reads only the metadata.
-  public void checkNames() throws IOException, InterruptedException {
-    retried(this::checkMetadata);
-    retried(this::checkCheckpointNames);
+  public void checkFilesExist() throws IOException, InterruptedException {
+    withRetries(this::checkMetadata);
+    withRetries(this::checkCheckpointFilesExist);
     checkLog(LogFile::last);
   }
 
-  /// @param pace is told the size of each read, and may hold the check up
-  public void checkLogContents(IntConsumer pace) throws IOException, InterruptedException {
+  /// @param throttle is called with the size of each read, and may block
+  public void checkLogContents(IntConsumer throttle) throws IOException, InterruptedException {
     checkLog(file -> {
       int entries = file.read().entries().size();
-      pace.accept((int) file.path().toFile().length());
+      throttle.accept((int) file.path().toFile().length());
       return file.first() + entries - 1;
     });
   }
 
-  public void checkCheckpointContents(IntConsumer pace) throws IOException, InterruptedException {
-    for (CheckpointManifest.Item item : retried(this::checkCheckpointNames).items()) {
+  public void checkCheckpointContents(IntConsumer throttle)
+      throws IOException, InterruptedException {
+    for (CheckpointManifest.Item item : withRetries(this::checkCheckpointFilesExist).items()) {
       // A long check outlasts many checkpoints, which link the same large files.
-      Checkpoint current = applier.checkpoint();
+      Checkpoint current = adapter.checkpoint();
       try {
         if (current.manifest().items().contains(item)) {
-          item.verify(current.file(item), pace);
+          item.verify(current.file(item), throttle);
         }
       } catch (NoSuchFileException e) {
-        if (current.equals(applier.checkpoint())) {
+        if (current.equals(adapter.checkpoint())) {
           throw e;
         }
       }
     }
   }
 
-  private CheckpointManifest checkCheckpointNames() throws IOException {
-    return applier.checkpoint().verify(0);
+  private CheckpointManifest checkCheckpointFilesExist() throws IOException {
+    return adapter.checkpoint().verify(0);
   }
 
   private RaftStorageMetadata checkMetadata() throws IOException {
     RaftStorageMetadata expected = log.loadMetadata();
-    List<String> lines = Files.readAllLines(home.termFile(), ISO_8859_1);
+    List<String> lines = Files.readAllLines(replicaDir.termFile(), ISO_8859_1);
     // Ratis writes a properties file, which escapes the colons in an id.
     if (!lines.contains("term=" + expected.getTerm())
         || lines.stream()
             .noneMatch(it -> it.replace("\\", "").equals("votedFor=" + expected.getVotedFor()))) {
-      throw new IOException(home.termFile() + " does not hold " + expected);
+      throw new IOException(replicaDir.termFile() + " does not hold " + expected);
     }
-    if (!LogEntryProto.parseFrom(Files.readAllBytes(home.membersFile())).hasConfigurationEntry()) {
-      throw new IOException(home.membersFile() + " holds no list of members");
+    if (!LogEntryProto.parseFrom(Files.readAllBytes(replicaDir.membersFile()))
+        .hasConfigurationEntry()) {
+      throw new IOException(replicaDir.membersFile() + " holds no list of members");
     }
     return expected;
   }
@@ -96,7 +98,7 @@ public final class DiskCheck {
     long end = log.getFlushIndex();
     for (long checked = LogPosition.GENESIS.index(); checked < end; ) {
       long next = checked + 1;
-      checked = retried(() -> checkLogFrom(next, lastHeld));
+      checked = withRetries(() -> checkLogFrom(next, lastHeld));
     }
   }
 
@@ -108,23 +110,24 @@ public final class DiskCheck {
       return Long.MAX_VALUE;
     }
     long held = next - 1;
-    for (LogFile file : LogFile.all(home.log())) {
+    for (LogFile file : LogFile.all(replicaDir.log())) {
       if (file.first() <= held + 1 && held < file.last() && held < synced) {
         held = Math.max(held, lastHeld.applyAsLong(file));
       }
     }
     if (held < next) {
-      throw new IOException("entry %d is corrupt or missing in %s".formatted(next, home.log()));
+      throw new IOException(
+          "entry %d is corrupt or missing in %s".formatted(next, replicaDir.log()));
     }
     return held;
   }
 
-  private static <T> T retried(Step<T> step) throws IOException, InterruptedException {
+  private static <T> T withRetries(Step<T> step) throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
         return step.run();
       } catch (IOException e) {
-        if (attempt == ATTEMPTS) {
+        if (attempt == MAX_ATTEMPTS) {
           throw e;
         }
         Thread.sleep(RETRY_DELAY);

@@ -8,10 +8,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.ProtoUtils;
 
-/// One group's part in a [HeartbeatBatcher]: "I still lead in this term, and have committed this
-/// much."
+/// One group's entry in a message of the [HeartbeatBatcher]: the leader's term and commit index.
 ///
-/// It carries no entry and commits none, so it can only put off an election.
+/// It carries no entry and commits none, so it can only postpone an election.
 public record GroupHeartbeat(RaftGroupId group, long term, long commitIndex) {
   private static final int BYTES = 4 * Long.BYTES;
 
@@ -20,22 +19,22 @@ public record GroupHeartbeat(RaftGroupId group, long term, long commitIndex) {
     return new GroupHeartbeat(group, append.getLeaderTerm(), append.getLeaderCommit());
   }
 
-  static byte[] encode(List<GroupHeartbeat> beats) {
-    var bytes = ByteBuffer.allocate(BYTES * beats.size());
-    for (GroupHeartbeat beat : beats) {
-      UUID id = beat.group.getUuid();
+  static byte[] encode(List<GroupHeartbeat> heartbeats) {
+    var bytes = ByteBuffer.allocate(BYTES * heartbeats.size());
+    for (GroupHeartbeat heartbeat : heartbeats) {
+      UUID id = heartbeat.group.getUuid();
       bytes.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
-      bytes.putLong(beat.term).putLong(beat.commitIndex);
+      bytes.putLong(heartbeat.term).putLong(heartbeat.commitIndex);
     }
     return bytes.array();
   }
 
   public static List<GroupHeartbeat> decode(byte[] encoded) {
-    var beats = new ArrayList<GroupHeartbeat>();
+    var heartbeats = new ArrayList<GroupHeartbeat>();
     for (var bytes = ByteBuffer.wrap(encoded); bytes.remaining() >= BYTES; ) {
       var group = RaftGroupId.valueOf(new UUID(bytes.getLong(), bytes.getLong()));
-      beats.add(new GroupHeartbeat(group, bytes.getLong(), bytes.getLong()));
+      heartbeats.add(new GroupHeartbeat(group, bytes.getLong(), bytes.getLong()));
     }
-    return beats;
+    return heartbeats;
   }
 }

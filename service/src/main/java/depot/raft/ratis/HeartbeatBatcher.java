@@ -22,118 +22,122 @@ import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /// The heartbeats of all the groups that this node leads: one message to each peer, sent and
-/// answered on the network's own threads. What an idle node pays for is waking threads, and a Raft
-/// heartbeat wakes a dozen.
+/// answered on the network's own threads. An idle node spends its processor time on waking threads,
+/// and each of Ratis's own heartbeats wakes about a dozen.
 ///
-/// Only good news is handled here. A [GroupHeartbeat] that is refused, lost or late rouses its
-/// [LogSender], which then sends an ordinary append.
+/// Only accepted heartbeats are handled here. A [GroupHeartbeat] that is refused, lost or late
+/// wakes its [LogSender], which then sends an ordinary append.
 final class HeartbeatBatcher implements AutoCloseable {
   static final Duration PERIOD = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(2);
 
-  /// A peer that is merely slow is given time, since rousing would add to its load.
+  /// A peer that is merely slow is given time, since the appends that follow a timeout would slow
+  /// it further.
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private record Sleeper(LogSender feeder, GroupHeartbeat beat) {}
+  private record Entry(LogSender sender, GroupHeartbeat heartbeat) {}
 
-  private record Message(List<Sleeper> sleepers, long sentAtNanos) {}
+  private record Message(List<Entry> entries, long sentAtNanos) {}
 
-  private final PeerClient dialer;
-  private final Set<LogSender> feeders = ConcurrentHashMap.newKeySet();
+  private final PeerClient peerClient;
+  private final Set<LogSender> senders = ConcurrentHashMap.newKeySet();
 
   /// Only the timer uses this.
-  private final Map<String, Vein> veins = new HashMap<>();
+  private final Map<String, HeartbeatStream> streams = new HashMap<>();
 
   private final Future<?> timer;
 
-  HeartbeatBatcher(PeerClient dialer, NettyResources network) {
-    this.dialer = dialer;
+  HeartbeatBatcher(PeerClient peerClient, NettyResources network) {
+    this.peerClient = peerClient;
     long nanos = PERIOD.toNanos();
-    timer = network.loop().scheduleWithFixedDelay(this::beat, nanos, nanos, TimeUnit.NANOSECONDS);
+    timer =
+        network.loop().scheduleWithFixedDelay(this::sendAll, nanos, nanos, TimeUnit.NANOSECONDS);
   }
 
-  void add(LogSender feeder) {
-    feeders.add(feeder);
+  void add(LogSender sender) {
+    senders.add(sender);
   }
 
-  void remove(LogSender feeder) {
-    feeders.remove(feeder);
+  void remove(LogSender sender) {
+    senders.remove(sender);
   }
 
-  private void beat() {
-    var byPeer = new HashMap<String, List<Sleeper>>();
-    for (LogSender feeder : feeders) {
-      List<Sleeper> sleepers = byPeer.computeIfAbsent(feeder.peer(), _ -> new ArrayList<>());
-      feeder.vouchForFollower();
-      feeder.beat().ifPresent(beat -> sleepers.add(new Sleeper(feeder, beat)));
+  private void sendAll() {
+    var byPeer = new HashMap<String, List<Entry>>();
+    for (LogSender sender : senders) {
+      List<Entry> entries = byPeer.computeIfAbsent(sender.peer(), _ -> new ArrayList<>());
+      sender.markFollowerResponsive();
+      sender.heartbeat().ifPresent(heartbeat -> entries.add(new Entry(sender, heartbeat)));
     }
-    veins.values().removeIf(vein -> vein.endUnless(byPeer.containsKey(vein.peer)));
+    streams.values().removeIf(stream -> stream.closeUnless(byPeer.containsKey(stream.peer)));
     byPeer.forEach(this::send);
   }
 
-  private void send(String peer, List<Sleeper> sleepers) {
-    if (sleepers.isEmpty()) {
+  private void send(String peer, List<Entry> entries) {
+    if (entries.isEmpty()) {
       return;
     }
     try {
-      if (!veins.containsKey(peer)) {
-        veins.put(peer, new Vein(peer, dialer.line(peer)));
+      if (!streams.containsKey(peer)) {
+        streams.put(peer, new HeartbeatStream(peer, peerClient.connection(peer)));
       }
-      veins.get(peer).send(sleepers);
+      streams.get(peer).send(entries);
     } catch (IOException | RuntimeException unsent) {
-      sleepers.forEach(sleeper -> sleeper.feeder.rouse());
+      entries.forEach(entry -> entry.sender.wake());
     }
   }
 
   /// The stream to one peer.
-  private final class Vein extends ClientCall.Listener<byte[]> {
+  private final class HeartbeatStream extends ClientCall.Listener<byte[]> {
     private final String peer;
-    private final PeerClient.Line line;
-    private final ClientCall<byte[], byte[]> stream;
+    private final PeerClient.Connection connection;
+    private final ClientCall<byte[], byte[]> call;
     private final Queue<Message> unanswered = new ConcurrentLinkedQueue<>();
     private volatile boolean broken;
 
-    Vein(String peer, PeerClient.Line line) {
+    HeartbeatStream(String peer, PeerClient.Connection connection) {
       this.peer = peer;
-      this.line = line;
+      this.connection = connection;
       CallOptions inPlace = CallOptions.DEFAULT.withExecutor(Runnable::run);
-      stream = line.channel.newCall(PeerMethod.PULSE.method(), inPlace);
-      stream.start(this, new Metadata());
-      stream.request(Integer.MAX_VALUE);
+      call = connection.channel.newCall(PeerMethod.HEARTBEATS.method(), inPlace);
+      call.start(this, new Metadata());
+      call.request(Integer.MAX_VALUE);
     }
 
-    void send(List<Sleeper> sleepers) {
-      unanswered.add(new Message(sleepers, System.nanoTime()));
-      stream.sendMessage(GroupHeartbeat.encode(sleepers.stream().map(Sleeper::beat).toList()));
+    void send(List<Entry> entries) {
+      unanswered.add(new Message(entries, System.nanoTime()));
+      call.sendMessage(GroupHeartbeat.encode(entries.stream().map(Entry::heartbeat).toList()));
     }
 
-    /// Returns whether it has ended, as it also does if it is late, broken or on a dropped line.
-    boolean endUnless(boolean wanted) {
-      if (wanted && !broken && !late() && !line.channel.isShutdown()) {
+    /// Closes the stream if it is unwanted, overdue, broken or on a dropped connection, and returns
+    /// whether it did.
+    boolean closeUnless(boolean wanted) {
+      if (wanted && !broken && !isOverdue() && !connection.channel.isShutdown()) {
         return false;
       }
-      rouseUnanswered();
-      stream.cancel("ended by the caller", null);
+      wakeUnanswered();
+      call.cancel("ended by the caller", null);
       return true;
     }
 
-    private boolean late() {
+    private boolean isOverdue() {
       Message oldest = unanswered.peek();
       return oldest != null
-          && System.nanoTime() - oldest.sentAtNanos > dialer.tempo().stretch(TIMEOUT).toNanos();
+          && System.nanoTime() - oldest.sentAtNanos
+              > peerClient.adaptiveTimeout().stretch(TIMEOUT).toNanos();
     }
 
     @Override
     public void onMessage(byte[] reply) {
-      line.prove();
+      connection.noteReply();
       BitSet accepted = BitSet.valueOf(reply);
       Message answered = unanswered.remove();
-      dialer.tempo().noteArrival(answered.sentAtNanos);
-      List<Sleeper> sleepers = answered.sleepers;
-      for (int i = 0; i < sleepers.size(); i++) {
+      peerClient.adaptiveTimeout().noteArrival(answered.sentAtNanos);
+      List<Entry> entries = answered.entries;
+      for (int i = 0; i < entries.size(); i++) {
         if (accepted.get(i)) {
-          sleepers.get(i).feeder.noteAnswer();
+          entries.get(i).sender.noteAnswer();
         } else {
-          sleepers.get(i).feeder.rouse();
+          entries.get(i).sender.wake();
         }
       }
     }
@@ -141,13 +145,13 @@ final class HeartbeatBatcher implements AutoCloseable {
     @Override
     public void onClose(Status status, Metadata trailers) {
       broken = true;
-      rouseUnanswered();
+      wakeUnanswered();
     }
 
-    private void rouseUnanswered() {
+    private void wakeUnanswered() {
       unanswered.stream()
-          .flatMap(message -> message.sleepers.stream())
-          .forEach(sleeper -> sleeper.feeder.rouse());
+          .flatMap(message -> message.entries.stream())
+          .forEach(entry -> entry.sender.wake());
     }
   }
 

@@ -29,64 +29,64 @@ import org.slf4j.LoggerFactory;
 /// A leader's thread for one follower: sends a batch of entries, waits for the reply, and repeats.
 ///
 /// Ratis decides what is committed. This replaces its appenders, which stream snapshots themselves,
-/// can't be told that a follower's disk went back, and may leave out the previous entry, whereupon
-/// the follower commits an entry that nobody compared.
+/// can't be told that a follower's disk was rolled back, and may leave out the previous entry,
+/// whereupon the follower commits an entry that nobody compared.
 public final class LogSender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(LogSender.class);
 
-  /// Even while the pulse is answered, the two logs are compared this often.
-  private static final Duration MAX_REST = Duration.ofSeconds(20);
+  /// Even while heartbeats are accepted, an append compares the two logs this often.
+  private static final Duration MAX_APPEND_INTERVAL = Duration.ofSeconds(20);
 
   /// How long a new commit index waits for an entry to travel with. To send each at once would
   /// double the appends of small batches.
   private static final Duration COMMIT_LINGER = Duration.ofMillis(100);
 
-  private static final Duration RETRY = Duration.ofMillis(150);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(150);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
 
-  private final PeerClient dialer;
-  private final HeartbeatBatcher pulse;
-  private final RatisStateMachineAdapter applier;
+  private final PeerClient peerClient;
+  private final HeartbeatBatcher heartbeatBatcher;
+  private final RatisStateMachineAdapter adapter;
   private final String followerId;
   private final PeerStream<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
-  private final Semaphore news = new Semaphore(0);
-  private volatile long heardAtNanos = System.nanoTime();
-  private volatile long answeredAtNanos = System.nanoTime();
-  private volatile Optional<GroupHeartbeat> beat = Optional.empty();
+  private final Semaphore wakeups = new Semaphore(0);
+  private volatile long contactAtNanos = System.nanoTime();
+  private volatile long raftReplyAtNanos = System.nanoTime();
+  private volatile Optional<GroupHeartbeat> heartbeat = Optional.empty();
   private volatile boolean waiting;
-  private volatile boolean roused;
+  private volatile boolean appendRequested;
   private long sentAtNanos;
   private long sentCommitIndex = -1;
   private boolean reachable;
 
   /// Entries are sent only once an empty append has found where the two logs agree.
-  private boolean aligned;
+  private boolean matchFound;
 
   LogSender(
       RaftServer.Division division,
       LeaderState leader,
       FollowerInfo follower,
-      PeerClient dialer,
-      HeartbeatBatcher pulse) {
+      PeerClient peerClient,
+      HeartbeatBatcher heartbeatBatcher) {
     super(division, leader, follower);
-    this.dialer = dialer;
-    this.pulse = pulse;
-    this.applier = (RatisStateMachineAdapter) division.getStateMachine();
+    this.peerClient = peerClient;
+    this.heartbeatBatcher = heartbeatBatcher;
+    this.adapter = (RatisStateMachineAdapter) division.getStateMachine();
     this.followerId = follower.getId().toString();
-    this.appends = new PeerStream<>(dialer, followerId, PeerMethod.APPEND);
+    this.appends = new PeerStream<>(peerClient, followerId, PeerMethod.APPEND);
     follower.setAttemptedToInstallSnapshot();
     follower.setNextIndex(division.getRaftLog().getNextIndex());
   }
 
   /// The time since the follower's node gave any sign that the replica is alive.
-  Duration silence() {
-    return Duration.ofNanos(System.nanoTime() - heardAtNanos);
+  Duration timeSinceContact() {
+    return Duration.ofNanos(System.nanoTime() - contactAtNanos);
   }
 
   /// The time since the follower last took part in Raft.
-  public Duration absence() {
-    return Duration.ofNanos(System.nanoTime() - answeredAtNanos);
+  public Duration timeSinceRaftReply() {
+    return Duration.ofNanos(System.nanoTime() - raftReplyAtNanos);
   }
 
   String peer() {
@@ -94,27 +94,28 @@ public final class LogSender extends LogAppenderBase {
   }
 
   /// What the follower last agreed to, for the [HeartbeatBatcher] to repeat. Only while this thread
-  /// waits for news or for the follower: a leader that is stuck on its own disk must fall silent.
-  Optional<GroupHeartbeat> beat() {
-    return waiting ? beat : Optional.empty();
+  /// waits for entries or for the follower: a leader that is stuck on its own disk must stop
+  /// sending heartbeats.
+  Optional<GroupHeartbeat> heartbeat() {
+    return waiting ? heartbeat : Optional.empty();
   }
 
-  /// Has an append sent at once, even if it is empty.
-  public void rouse() {
-    roused = true;
-    news.release();
+  /// Makes the thread send an append at once, even an empty one.
+  public void wake() {
+    appendRequested = true;
+    wakeups.release();
   }
 
-  /// Ratis would give up office after one election timeout without an answer. While the follower is
-  /// only slow and no call has failed, that verdict is left to the [RatisWatchdog].
-  void vouchForFollower() {
-    if (beat.isPresent()) {
+  /// Ratis would make the leader step down after one election timeout without an answer. While the
+  /// follower is only slow and no call has failed, that decision is left to the [RatisWatchdog].
+  void markFollowerResponsive() {
+    if (heartbeat.isPresent()) {
       getFollower().updateLastRpcResponseTime();
     }
   }
 
   void noteAnswer() {
-    heardAtNanos = answeredAtNanos = System.nanoTime();
+    contactAtNanos = raftReplyAtNanos = System.nanoTime();
     getFollower().updateLastRpcResponseTime();
   }
 
@@ -125,67 +126,67 @@ public final class LogSender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
-    applier.feeders().put(followerId, this);
-    pulse.add(this);
+    adapter.senders().put(followerId, this);
+    heartbeatBatcher.add(this);
     try (appends) {
       while (isRunning()) {
-        if (leftBehind()) {
+        if (followerWasRemoved()) {
           getLeaderState().restart(this);
           return;
         }
-        reachable = exchange();
+        reachable = sendNextAppend();
         if (reachable) {
-          awaitNews();
+          awaitWork();
         } else {
-          aligned = false;
-          beat = Optional.empty();
-          Thread.sleep(RETRY);
+          matchFound = false;
+          heartbeat = Optional.empty();
+          Thread.sleep(RETRY_DELAY);
         }
       }
     } finally {
-      pulse.remove(this);
-      applier.feeders().remove(followerId, this);
+      heartbeatBatcher.remove(this);
+      adapter.senders().remove(followerId, this);
     }
   }
 
-  /// A leader elected in the middle of a removal keeps the removed member's feeder, and so could
-  /// never add that member again. Restarting the feeder of a non-member drops it.
-  private boolean leftBehind() {
+  /// A leader elected in the middle of a removal keeps the removed member's sender, and so could
+  /// never add that member again. Restarting the sender of a non-member drops it.
+  private boolean followerWasRemoved() {
     return !getLeaderState().isFollowerBootstrapping(getFollower())
         && !GroupMembers.of(getServer().getRaftConf()).includes(followerId);
   }
 
-  private void awaitNews() throws InterruptedException {
-    Duration rest = beat.isPresent() ? MAX_REST : HeartbeatBatcher.PERIOD;
-    while (isRunning() && aligned && !roused && !hasAppendEntries()) {
+  private void awaitWork() throws InterruptedException {
+    Duration interval = heartbeat.isPresent() ? MAX_APPEND_INTERVAL : HeartbeatBatcher.PERIOD;
+    while (isRunning() && matchFound && !appendRequested && !hasAppendEntries()) {
       boolean committedMore = getRaftLog().getLastCommittedIndex() > sentCommitIndex;
-      long due = sentAtNanos + (committedMore ? COMMIT_LINGER : rest).toNanos();
+      long due = sentAtNanos + (committedMore ? COMMIT_LINGER : interval).toNanos();
       waiting = true;
-      boolean told = news.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+      boolean woken = wakeups.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS);
       waiting = false;
-      if (!told) {
+      if (!woken) {
         break;
       }
-      news.drainPermits();
+      wakeups.drainPermits();
     }
-    roused = false;
+    appendRequested = false;
   }
 
-  private boolean exchange() throws InterruptedException {
+  private boolean sendNextAppend() throws InterruptedException {
     long next = getFollower().getNextIndex();
     try {
       TermIndex previous = getPrevious(next);
       if (previous == null) {
-        reportOvertaken();
+        reportLogTrimmed();
         return false;
       }
-      send(previous, aligned ? entriesFrom(next) : List.of());
+      send(previous, matchFound ? entriesFrom(next) : List.of());
       return true;
     } catch (PeerRefusedException catchingUp) {
-      heardAtNanos = System.nanoTime();
+      contactAtNanos = System.nanoTime();
     } catch (RaftLogIOException e) {
       if (isRunning() && next >= getRaftLog().getStartIndex()) {
-        applier.fail("the log can't be read at " + next, e);
+        adapter.fail("the log can't be read at " + next, e);
       }
     } catch (IOException | RuntimeException e) {
       // Ratis would replace a failed appender by one that it never again counts as caught up.
@@ -194,12 +195,13 @@ public final class LogSender extends LogAppenderBase {
     return false;
   }
 
-  private void reportOvertaken() throws IOException {
+  private void reportLogTrimmed() throws IOException {
     // The next heartbeat learns where the follower really is.
     getFollower().setNextIndex(getRaftLog().getNextIndex());
-    var summons = new PeerMethod.Summons(applier.home().group(), getServer().getId().toString());
+    var notice =
+        new PeerMethod.LeaderNotice(adapter.replicaDir().group(), getServer().getId().toString());
     if (reachable) {
-      dialer.call(followerId, PeerMethod.OVERTAKEN, summons, HEARTBEAT_TIMEOUT);
+      peerClient.call(followerId, PeerMethod.LOG_TRIMMED, notice, HEARTBEAT_TIMEOUT);
     }
   }
 
@@ -225,14 +227,14 @@ public final class LogSender extends LogAppenderBase {
     sentAtNanos = System.nanoTime();
     sentCommitIndex = request.getLeaderCommit();
     follower.updateLastRpcSendTime(entries.isEmpty());
-    Duration patience = entries.isEmpty() ? HEARTBEAT_TIMEOUT : APPEND_TIMEOUT;
-    AppendEntriesReplyProto reply = ask(request, patience);
+    Duration timeout = entries.isEmpty() ? HEARTBEAT_TIMEOUT : APPEND_TIMEOUT;
+    AppendEntriesReplyProto reply = ask(request, timeout);
     noteAnswer();
     switch (reply.getResult()) {
       case SUCCESS -> {
         advance(previous.getIndex() + entries.size(), reply.getNextIndex());
-        // Ratis admits a newcomer only on the strength of real appends.
-        beat =
+        // Ratis admits a newcomer only after real appends, not heartbeats.
+        heartbeat =
             request.getInitializing()
                 ? Optional.empty()
                 : Optional.of(GroupHeartbeat.after(request));
@@ -247,11 +249,11 @@ public final class LogSender extends LogAppenderBase {
     }
   }
 
-  private AppendEntriesReplyProto ask(AppendEntriesRequestProto request, Duration patience)
+  private AppendEntriesReplyProto ask(AppendEntriesRequestProto request, Duration timeout)
       throws IOException, InterruptedException {
     waiting = true;
     try {
-      return appends.ask(request, dialer.tempo().stretch(patience));
+      return appends.ask(request, peerClient.adaptiveTimeout().stretch(timeout));
     } finally {
       waiting = false;
     }
@@ -263,11 +265,11 @@ public final class LogSender extends LogAppenderBase {
     // A follower that is back has copied what it missed, which needn't be sent again.
     long next = reachable ? match + 1 : Math.min(followerNext, getRaftLog().getNextIndex());
     getFollower().setNextIndex(next);
-    aligned = next == match + 1;
+    matchFound = next == match + 1;
   }
 
   private void rewind(long next) throws PeerRefusedException {
-    aligned = false;
+    matchFound = false;
     if (next <= getFollower().getMatchIndex()) {
       resignAfterDiskLoss(next);
       throw new PeerRefusedException("it has lost entries");
@@ -275,8 +277,9 @@ public final class LogSender extends LogAppenderBase {
     getFollower().setNextIndex(next);
   }
 
-  /// Guard 4. The follower lacks entries that it acknowledged. Ratis never lowers its record of
-  /// that, so this leader would count copies that are gone. The next one starts with no record.
+  /// Guard 4: a leader resigns if a follower lacks entries that it acknowledged. Ratis never lowers
+  /// its record of that, so this leader would count copies that are gone. The next one starts with
+  /// no record.
   private void resignAfterDiskLoss(long next) {
     LOG.warn("{}: acknowledged {}, but now needs {}", this, getFollower().getMatchIndex(), next);
     resign();
@@ -284,7 +287,7 @@ public final class LogSender extends LogAppenderBase {
 
   @Override
   public void notifyLogAppender() {
-    news.release();
+    wakeups.release();
   }
 
   @Override

@@ -4,11 +4,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /// Bounds the commands that a group's leader has taken and not yet applied.
 final class PendingCommandLimit {
-  private static final long GROUP_BYTES = 8 << 20;
-  private static final int GROUP_COMMANDS = 1024;
+  private static final long MAX_GROUP_BYTES = 8 << 20;
+  private static final int MAX_GROUP_COMMANDS = 1024;
 
-  /// Reads and other small commands are not crowded out by bulk.
-  private static final int SMALL_BYTES = 1 << 10;
+  /// Reads and other small commands are exempt from the limits on bytes, so large batches cannot
+  /// block them.
+  private static final int SMALL_COMMAND_BYTES = 1 << 10;
 
   private final AtomicLong nodeBytesLeft;
   private long bytes;
@@ -19,16 +20,16 @@ final class PendingCommandLimit {
     this.nodeBytesLeft = nodeBytesLeft;
   }
 
-  synchronized boolean tryTake(int size) {
-    boolean fits = bytes + size <= GROUP_BYTES && size <= nodeBytesLeft.get();
-    if (commands == GROUP_COMMANDS || (size > SMALL_BYTES && !fits)) {
+  synchronized boolean tryAcquire(int size) {
+    boolean fits = bytes + size <= MAX_GROUP_BYTES && size <= nodeBytesLeft.get();
+    if (commands == MAX_GROUP_COMMANDS || (size > SMALL_COMMAND_BYTES && !fits)) {
       return false;
     }
     change(1, size);
     return true;
   }
 
-  synchronized void giveBack(int size) {
+  synchronized void release(int size) {
     change(-1, -size);
   }
 

@@ -13,25 +13,25 @@ import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
 
-/// The private parts of Ratis that we touch. None has a say in what is committed.
+/// The private parts of Ratis that we touch. None affects what is committed.
 public final class RatisInternals {
   private static final String PACKAGE = "org.apache.ratis.server.impl.";
   private static final Method RESET_ELECTION_TIMER;
 
   /// The kind of call that leaves Ratis's count of unfinished appends alone.
-  private static final Object PASSING_CALL;
+  private static final Object TIMER_UPDATE_TYPE;
 
   static {
     try {
       Class<?> kind = Class.forName(PACKAGE + "FollowerState$UpdateType");
-      Field passing = kind.getField("REQUEST_VOTE");
-      passing.setAccessible(true);
-      PASSING_CALL = passing.get(null);
+      Field updateType = kind.getField("REQUEST_VOTE");
+      updateType.setAccessible(true);
+      TIMER_UPDATE_TYPE = updateType.get(null);
       RESET_ELECTION_TIMER =
           Class.forName(PACKAGE + "RaftServerImpl").getDeclaredMethod("updateLastRpcTime", kind);
       RESET_ELECTION_TIMER.setAccessible(true);
     } catch (ReflectiveOperationException e) {
-      throw changed(e);
+      throw incompatibleRatis(e);
     }
   }
 
@@ -51,15 +51,15 @@ public final class RatisInternals {
   /// @return false unless the division is a running follower
   static boolean postponeElection(RaftServer.Division division) {
     try {
-      return ((Optional<?>) RESET_ELECTION_TIMER.invoke(division, PASSING_CALL)).isPresent();
+      return ((Optional<?>) RESET_ELECTION_TIMER.invoke(division, TIMER_UPDATE_TYPE)).isPresent();
     } catch (ReflectiveOperationException e) {
-      throw changed(e);
+      throw incompatibleRatis(e);
     }
   }
 
-  /// It makes every leader here resign after a stall as long as the step-down wait, and closes the
-  /// server after a minute's. No setting turns it off. A leader that was replaced meanwhile hears
-  /// so from its first beat, and the others should stay.
+  /// Ratis's pause monitor makes every leader here resign after a stall as long as the step-down
+  /// wait, and closes the server after a minute's. No setting turns it off. A leader that was
+  /// replaced meanwhile learns that from its first heartbeat, and the others should stay.
   static void stopPauseMonitor(RaftServer server) {
     ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
   }
@@ -73,15 +73,15 @@ public final class RatisInternals {
   /// by looking ten times a second. This gives it a signal that is never missed.
   static void wakeOnlyForCommits(RaftServer.Division division) {
     Object updater = ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
-    write(updater, "awaitForSignal", new KeptSignal());
+    write(updater, "awaitForSignal", new BufferedSignal());
   }
 
-  private static final class KeptSignal extends AwaitForSignal {
+  private static final class BufferedSignal extends AwaitForSignal {
     private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
     private final Semaphore signals = new Semaphore(0);
 
-    KeptSignal() {
+    BufferedSignal() {
       super("commits");
     }
 
@@ -102,7 +102,7 @@ public final class RatisInternals {
     try {
       return field(owner, name).get(owner);
     } catch (ReflectiveOperationException e) {
-      throw changed(e);
+      throw incompatibleRatis(e);
     }
   }
 
@@ -110,7 +110,7 @@ public final class RatisInternals {
     try {
       field(owner, name).set(owner, value);
     } catch (ReflectiveOperationException e) {
-      throw changed(e);
+      throw incompatibleRatis(e);
     }
   }
 
@@ -120,7 +120,7 @@ public final class RatisInternals {
     return field;
   }
 
-  private static LinkageError changed(ReflectiveOperationException cause) {
+  private static LinkageError incompatibleRatis(ReflectiveOperationException cause) {
     return new LinkageError("this version of Ratis differs: " + cause.getMessage(), cause);
   }
 }

@@ -25,16 +25,16 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
-/// Puts requests to a group's local Ratis division, and turns every ending into a [RaftReply].
+/// Submits requests to a group's local Ratis division, and turns every outcome into a [RaftReply].
 public final class RatisRequests {
   private interface Request {
     CompletableFuture<RaftClientReply> send() throws IOException;
   }
 
-  private final SharedRatisServer engine;
+  private final SharedRatisServer ratisServer;
   private final RaftServer.Division division;
   private final Supplier<Optional<RaftMember>> leader;
-  private final PendingCommandLimit allowance;
+  private final PendingCommandLimit pendingLimit;
   private final Map<Request, CompletableFuture<RaftReply>> pending = new ConcurrentHashMap<>();
 
   /// Ratis may block the thread that submits, and closes the group if that thread is interrupted.
@@ -42,37 +42,37 @@ public final class RatisRequests {
       Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
 
   RatisRequests(
-      SharedRatisServer engine,
+      SharedRatisServer ratisServer,
       RaftServer.Division division,
       Supplier<Optional<RaftMember>> leader) {
-    this.engine = engine;
+    this.ratisServer = ratisServer;
     this.division = division;
     this.leader = leader;
-    this.allowance = new PendingCommandLimit(engine.commandBytesLeft);
+    this.pendingLimit = new PendingCommandLimit(ratisServer.commandBytesLeft);
   }
 
-  /// Guard 2. Every request is an entry in the log. Ratis's own linearizable reads skip the quorum
-  /// once a commit index has been confirmed, so a deposed leader would answer them.
+  /// Guard 2: every request, even a read, is an entry in the log. Ratis's own linearizable reads
+  /// skip the quorum once a commit index has been confirmed, so a deposed leader would answer them.
   public CompletableFuture<RaftReply> submit(byte[] command) {
     if (!leading()) {
       return CompletableFuture.completedFuture(notLeader());
     }
     int size = command.length;
-    if (!allowance.tryTake(size)) {
+    if (!pendingLimit.tryAcquire(size)) {
       return CompletableFuture.completedFuture(new RaftReply.Overloaded());
     }
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
-            .setClientId(engine.client)
+            .setClientId(ratisServer.client)
             .setServerId(division.getId())
             .setGroupId(groupId())
             .setCallId(CallId.getAndIncrement())
             .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(command)))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    // The copy can time out while the command still takes up room.
+    // The copy can time out while the command still counts against the limit.
     return send(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
-        .whenComplete((_, _) -> allowance.giveBack(size))
+        .whenComplete((_, _) -> pendingLimit.release(size))
         .copy();
   }
 
@@ -84,7 +84,7 @@ public final class RatisRequests {
   public CompletableFuture<RaftReply> transferLeadership(String peerId) {
     var request =
         new TransferLeadershipRequest(
-            engine.client,
+            ratisServer.client,
             division.getId(),
             groupId(),
             CallId.getAndIncrement(),
@@ -104,7 +104,7 @@ public final class RatisRequests {
             .build();
     var request =
         new SetConfigurationRequest(
-            engine.client, division.getId(), groupId(), CallId.getAndIncrement(), arguments);
+            ratisServer.client, division.getId(), groupId(), CallId.getAndIncrement(), arguments);
     return send(() -> division.getRaftServer().setConfigurationAsync(request));
   }
 
@@ -114,7 +114,7 @@ public final class RatisRequests {
 
   public RaftReply notLeader() {
     return new RaftReply.NotLeader(
-        leader.get().filter(peer -> !peer.id().equals(engine.self.id())));
+        leader.get().filter(peer -> !peer.id().equals(ratisServer.self.id())));
   }
 
   void close() {

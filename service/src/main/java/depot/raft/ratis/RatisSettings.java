@@ -18,7 +18,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /// How Ratis is tuned. `journal/ratis-settings.md` has the reasons and the measurements.
 final class RatisSettings {
-  /// A follower looks at the clock only once a timeout, so it may take two to miss its leader.
+  /// A follower looks at the clock only once a timeout, so it may take two to notice that its
+  /// leader is gone.
   static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(800);
 
   static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1200);
@@ -38,9 +39,9 @@ final class RatisSettings {
 
     Rpc.setTimeoutMin(properties, toRatis(MIN_ELECTION_TIMEOUT));
     Rpc.setTimeoutMax(properties, toRatis(MAX_ELECTION_TIMEOUT));
-    // Pre-vote keeps an eager newcomer from disturbing a leader.
+    // Pre-vote keeps a replica that has just started from disturbing a leader.
     Rpc.setFirstElectionTimeoutMin(properties, toRatis(Duration.ofMillis(150)));
-    hurryFirstElections(properties, MAX_ELECTION_TIMEOUT);
+    setFirstElectionTimeout(properties, MAX_ELECTION_TIMEOUT);
     // The deposed leader may be the only one that can win the next election.
     LeaderElection.setLeaderStepDownWaitTime(properties, toRatis(Duration.ofSeconds(2)));
     RaftServerConfigKeys.setStagingCatchupGap(properties, 64);
@@ -64,7 +65,7 @@ final class RatisSettings {
   }
 
   /// Ratis reads this anew at each round of a group's first election.
-  static void hurryFirstElections(RaftProperties properties, Duration maxElectionTimeout) {
+  static void setFirstElectionTimeout(RaftProperties properties, Duration maxElectionTimeout) {
     Rpc.setFirstElectionTimeoutMax(properties, toRatis(maxElectionTimeout.dividedBy(2)));
   }
 
@@ -74,8 +75,9 @@ final class RatisSettings {
 
   /// Ratis reads these as it starts a group. It caches about two log files of each, so they are
   /// sized to fit all the groups into a quarter of the heap.
-  static void aimAt(RaftProperties properties, ReplicaDirectory home, int groups) {
-    RaftServerConfigKeys.setStorageDir(properties, List.of(home.directory().toFile()));
+  static void configureForGroup(
+      RaftProperties properties, ReplicaDirectory replicaDir, int groups) {
+    RaftServerConfigKeys.setStorageDir(properties, List.of(replicaDir.directory().toFile()));
     long share = Runtime.getRuntime().maxMemory() / 8 / Math.max(1, groups);
     Log.setSegmentSizeMax(
         properties, SizeInBytes.valueOf(Math.clamp(share, MIN_LOG_FILE_BYTES, MAX_LOG_FILE_BYTES)));

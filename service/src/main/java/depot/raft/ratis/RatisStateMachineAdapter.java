@@ -41,12 +41,13 @@ import org.slf4j.LoggerFactory;
 
 /// Ratis's view of a [StateMachine], for one run of a replica.
 ///
-/// It never throws at Ratis, whose applying thread spins for ever if that happens while it closes.
-/// After a failure it skips all entries, and the replica starts over from its checkpoint.
+/// It never throws an exception into Ratis, whose applying thread spins for ever if that happens
+/// while it closes. After a failure it skips all entries, and the replica starts over from its
+/// checkpoint.
 public final class RatisStateMachineAdapter extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachineAdapter.class);
 
-  /// An entry's weight in the log's index, over its own bytes.
+  /// What an entry costs in the log's in-memory index, in addition to its own bytes.
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
   /// What the state machine replied. An entry that was skipped gets any other message.
@@ -57,11 +58,11 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     }
   }
 
-  private final ReplicaDirectory home;
+  private final ReplicaDirectory replicaDir;
   private final StateMachine machine;
   private final Runnable wake;
-  private final LogDirectorySync logNames;
-  private final Map<String, LogSender> feeders = new ConcurrentHashMap<>();
+  private final LogDirectorySync logDirectorySync;
+  private final Map<String, LogSender> senders = new ConcurrentHashMap<>();
   private final ReentrantLock machineLock = new ReentrantLock(true);
   private final AtomicLong voteRequests = new AtomicLong();
   private final AtomicLong uncheckpointedBytes = new AtomicLong();
@@ -75,20 +76,20 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
 
   /// @param wake is run when the replica's own thread has something to do
   public RatisStateMachineAdapter(
-      ReplicaDirectory home, StateMachine machine, Checkpoint checkpoint, Runnable wake)
+      ReplicaDirectory replicaDir, StateMachine machine, Checkpoint checkpoint, Runnable wake)
       throws IOException {
-    this.home = home;
+    this.replicaDir = replicaDir;
     this.machine = machine;
     this.checkpoint = checkpoint;
     this.wake = wake;
-    this.logNames = new LogDirectorySync(home.log());
+    this.logDirectorySync = new LogDirectorySync(replicaDir.log());
     this.members = checkpoint.manifest().members();
-    this.marked = new RepairMarkers(home).mustReach();
+    this.marked = new RepairMarkers(replicaDir).mustReach();
     setLastAppliedTermIndex(checkpoint.position().toRatis());
   }
 
-  public ReplicaDirectory home() {
-    return home;
+  public ReplicaDirectory replicaDir() {
+    return replicaDir;
   }
 
   public Checkpoint checkpoint() {
@@ -99,17 +100,17 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     return machine;
   }
 
-  /// The latest that has been applied, and so is committed.
+  /// The latest list of members that has been applied, and so is committed.
   GroupMembers members() {
     return members;
   }
 
   /// By follower id, while this replica leads.
-  public Map<String, LogSender> feeders() {
-    return feeders;
+  public Map<String, LogSender> senders() {
+    return senders;
   }
 
-  /// How many this replica has sent.
+  /// How many requests for votes this replica has sent.
   AtomicLong voteRequests() {
     return voteRequests;
   }
@@ -133,7 +134,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
 
   void fail(String what, Throwable cause) {
     if (!stopped && failure.compareAndSet(null, what + ": " + cause)) {
-      LOG.error("{}: {}", home.group(), what, cause);
+      LOG.error("{}: {}", replicaDir.group(), what, cause);
     }
     stopped = true;
     wake.run();
@@ -154,17 +155,17 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     LogPosition applied = LogPosition.of(getLastAppliedTermIndex());
     try {
       if (marked.precedes(applied)) {
-        new RepairMarkers(home).advanceMustReach(marked, applied);
+        new RepairMarkers(replicaDir).advanceMustReach(marked, applied);
         marked = applied;
       }
     } catch (IOException e) {
-      LOG.debug("{}: the older marker stays", home.group(), e);
+      LOG.debug("{}: the older marker stays", replicaDir.group(), e);
     }
   }
 
   /// Commands wait only while the state machine writes its files, not while they are synced.
   public void takeCheckpoint() throws IOException {
-    Path files = Checkpoint.begin(home.directory());
+    Path files = Checkpoint.begin(replicaDir.directory());
     LogPosition position;
     GroupMembers membersThen;
     machineLock.lock();
@@ -182,11 +183,11 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     var manifest =
         new CheckpointManifest(
             CheckpointManifest.FORMAT,
-            home.id().getUuid(),
+            replicaDir.id().getUuid(),
             position,
             membersThen,
             checkpoint.describeSuccessor(files, machine));
-    checkpoint = Checkpoint.finish(home.directory(), manifest);
+    checkpoint = Checkpoint.finish(replicaDir.directory(), manifest);
   }
 
   @Override
@@ -257,7 +258,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     try {
-      logNames.sync();
+      logDirectorySync.sync();
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);

@@ -32,7 +32,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.ProtoUtils;
 
-/// Plugs our calls into Ratis, as one of its transports.
+/// Lets Ratis send its calls through a [PeerClient], as one of its transports.
 final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER = "depot.transport";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -50,20 +50,20 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private final PeerClient dialer;
-  private final HeartbeatBatcher pulse;
+  private final PeerClient peerClient;
+  private final HeartbeatBatcher heartbeatBatcher;
   private final Replication.Settings settings;
-  private final Function<RaftGroupId, RatisStateMachineAdapter> appliers;
+  private final Function<RaftGroupId, RatisStateMachineAdapter> adapters;
 
   RatisTransport(
-      PeerClient dialer,
-      HeartbeatBatcher pulse,
+      PeerClient peerClient,
+      HeartbeatBatcher heartbeatBatcher,
       Replication.Settings settings,
-      Function<RaftGroupId, RatisStateMachineAdapter> appliers) {
-    this.dialer = dialer;
-    this.pulse = pulse;
+      Function<RaftGroupId, RatisStateMachineAdapter> adapters) {
+    this.peerClient = peerClient;
+    this.heartbeatBatcher = heartbeatBatcher;
     this.settings = settings;
-    this.appliers = appliers;
+    this.adapters = adapters;
   }
 
   Parameters asParameters() {
@@ -75,32 +75,32 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new LogSender(division, leader, follower, dialer, pulse);
+    return new LogSender(division, leader, follower, peerClient, heartbeatBatcher);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftRpcRequestProto header = request.getServerRequest();
-    RatisStateMachineAdapter applier =
-        appliers.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
-    applier.voteRequests().incrementAndGet();
+    RatisStateMachineAdapter adapter =
+        adapters.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
+    adapter.voteRequests().incrementAndGet();
     if (!request.getPreVote()) {
       // Ratis has renamed its new term into place, but syncs no directory.
-      DurableFiles.sync(applier.home().log());
+      DurableFiles.sync(adapter.replicaDir().log());
     }
-    return dialer.probe(header.getReplyId().toStringUtf8(), PeerMethod.VOTE, request);
+    return peerClient.probe(header.getReplyId().toStringUtf8(), PeerMethod.VOTE, request);
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     String recipient = request.getServerRequest().getReplyId().toStringUtf8();
-    return dialer.call(recipient, PeerMethod.TAKE_OVER, request, TIMEOUT);
+    return peerClient.call(recipient, PeerMethod.START_ELECTION, request, TIMEOUT);
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
-    throw new UnsupportedOperationException("a Feeder sends its own appends");
+    throw new UnsupportedOperationException("a LogSender sends its own appends");
   }
 
   @Override
@@ -110,7 +110,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
-    dialer.suggest(GroupMembers.fromRatis(peers));
+    peerClient.suggest(GroupMembers.fromRatis(peers));
   }
 
   @Override

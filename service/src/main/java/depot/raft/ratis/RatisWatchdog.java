@@ -11,43 +11,44 @@ import org.apache.ratis.util.LifeCycle;
 
 /// Gets Ratis out of the states that it would not leave by itself.
 public final class RatisWatchdog {
-  /// Ratis checks its majority only when idle, so a leader that can't hear would stay under load.
-  private static final Duration LONELINESS = Duration.ofSeconds(3);
+  /// Ratis checks its majority only when idle, so a leader that gets no replies would never step
+  /// down while it has traffic.
+  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration STUCK = Duration.ofSeconds(5);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(5);
 
-  /// A pause of the process makes one look seem late, but not this many.
-  private static final int STUCK_LOOKS = 5;
+  /// A pause of the process can make one check find no progress, but not this many.
+  private static final int MAX_CHECKS_WITHOUT_PROGRESS = 5;
 
   private final RaftServer.Division division;
-  private final RatisStateMachineAdapter applier;
-  private final AppendHandler intake;
+  private final RatisStateMachineAdapter adapter;
+  private final AppendHandler appendHandler;
   private final RatisRequests requests;
-  private final AdaptiveTimeout tempo;
+  private final AdaptiveTimeout adaptiveTimeout;
   private long progress;
   private long progressAtNanos = System.nanoTime();
-  private int looksWithoutProgress;
+  private int checksWithoutProgress;
 
   RatisWatchdog(
       RaftServer.Division division,
-      RatisStateMachineAdapter applier,
-      AppendHandler intake,
+      RatisStateMachineAdapter adapter,
+      AppendHandler appendHandler,
       RatisRequests requests,
-      AdaptiveTimeout tempo) {
+      AdaptiveTimeout adaptiveTimeout) {
     this.division = division;
-    this.applier = applier;
-    this.intake = intake;
+    this.adapter = adapter;
+    this.appendHandler = appendHandler;
     this.requests = requests;
-    this.tempo = tempo;
+    this.adaptiveTimeout = adaptiveTimeout;
   }
 
-  /// @throws IOException if only starting over can help
-  public void tend() throws IOException {
-    keepTempo();
+  /// @throws IOException if the replica must be restarted
+  public void check() throws IOException {
+    adaptElectionTimeout();
     GroupMembers members = GroupMembers.of(division.getRaftConf());
     if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
         && members.includes(division.getId().toString())) {
-      intake.awaken();
+      appendHandler.enableVoting();
     }
     // A starting peer waits for former members until a command follows their removal.
     if (requests.leading()
@@ -57,10 +58,12 @@ public final class RatisWatchdog {
       var _ = requests.submitNoOp();
     }
     boolean leader = division.getInfo().isLeader();
-    if (leader && !members.majority(this::present)) {
+    if (leader && !members.majority(this::isResponsive)) {
       resign();
     }
-    if (stuck(division.getInfo().isCandidate() || (leader && members.majority(this::ahead)))) {
+    if (isStuck(
+        division.getInfo().isCandidate()
+            || (leader && members.majority(this::hasUncommittedEntry)))) {
       RaftLog log = division.getRaftLog();
       if (!leader || log.getFlushIndex() > log.getLastCommittedIndex()) {
         throw new IOException("stuck as " + division.getInfo().getCurrentRole());
@@ -70,45 +73,47 @@ public final class RatisWatchdog {
     }
   }
 
-  private void keepTempo() {
-    intake.bearWithLeader();
-    // A follower has borne with its leader already, and may take two timeouts more to miss it.
-    boolean led = division.getInfo().isFollower() && division.getInfo().getLeaderId() != null;
+  private void adaptElectionTimeout() {
+    appendHandler.postponeElectionIfLeadersAreSlow();
+    // A follower's election is postponed above, and it may take two more timeouts to start one.
+    boolean hasLeader = division.getInfo().isFollower() && division.getInfo().getLeaderId() != null;
     Duration usual = RatisSettings.MAX_ELECTION_TIMEOUT;
-    Duration timeout = led ? usual : tempo.stretch(usual);
+    Duration timeout = hasLeader ? usual : adaptiveTimeout.stretch(usual);
     if (timeout.toMillis() != division.properties().maxRpcTimeoutMs()) {
       RatisInternals.setMaxElectionTimeout(division, timeout);
-      RatisSettings.hurryFirstElections(division.getRaftServer().getProperties(), timeout);
+      RatisSettings.setFirstElectionTimeout(division.getRaftServer().getProperties(), timeout);
     }
   }
 
   private void resign() {
-    applier.feeders().values().forEach(LogSender::resign);
+    adapter.senders().values().forEach(LogSender::resign);
   }
 
-  private boolean present(RaftMember member) {
-    LogSender feeder = applier.feeders().get(member.id());
-    return feeder == null || feeder.absence().compareTo(tempo.stretch(LONELINESS)) < 0;
+  private boolean isResponsive(RaftMember member) {
+    LogSender sender = adapter.senders().get(member.id());
+    return sender == null
+        || sender.timeSinceRaftReply().compareTo(adaptiveTimeout.stretch(QUORUM_TIMEOUT)) < 0;
   }
 
   /// Whether a member has an entry that the leader could commit next.
-  private boolean ahead(RaftMember member) {
+  private boolean hasUncommittedEntry(RaftMember member) {
     RaftLog log = division.getRaftLog();
-    LogSender feeder = applier.feeders().get(member.id());
-    long match = feeder == null ? log.getNextIndex() - 1 : feeder.getFollower().getMatchIndex();
+    LogSender sender = adapter.senders().get(member.id());
+    long match = sender == null ? log.getNextIndex() - 1 : sender.getFollower().getMatchIndex();
     return division.getInfo().isLeaderReady() && match > log.getLastCommittedIndex();
   }
 
   /// A candidate asks for votes, and a leader commits what a majority has, unless the thread that
   /// does it has died. One failed write of the term, on a full disk, ends an election that way.
-  private boolean stuck(boolean progressDue) {
-    long now = applier.voteRequests().get() + division.getRaftLog().getLastCommittedIndex();
+  private boolean isStuck(boolean progressDue) {
+    long now = adapter.voteRequests().get() + division.getRaftLog().getLastCommittedIndex();
     if (!progressDue || now != progress) {
       progress = now;
       progressAtNanos = System.nanoTime();
-      looksWithoutProgress = 0;
+      checksWithoutProgress = 0;
     }
-    return ++looksWithoutProgress > STUCK_LOOKS
-        && System.nanoTime() - progressAtNanos > tempo.stretch(STUCK).toNanos();
+    return ++checksWithoutProgress > MAX_CHECKS_WITHOUT_PROGRESS
+        && System.nanoTime() - progressAtNanos
+            > adaptiveTimeout.stretch(PROGRESS_TIMEOUT).toNanos();
   }
 }

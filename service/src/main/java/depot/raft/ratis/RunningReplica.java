@@ -25,22 +25,22 @@ import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 
-/// One run of a replica inside Ratis, from passing the gate until it stops.
+/// One run of a replica inside Ratis, from passing the `RestartGate` until it stops.
 public final class RunningReplica {
 
-  private static final Duration DRAIN_STEP = Duration.ofMillis(20);
-  private static final int MAX_DRAIN_STEPS = 250;
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_DRAIN_POLLS = 250;
 
   /// @param syncedIndex the last entry that this run may have acknowledged
   /// @param confirmed the most advanced entry that this run is known to have acknowledged or
   ///   applied
-  public record Ending(long term, long syncedIndex, LogPosition confirmed) {
-    /// The most that was promised. The log, read again, may end too early, or be an older one that
-    /// is longer. The term of the last synced entry is then not known, but is at most the replica's
-    /// own.
+  public record FinalState(long term, long syncedIndex, LogPosition confirmed) {
+    /// The highest term and entry that the replica may have voted in or acknowledged. The log, read
+    /// again, may end too early, or be an older one that is longer. The term of the last synced
+    /// entry is then not known, but is at most the replica's own.
     ///
-    /// @param atStart what had been promised before this run
-    public RecoveryTarget floor(RecoveryTarget atStart, LogPosition last) {
+    /// @param atStart the same, from before this run
+    public RecoveryTarget target(RecoveryTarget atStart, LogPosition last) {
       LogPosition known = confirmed.max(atStart.entry());
       boolean intact = last.index() >= syncedIndex && !last.precedes(known);
       return new RecoveryTarget(
@@ -49,20 +49,21 @@ public final class RunningReplica {
     }
   }
 
-  private final SharedRatisServer engine;
-  private final RatisStateMachineAdapter applier;
+  private final SharedRatisServer ratisServer;
+  private final RatisStateMachineAdapter adapter;
   private final RaftServer.Division division;
-  private final AppendHandler intake;
+  private final AppendHandler appendHandler;
   private final RatisRequests requests;
 
-  public RunningReplica(SharedRatisServer engine, RatisStateMachineAdapter applier)
+  public RunningReplica(SharedRatisServer ratisServer, RatisStateMachineAdapter adapter)
       throws IOException {
-    this.engine = engine;
-    this.applier = applier;
-    this.division = engine.start(applier);
+    this.ratisServer = ratisServer;
+    this.adapter = adapter;
+    this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
-    this.intake = new AppendHandler(division, applier, engine.dialer.tempo());
-    this.requests = new RatisRequests(engine, division, this::leader);
+    this.appendHandler =
+        new AppendHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
+    this.requests = new RatisRequests(ratisServer, division, this::leader);
   }
 
   /// Ratis reads the files for itself, and takes a missing end of the log for a torn write.
@@ -71,22 +72,23 @@ public final class RunningReplica {
   public void requireLoaded(RecoveryTarget checked) throws IOException {
     LogPosition last = checked.entry();
     if (division.getInfo().getCurrentTerm() < checked.term()
-        || !(last.equals(applier.checkpoint().position()) || log().contains(last.toRatis()))) {
+        || !(last.equals(adapter.checkpoint().position()) || log().contains(last.toRatis()))) {
       throw new IOException(
-          "the term or the log in %s was damaged during the start".formatted(applier.home().log()));
+          "the term or the log in %s was damaged during the start"
+              .formatted(adapter.replicaDir().log()));
     }
   }
 
-  public RatisStateMachineAdapter applier() {
-    return applier;
+  public RatisStateMachineAdapter adapter() {
+    return adapter;
   }
 
   public RatisRequests requests() {
     return requests;
   }
 
-  public AppendHandler intake() {
-    return intake;
+  public AppendHandler appendHandler() {
+    return appendHandler;
   }
 
   public RaftLog log() {
@@ -105,28 +107,28 @@ public final class RunningReplica {
     RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
     if (!request.getPreVote()) {
       // Ratis has renamed its vote into place, but syncs no directory.
-      DurableFiles.sync(applier.home().log());
+      DurableFiles.sync(adapter.replicaDir().log());
     }
     return reply;
   }
 
-  public StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request)
+  public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
       throws IOException {
     return division.getRaftServer().startLeaderElection(request);
   }
 
   public DiskCheck diskCheck() {
-    return new DiskCheck(applier, log());
+    return new DiskCheck(adapter, log());
   }
 
   /// The entry is read first, so that the term and the members are at least as new.
   ///
   /// @throws IllegalStateException if the log has closed or can't be read
-  public PeerState standing() {
+  public PeerState peerState() {
     TermIndex entry = log().getLastEntryTermIndex();
-    LogPosition last = entry == null ? applier.checkpoint().position() : LogPosition.of(entry);
-    long applied = applier.getLastAppliedTermIndex().getIndex();
-    GroupMembers committed = applier.members();
+    LogPosition last = entry == null ? adapter.checkpoint().position() : LogPosition.of(entry);
+    long applied = adapter.getLastAppliedTermIndex().getIndex();
+    GroupMembers committed = adapter.members();
     GroupMembers latest = members();
     var changes = new ArrayList<GroupMembers>();
     long lastCommand = -1;
@@ -155,7 +157,7 @@ public final class RunningReplica {
           .filter(LogEntryProto::hasConfigurationEntry)
           .map(entry -> GroupMembers.of(index, entry.getConfigurationEntry()));
     } catch (IOException e) {
-      applier.fail("the log can't be read at " + index, e);
+      adapter.fail("the log can't be read at " + index, e);
       throw new IllegalStateException(e);
     }
   }
@@ -165,18 +167,20 @@ public final class RunningReplica {
     if (id == null || (id.equals(division.getId()) && !division.getInfo().isLeaderReady())) {
       return Optional.empty();
     }
-    return members().find(id.toString()).map(engine.dialer::located);
+    return members().find(id.toString()).map(ratisServer.peerClient::located);
   }
 
   public ReplicaStatus status() {
     boolean leading = division.getInfo().isLeaderReady();
-    List<RaftMember> members = members().everyone().stream().map(engine.dialer::located).toList();
+    List<RaftMember> members =
+        members().everyone().stream().map(ratisServer.peerClient::located).toList();
     var followers = new ArrayList<ReplicaStatus.Follower>();
     for (RaftMember member : members) {
-      LogSender feeder = applier.feeders().get(member.id());
-      if (leading && feeder != null) {
-        long lag = log().getFlushIndex() - feeder.getFollower().getMatchIndex();
-        followers.add(new ReplicaStatus.Follower(member, Math.max(0, lag), feeder.silence()));
+      LogSender sender = adapter.senders().get(member.id());
+      if (leading && sender != null) {
+        long lag = log().getFlushIndex() - sender.getFollower().getMatchIndex();
+        followers.add(
+            new ReplicaStatus.Follower(member, Math.max(0, lag), sender.timeSinceContact()));
       }
     }
     return new ReplicaStatus(
@@ -190,23 +194,24 @@ public final class RunningReplica {
   }
 
   public RatisWatchdog newWatchdog() {
-    return new RatisWatchdog(division, applier, intake, requests, engine.dialer.tempo());
+    return new RatisWatchdog(
+        division, adapter, appendHandler, requests, ratisServer.peerClient.adaptiveTimeout());
   }
 
-  public Ending stop() {
+  public FinalState stop() {
     requests.close();
-    applier.stop();
+    adapter.stop();
     // Ratis closes safely only once its threads have run out of entries.
     int steps = 0;
     do {
-      Uninterruptibles.sleepUninterruptibly(DRAIN_STEP);
+      Uninterruptibles.sleepUninterruptibly(DRAIN_POLL_INTERVAL);
     } while (alive()
         && division.getInfo().getLastAppliedIndex() < log().getLastCommittedIndex()
-        && ++steps < MAX_DRAIN_STEPS);
-    engine.stop(applier.home());
-    return new Ending(
+        && ++steps < MAX_DRAIN_POLLS);
+    ratisServer.stop(adapter.replicaDir());
+    return new FinalState(
         division.getInfo().getCurrentTerm(),
         log().getFlushIndex(),
-        intake.acknowledged().max(LogPosition.of(applier.getLastAppliedTermIndex())));
+        appendHandler.acknowledged().max(LogPosition.of(adapter.getLastAppliedTermIndex())));
   }
 }

@@ -33,48 +33,52 @@ import org.slf4j.LoggerFactory;
 public final class SharedRatisServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedRatisServer.class);
 
-  /// Counted one by one, so that a pause of the process doesn't use them up.
-  private static final int STOP_SECONDS = 60;
+  /// Waited for one second at a time, so that a pause of the process doesn't use up the timeout.
+  private static final int STOP_TIMEOUT_SECONDS = 60;
 
   private static final int MAX_TRANSFERS = 3;
 
   public final RaftMember self;
   final ClientId client = ClientId.randomId();
-  public final PeerClient dialer;
-  public final PeerStateCollector rollCall;
+  public final PeerClient peerClient;
+  public final PeerStateCollector peerStateCollector;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
 
-  private final Map<RaftGroupId, RatisStateMachineAdapter> appliers = new ConcurrentHashMap<>();
-  private final HeartbeatBatcher pulse;
+  private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();
+  private final HeartbeatBatcher heartbeatBatcher;
   private final RaftServer server;
 
-  public SharedRatisServer(Replication.Settings settings, PeerClient dialer, NettyResources network)
+  public SharedRatisServer(
+      Replication.Settings settings, PeerClient peerClient, NettyResources network)
       throws IOException {
     this.self = settings.self();
-    this.dialer = dialer;
-    this.pulse = new HeartbeatBatcher(dialer, network);
-    this.rollCall = new PeerStateCollector(dialer, self.id());
-    Function<RaftGroupId, RatisStateMachineAdapter> applierOf =
-        id -> requireNonNull(appliers.get(id));
+    this.peerClient = peerClient;
+    this.heartbeatBatcher = new HeartbeatBatcher(peerClient, network);
+    this.peerStateCollector = new PeerStateCollector(peerClient, self.id());
+    Function<RaftGroupId, RatisStateMachineAdapter> adapterOf =
+        id -> requireNonNull(adapters.get(id));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(self.id()))
             .setProperties(RatisSettings.create(settings.directory()))
-            .setParameters(new RatisTransport(dialer, pulse, settings, applierOf).asParameters())
-            .setStateMachineRegistry(applierOf::apply)
+            .setParameters(
+                new RatisTransport(peerClient, heartbeatBatcher, settings, adapterOf)
+                    .asParameters())
+            .setStateMachineRegistry(adapterOf::apply)
             .build();
     server.start();
     RatisInternals.stopPauseMonitor(server);
   }
 
   /// One at a time, since each group is pointed at its directory through the shared properties.
-  synchronized RaftServer.Division start(RatisStateMachineAdapter applier) throws IOException {
-    RaftGroupId id = applier.home().id();
-    RatisSettings.aimAt(server.getProperties(), applier.home(), hostedGroups.get());
-    appliers.put(id, applier);
+  synchronized RaftServer.Division start(RatisStateMachineAdapter adapter) throws IOException {
+    RaftGroupId id = adapter.replicaDir().id();
+    RatisSettings.configureForGroup(
+        server.getProperties(), adapter.replicaDir(), hostedGroups.get());
+    adapters.put(id, adapter);
     var request =
         GroupManagementRequest.newAdd(
             client, server.getId(), CallId.getAndIncrement(), RaftGroup.valueOf(id), false);
@@ -82,31 +86,31 @@ public final class SharedRatisServer implements AutoCloseable {
       server.groupManagementAsync(request).join();
       return server.getDivision(id);
     } catch (CompletionException e) {
-      appliers.remove(id);
-      applier.division().ifPresent(RaftServer.Division::close);
-      throw new IOException("Ratis can't start " + applier.home().group(), e.getCause());
+      adapters.remove(id);
+      adapter.division().ifPresent(RaftServer.Division::close);
+      throw new IOException("Ratis can't start " + adapter.replicaDir().group(), e.getCause());
     }
   }
 
   /// Keeps the files. Ratis can deadlock as it closes a log; such threads are left behind, idle.
-  void stop(ReplicaDirectory home) {
+  void stop(ReplicaDirectory replicaDir) {
     var request =
         GroupManagementRequest.newRemove(
-            client, server.getId(), CallId.getAndIncrement(), home.id(), false, false);
+            client, server.getId(), CallId.getAndIncrement(), replicaDir.id(), false, false);
     Thread closing = Thread.startVirtualThread(() -> server.groupManagementAsync(request).join());
-    for (int waited = 0; waited < STOP_SECONDS && closing.isAlive(); waited++) {
+    for (int waited = 0; waited < STOP_TIMEOUT_SECONDS && closing.isAlive(); waited++) {
       Uninterruptibles.joinUninterruptibly(closing, Duration.ofSeconds(1));
     }
     if (closing.isAlive()) {
-      LOG.error("{}: Ratis has not stopped in {} s", home.group(), STOP_SECONDS);
+      LOG.error("{}: Ratis has not stopped in {} s", replicaDir.group(), STOP_TIMEOUT_SECONDS);
     }
-    appliers.remove(home.id());
+    adapters.remove(replicaDir.id());
   }
 
   @Override
   public void close() {
-    pulse.close();
-    dialer.close();
+    heartbeatBatcher.close();
+    peerClient.close();
     try {
       server.close();
     } catch (IOException e) {

@@ -27,7 +27,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /// Brings a stopped replica's disk up to a peer's: the missing entries if the peer still has them
-/// and they are few, else its checkpoint first. The peer needn't lead, or even run.
+/// and they are few, else its checkpoint first. That peer, the *donor*, need not lead or even run.
 ///
 /// This is safe without a leader because a log that is ahead in Raft's order holds every committed
 /// entry of one that is behind. No step removes a committed entry, so a crash in the middle loses
@@ -39,7 +39,7 @@ public final class CatchUp {
   private static final Duration FLUSH_WAIT = Duration.ofMillis(20);
 
   private static final int MAX_FLUSH_WAITS = 50;
-  private static final int MAX_CHECKPOINTS = 3;
+  private static final int MAX_CHECKPOINT_COPIES = 3;
 
   /// The peer can't supply what is needed. Any other failure is this replica's own.
   public static final class DonorException extends IOException {
@@ -52,7 +52,7 @@ public final class CatchUp {
     }
   }
 
-  private final PeerClient dialer;
+  private final PeerClient peerClient;
   private final Semaphore transfers;
   private final StoredReplica stored;
   private final String donor;
@@ -62,24 +62,24 @@ public final class CatchUp {
   /// @param transfers bounds the node's pieces in flight, and so their memory
   /// @param onProgress is run whenever entries or a manifest have arrived
   public CatchUp(
-      PeerClient dialer,
+      PeerClient peerClient,
       Semaphore transfers,
       StoredReplica stored,
       String donor,
       Runnable onProgress) {
     this.onProgress = onProgress;
-    this.dialer = dialer;
+    this.peerClient = peerClient;
     this.transfers = transfers;
     this.stored = stored;
     this.donor = donor;
-    this.group = stored.home().group();
+    this.group = stored.replicaDir().group();
   }
 
   public void reach(LogPosition target) throws IOException, InterruptedException {
     if (target.precedes(stored.checkpointPosition())) {
       throw new DonorException("the log of %s ends at entry %d".formatted(donor, target.index()));
     }
-    if (!stored.whole() || checkpointIsCheaper()) {
+    if (!stored.hasValidCheckpoint() || checkpointIsCheaper()) {
       copyCheckpoint();
     }
     // The first attempt fails if this log's tail was never committed; the second if the donor's
@@ -88,7 +88,7 @@ public final class CatchUp {
         !copyEntries(stored.log(), stored.log().last(), target)
             && !copyEntries(stored.log(), stored.checkpointPosition(), target);
         copied++) {
-      if (copied == MAX_CHECKPOINTS) {
+      if (copied == MAX_CHECKPOINT_COPIES) {
         throw new DonorException(donor + " trims its log faster than it can be copied");
       }
       copyCheckpoint();
@@ -110,7 +110,7 @@ public final class CatchUp {
               .filter(item -> !held.contains(item.digest()))
               .mapToLong(CheckpointManifest.Item::bytes)
               .sum();
-    } catch (DonorException noCheckpointToLend) {
+    } catch (DonorException noCheckpoint) {
       return false;
     }
   }
@@ -153,17 +153,17 @@ public final class CatchUp {
 
   private void copyCheckpoint() throws IOException, InterruptedException {
     CheckpointManifest manifest = ask(PeerMethod.MANIFEST, group);
-    if (stored.whole() && !stored.checkpointPosition().precedes(manifest.position())) {
+    if (stored.hasValidCheckpoint() && !stored.checkpointPosition().precedes(manifest.position())) {
       throw new DonorException(donor + " has neither the entries nor a newer checkpoint");
     }
     onProgress.run();
-    Files.createDirectories(stored.home().incoming());
+    Files.createDirectories(stored.replicaDir().incoming());
     if (manifest.position().index() + 1 < stored.log().firstIndex()) {
       extendLogBackTo(manifest.position());
     }
     var local = new HashMap<String, Path>();
     stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
-    Path files = Checkpoint.begin(stored.home().directory());
+    Path files = Checkpoint.begin(stored.replicaDir().directory());
     for (CheckpointManifest.Item item : manifest.items()) {
       Path source = local.get(item.digest());
       Files.createLink(
@@ -177,7 +177,7 @@ public final class CatchUp {
   /// the two. They join the log only once they have led to the damaged checkpoint's own entry,
   /// which proves that they are committed.
   private void extendLogBackTo(LogPosition start) throws IOException, InterruptedException {
-    Path staging = stored.home().incoming().resolve("log");
+    Path staging = stored.replicaDir().incoming().resolve("log");
     DurableFiles.deleteTree(staging);
     var copied = new StoredLog(Files.createDirectories(staging), start);
     LogPosition own = stored.checkpointPosition();
@@ -192,7 +192,7 @@ public final class CatchUp {
   /// `DIGEST.syncing` during its one sync, and never taken up again from there, since a second sync
   /// would hide a failure of the first. Only a synced and verified file is named `DIGEST`.
   private Path download(CheckpointManifest.Item item) throws IOException, InterruptedException {
-    Path file = stored.home().incoming().resolve(item.digest());
+    Path file = stored.replicaDir().incoming().resolve(item.digest());
     if (item.describes(file)) {
       return file;
     }
@@ -227,7 +227,7 @@ public final class CatchUp {
 
   private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws DonorException {
     try {
-      return dialer.call(donor, call, request, CALL_TIMEOUT);
+      return peerClient.call(donor, call, request, CALL_TIMEOUT);
     } catch (IOException e) {
       throw new DonorException(e);
     }

@@ -30,54 +30,56 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /// files, so it works alike whether or not Ratis is running them; a read that loses a race with a
 /// rename fails, and is asked for again.
 ///
-/// Recovery rule 2: whatever is lent is checked as it is read, and a failure is reported as damage.
+/// Recovery rule 2: whatever is served is checked as it is read, and a failure is reported as
+/// damage.
 public final class CatchUpSource {
   private static final int PIECE_BYTES = 1 << 20;
-  private static final long LOAN_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long COPY_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private record Offer(CheckpointManifest.Item item, Path file) {}
 
-  private final ReplicaDirectory home;
+  private final ReplicaDirectory replicaDir;
   private final Consumer<String> onDamage;
-  private volatile long lentAtNanos = System.nanoTime() - LOAN_NANOS;
+  private volatile long servedAtNanos = System.nanoTime() - COPY_IDLE_NANOS;
 
-  /// By digest: the files of the manifests that have been lent lately.
+  /// By digest: the files of the manifests that have been served recently.
   private final Map<String, Offer> offered = new ConcurrentHashMap<>();
 
-  /// The hash of what has been lent of a file, by the piece that comes next. A copy that is resumed
-  /// after a pause has none, and is checked by the borrower alone.
+  /// The hash of what has been served of a file, keyed by the piece that comes next. A copy that is
+  /// resumed after a pause has none, and is checked by the receiver alone.
   private final Map<PeerMethod.FileRange, MessageDigest> hashedUpTo = new ConcurrentHashMap<>();
 
-  public CatchUpSource(ReplicaDirectory home, Consumer<String> onDamage) {
-    this.home = home;
+  public CatchUpSource(ReplicaDirectory replicaDir, Consumer<String> onDamage) {
+    this.replicaDir = replicaDir;
     this.onDamage = onDamage;
   }
 
   /// Whether a copy is under way, for which old checkpoints and entries should be kept.
-  public boolean lending() {
-    return System.nanoTime() - lentAtNanos < LOAN_NANOS;
+  public boolean isServingCopy() {
+    return System.nanoTime() - servedAtNanos < COPY_IDLE_NANOS;
   }
 
   public CheckpointManifest manifest() throws IOException {
-    if (!lending()) {
+    if (!isServingCopy()) {
       offered.clear();
       hashedUpTo.clear();
     }
-    lentAtNanos = System.nanoTime();
+    servedAtNanos = System.nanoTime();
     Checkpoint checkpoint =
-        Checkpoint.latest(home.directory()).orElseThrow(() -> new IOException("no checkpoint"));
+        Checkpoint.latest(replicaDir.directory())
+            .orElseThrow(() -> new IOException("no checkpoint"));
     try {
       CheckpointManifest manifest = checkpoint.manifest();
       manifest.items().forEach(it -> offered.put(it.digest(), new Offer(it, checkpoint.file(it))));
       return manifest;
     } catch (IOException e) {
-      throw reported(e);
+      throw reportAsDamage(e);
     }
   }
 
   /// The last piece of a file that fails its checksum is withheld.
   public ByteString piece(PeerMethod.FileRange range) throws IOException {
-    lentAtNanos = System.nanoTime();
+    servedAtNanos = System.nanoTime();
     Offer offer = offered.get(range.digest());
     if (offer == null || range.offset() < 0 || range.offset() >= offer.item.bytes()) {
       throw new IOException("nothing is offered at " + range);
@@ -87,7 +89,9 @@ public final class CatchUpSource {
       in.seek(range.offset());
       in.readFully(piece);
     } catch (IOException e) {
-      throw Files.exists(offer.file) ? reported(new IOException(offer.file + ": " + e, e)) : e;
+      throw Files.exists(offer.file)
+          ? reportAsDamage(new IOException(offer.file + ": " + e, e))
+          : e;
     }
     MessageDigest hash = range.offset() == 0 ? Digest.sha256() : hashedUpTo.remove(range);
     if (hash != null) {
@@ -96,14 +100,14 @@ public final class CatchUpSource {
       if (end < offer.item.bytes()) {
         hashedUpTo.put(new PeerMethod.FileRange(range.group(), range.digest(), end), hash);
       } else if (!HexFormat.of().formatHex(hash.digest()).equals(range.digest())) {
-        throw reported(new IOException(offer.file + " fails its checksum"));
+        throw reportAsDamage(new IOException(offer.file + " fails its checksum"));
       }
     }
     return UnsafeByteOperations.unsafeWrap(piece);
   }
 
   /// A file that is gone may only have been trimmed.
-  private IOException reported(IOException failure) {
+  private IOException reportAsDamage(IOException failure) {
     if (!(failure instanceof NoSuchFileException)) {
       onDamage.accept(failure.getMessage());
     }
@@ -112,8 +116,9 @@ public final class CatchUpSource {
 
   /// About how many bytes of log the latest checkpoint would spare a replica at `position`.
   public long backlogAfter(LogPosition position) throws IOException {
-    long covered = Checkpoint.latest(home.directory()).map(it -> it.position().index()).orElse(0L);
-    return LogFile.all(home.log()).stream()
+    long covered =
+        Checkpoint.latest(replicaDir.directory()).map(it -> it.position().index()).orElse(0L);
+    return LogFile.all(replicaDir.log()).stream()
         .filter(file -> position.index() < file.first() && file.first() <= covered)
         .mapToLong(file -> file.path().toFile().length())
         .sum();
@@ -123,11 +128,11 @@ public final class CatchUpSource {
   ///
   /// @param inLog whether the replica's log holds an entry now. The files may also hold entries
   ///   that a leader has replaced, until a slow disk has truncated them
-  /// @throws Refusal if this log doesn't hold `position`
+  /// @throws PeerRefusedException if this log doesn't hold `position`
   public List<LogEntryProto> entriesAfter(LogPosition position, Predicate<LogPosition> inLog)
       throws IOException {
-    lentAtNanos = System.nanoTime();
-    List<LogFile> files = LogFile.all(home.log());
+    servedAtNanos = System.nanoTime();
+    List<LogFile> files = LogFile.all(replicaDir.log());
     requireHeld(position, inLog, files);
     long next = position.index() + 1;
     Optional<Path> corrupt = Optional.empty();
@@ -151,7 +156,7 @@ public final class CatchUpSource {
       }
     }
     if (corrupt.isPresent()) {
-      throw reported(new IOException(corrupt.get() + " is corrupt"));
+      throw reportAsDamage(new IOException(corrupt.get() + " is corrupt"));
     }
     return List.of();
   }
@@ -166,6 +171,7 @@ public final class CatchUpSource {
   /// Whether the log goes on from a checkpoint at `position`.
   private boolean isCheckpoint(LogPosition position, List<LogFile> files) throws IOException {
     return (files.isEmpty() || files.getFirst().first() <= position.index() + 1)
-        && Checkpoint.all(home.directory()).stream().anyMatch(c -> c.position().equals(position));
+        && Checkpoint.all(replicaDir.directory()).stream()
+            .anyMatch(c -> c.position().equals(position));
   }
 }

@@ -20,20 +20,20 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/// Asks peers for their standing. The questions of all this node's groups for one peer travel
-/// together, and always leave after they were asked: no answer is stale.
+/// Asks peers for their [PeerState]. The requests of all this node's groups for one peer are
+/// batched. A request joins only a batch that has not been sent yet, so no answer is stale.
 public final class PeerStateCollector {
-  private static final Duration GATHERING = Duration.ofMillis(20);
+  private static final Duration BATCH_DELAY = Duration.ofMillis(20);
   private static final int MAX_PEERS = 64;
 
   private record Batch(Set<String> groups, CompletableFuture<Map<String, PeerState>> answers) {}
 
-  private final PeerClient dialer;
+  private final PeerClient peerClient;
   private final String self;
-  private final Map<String, Batch> gathering = new HashMap<>();
+  private final Map<String, Batch> unsent = new HashMap<>();
 
-  public PeerStateCollector(PeerClient dialer, String self) {
-    this.dialer = dialer;
+  public PeerStateCollector(PeerClient peerClient, String self) {
+    this.peerClient = peerClient;
     this.self = self;
   }
 
@@ -42,7 +42,7 @@ public final class PeerStateCollector {
     var answers = new TreeMap<String, PeerState>();
     var asked = new HashSet<>(Set.of(self));
     for (var next = List.copyOf(known); !next.isEmpty() && asked.size() < MAX_PEERS; ) {
-      dialer.suggest(next);
+      peerClient.suggest(next);
       var pending = new TreeMap<String, CompletableFuture<Map<String, PeerState>>>();
       next.stream()
           .map(RaftMember::id)
@@ -62,12 +62,12 @@ public final class PeerStateCollector {
   }
 
   private synchronized CompletableFuture<Map<String, PeerState>> add(String id, String group) {
-    Batch batch = gathering.get(id);
+    Batch batch = unsent.get(id);
     if (batch == null) {
       batch = new Batch(new TreeSet<>(), new CompletableFuture<>());
-      gathering.put(id, batch);
+      unsent.put(id, batch);
       CompletableFuture.delayedExecutor(
-              GATHERING.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+              BATCH_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
           .execute(() -> send(id));
     }
     batch.groups.add(group);
@@ -75,16 +75,17 @@ public final class PeerStateCollector {
   }
 
   private synchronized Batch take(String id) {
-    return requireNonNull(gathering.remove(id));
+    return requireNonNull(unsent.remove(id));
   }
 
   private void send(String id) {
     Batch batch = take(id);
     try {
       var question = new PeerMethod.Groups(List.copyOf(batch.groups));
-      Map<String, PeerState> answers = dialer.probe(id, PeerMethod.STANDINGS, question).byGroup();
+      Map<String, PeerState> answers =
+          peerClient.probe(id, PeerMethod.PEER_STATES, question).byGroup();
       batch.answers.complete(answers);
-    } catch (IOException | RuntimeException silence) {
+    } catch (IOException | RuntimeException unanswered) {
       batch.answers.complete(Map.of());
     }
   }

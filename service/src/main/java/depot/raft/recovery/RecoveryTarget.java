@@ -2,7 +2,7 @@ package depot.raft.recovery;
 
 import depot.raft.storage.LogPosition;
 
-/// The least that a replica must hold before it runs.
+/// The term and the log entry that a replica must reach before it runs.
 ///
 /// @param term it may have voted in any term up to this
 /// @param entry it may have acknowledged any entry up to this

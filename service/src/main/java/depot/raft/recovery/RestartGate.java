@@ -14,39 +14,40 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Guard 1. Raft assumes that a disk never goes back, and a replica can't tell that its own has. So
-/// on every start it finds the *floor*: the highest term and the most advanced log among its peers.
-/// Whatever it once acknowledged, or whomever it voted for, the other party still knows. It copies
-/// the log up to the floor and takes the floor's term before Ratis runs it, and so before any vote.
+/// Guard 1: a replica catches up before it votes. Raft assumes that a disk is never rolled back,
+/// and a replica cannot tell that its own has been. So on every start it finds a [RecoveryTarget]:
+/// the highest term and the most advanced log among its peers. Whatever it once acknowledged, or
+/// whomever it voted for, the other party still knows. It copies the log up to the target and takes
+/// the target's term before Ratis runs it.
 ///
 /// It needs every other member, not a majority: the one that is silent may be a leader or a
 /// candidate that is still counting on the forgotten reply. And it takes the
 /// [voters][PeerState#holding] from the most advanced log, since its own may list former ones.
 ///
-/// @param hints the members that the node was told of
+/// @param knownMembers the members that the node was told of
 /// @param answers one round of answers, by peer id
-/// @param lost the peers that an operator has waived
+/// @param lost the peers that an operator has declared lost
 public record RestartGate(
     String self,
-    List<RaftMember> hints,
+    List<RaftMember> knownMembers,
     PeerState own,
     Map<String, PeerState> answers,
     Predicate<String> lost) {
 
   /// Whether this is a new group, and not an emptied disk: all its members say they have nothing. A
   /// minority may be silent, if declared lost.
-  public boolean unfounded() {
+  public boolean isNewGroup() {
     return own.kind() == PeerState.Kind.BLANK
         && holders().isEmpty()
-        && others(hints).allMatch(id -> agreesToFound(answers.get(id)) || lost.test(id))
-        && GroupMembers.of(hints)
+        && others(knownMembers).allMatch(id -> agreesToFound(answers.get(id)) || lost.test(id))
+        && GroupMembers.of(knownMembers)
             .majority(peer -> peer.id().equals(self) || agreesToFound(answers.get(peer.id())));
   }
 
   private boolean agreesToFound(@Nullable PeerState answer) {
     return answer != null
         && answer.kind() == PeerState.Kind.BLANK
-        && ids(answer.members().current()).equals(ids(hints));
+        && ids(answer.members().current()).equals(ids(knownMembers));
   }
 
   public GroupMembers members() {
@@ -55,9 +56,9 @@ public record RestartGate(
 
   /// Of two equal logs, the one that names fewer voters knows more to be committed.
   private Optional<PeerState> mostAdvanced() {
-    return everyStanding()
-        .filter(standing -> standing.kind() == PeerState.Kind.HOLDING)
-        .filter(standing -> !standing.members().current().isEmpty())
+    return allStates()
+        .filter(peerState -> peerState.kind() == PeerState.Kind.HOLDING)
+        .filter(peerState -> !peerState.members().current().isEmpty())
         .max(Comparator.comparing(PeerState::last).thenComparingInt(it -> -it.voters().size()));
   }
 
@@ -66,17 +67,18 @@ public record RestartGate(
     List<RaftMember> voters = mostAdvanced().map(PeerState::voters).orElse(List.of());
     if (ids(voters).equals(Set.of(self))) {
       // The disk may date from before the group grew, when only the hints can tell.
-      return others(hints).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
+      return others(knownMembers).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
     }
     // An outsider has promised nothing, unless a change that a majority has seen let it in.
-    if (!ids(voters).contains(self) && members().majority(peer -> heard(peer.id()))) {
+    if (!ids(voters).contains(self) && members().majority(peer -> answeredOrLost(peer.id()))) {
       return List.of();
     }
-    return others(voters).filter(id -> !heard(id)).toList();
+    return others(voters).filter(id -> !answeredOrLost(id)).toList();
   }
 
-  /// The members that have lost entries beyond the floor, if this is one of them and they are a
-  /// majority. A committed entry may then be gone from every log, so only an operator may go on.
+  /// The members that have lost entries beyond the target, if this is one of them and they are a
+  /// majority. A committed entry may then be gone from every log, so only an operator may decide to
+  /// continue.
   public List<String> damagedMajority() {
     GroupMembers members = members();
     Predicate<RaftMember> damaged = peer -> lostEntries(peer.id());
@@ -90,20 +92,20 @@ public record RestartGate(
 
   /// An emptied peer is not counted here. It is awaited, unless the group is just being founded.
   private boolean lostEntries(String id) {
-    PeerState standing = id.equals(self) ? own : answers.get(id);
-    return standing != null
+    PeerState peerState = id.equals(self) ? own : answers.get(id);
+    return peerState != null
         && !lost.test(id)
-        && (floor().entry().precedes(standing.reached())
+        && (target().entry().precedes(peerState.reached())
             || (id.equals(self) && own.kind() != PeerState.Kind.HOLDING));
   }
 
-  private boolean heard(String id) {
+  private boolean answeredOrLost(String id) {
     PeerState answer = answers.get(id);
     return lost.test(id) || (answer != null && answer.kind() != PeerState.Kind.ELSEWHERE);
   }
 
-  public RecoveryTarget floor() {
-    return everyStanding()
+  public RecoveryTarget target() {
+    return allStates()
         .map(it -> new RecoveryTarget(it.term(), it.last()))
         .reduce(RecoveryTarget::max)
         .orElseThrow();
@@ -117,7 +119,7 @@ public record RestartGate(
         .toList();
   }
 
-  private Stream<PeerState> everyStanding() {
+  private Stream<PeerState> allStates() {
     return Stream.concat(Stream.of(own), answers.values().stream());
   }
 

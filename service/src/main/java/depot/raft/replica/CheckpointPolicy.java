@@ -11,65 +11,65 @@ import org.apache.ratis.server.raftlog.RaftLog;
 
 /// Decides when a running replica takes a checkpoint, and when it drops what came before.
 final class CheckpointPolicy {
-  private static final long QUIET_BYTES = 1 << 20;
-  private static final long QUIET_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long MIN_IDLE_LOG_BYTES = 1 << 20;
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /// For so long after a checkpoint, a follower that is a little behind still finds its entries.
-  private static final long GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+  /// For this long after a checkpoint, a follower that is a little behind still finds its entries.
+  private static final long TRIM_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /// A peer's copy or a slow follower holds back trimming, but by no more checkpoints than this.
-  private static final int MAX_KEPT = 64;
+  private static final int MAX_UNTRIMMED_CHECKPOINTS = 64;
 
-  /// Nor may what is kept for others take more than this fraction of the disk's free room.
-  private static final int SPARE_FACTOR = 8;
+  /// What is kept for peers may take at most 1/N of the disk's free space.
+  private static final int FREE_BYTES_PER_KEPT_BYTE = 8;
 
   private record Taken(Checkpoint checkpoint, long atNanos) {}
 
-  private final RatisStateMachineAdapter applier;
+  private final RatisStateMachineAdapter adapter;
   private final RaftLog log;
-  private final CatchUpSource donor;
+  private final CatchUpSource catchUpSource;
   private final Deque<Taken> untrimmed = new ArrayDeque<>();
   private long takenAtNanos = System.nanoTime();
 
-  CheckpointPolicy(RatisStateMachineAdapter applier, RaftLog log, CatchUpSource donor) {
-    this.applier = applier;
+  CheckpointPolicy(RatisStateMachineAdapter adapter, RaftLog log, CatchUpSource catchUpSource) {
+    this.adapter = adapter;
     this.log = log;
-    this.donor = donor;
-    untrimmed.add(new Taken(applier.checkpoint(), takenAtNanos));
+    this.catchUpSource = catchUpSource;
+    untrimmed.add(new Taken(adapter.checkpoint(), takenAtNanos));
   }
 
-  void tend(boolean requested) throws IOException {
-    long bytes = applier.uncheckpointedBytes();
-    boolean quiet = System.nanoTime() - takenAtNanos >= QUIET_NANOS;
-    if (requested || bytes >= (quiet ? QUIET_BYTES : Checkpoint.MAX_REPLAY_BYTES)) {
-      applier.takeCheckpoint();
+  void maintain(boolean requested) throws IOException {
+    long bytes = adapter.uncheckpointedBytes();
+    boolean idle = System.nanoTime() - takenAtNanos >= IDLE_INTERVAL_NANOS;
+    if (requested || bytes >= (idle ? MIN_IDLE_LOG_BYTES : Checkpoint.MAX_REPLAY_BYTES)) {
+      adapter.takeCheckpoint();
       takenAtNanos = System.nanoTime();
-      untrimmed.add(new Taken(applier.checkpoint(), takenAtNanos));
+      untrimmed.add(new Taken(adapter.checkpoint(), takenAtNanos));
     }
-    while (!untrimmed.isEmpty() && expired(untrimmed.getFirst())) {
+    while (!untrimmed.isEmpty() && mayTrim(untrimmed.getFirst())) {
       trimTo(untrimmed.removeFirst().checkpoint);
     }
   }
 
-  private boolean expired(Taken oldest) {
-    return untrimmed.size() > MAX_KEPT
-        || applier.home().roomBytes()
-            < SPARE_FACTOR * Checkpoint.MAX_REPLAY_BYTES * untrimmed.size()
-        || (System.nanoTime() - oldest.atNanos >= GRACE_NANOS
-            && !donor.lending()
+  private boolean mayTrim(Taken oldest) {
+    return untrimmed.size() > MAX_UNTRIMMED_CHECKPOINTS
+        || adapter.replicaDir().freeBytes()
+            < FREE_BYTES_PER_KEPT_BYTE * Checkpoint.MAX_REPLAY_BYTES * untrimmed.size()
+        || (System.nanoTime() - oldest.atNanos >= TRIM_DELAY_NANOS
+            && !catchUpSource.isServingCopy()
             && !awaitedByFollower(oldest.checkpoint));
   }
 
   private boolean awaitedByFollower(Checkpoint checkpoint) {
-    return applier.feeders().values().stream()
-        .filter(feeder -> feeder.absence().toNanos() < GRACE_NANOS)
-        .anyMatch(feeder -> feeder.getFollower().getMatchIndex() < checkpoint.position().index());
+    return adapter.senders().values().stream()
+        .filter(sender -> sender.timeSinceRaftReply().toNanos() < TRIM_DELAY_NANOS)
+        .anyMatch(sender -> sender.getFollower().getMatchIndex() < checkpoint.position().index());
   }
 
   /// The checkpoint's own entry stays, as the predecessor that followers compare.
   @SuppressWarnings("FutureReturnValueIgnored") // Ratis logs a failure; the next purge repeats it.
   private void trimTo(Checkpoint checkpoint) throws IOException {
-    checkpoint.deletePredecessors(applier.home().directory());
+    checkpoint.deletePredecessors(adapter.replicaDir().directory());
     log.purge(checkpoint.position().index() - 1);
   }
 }

@@ -25,22 +25,22 @@ import java.util.stream.Stream;
 /// once, committed or not. `{A,B,C}` and `{A,B,D}` have the disjoint majorities `{B,C}` and
 /// `{A,D}`. Lists that differ by one member have none.
 final class ConfigurationChange {
-  private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration INVITE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final SharedRatisServer engine;
+  private final SharedRatisServer ratisServer;
   private final RunningReplica replica;
   private final GroupMembers target;
   private final Predicate<List<String>> permitted;
   private final CompletableFuture<RaftReply> outcome;
-  private volatile String obstacle = "no step has ended";
+  private volatile String lastFailure = "its first step has not finished";
 
   private ConfigurationChange(
-      SharedRatisServer engine,
+      SharedRatisServer ratisServer,
       RunningReplica replica,
       List<RaftMember> target,
       Predicate<List<String>> permitted) {
-    this.engine = engine;
+    this.ratisServer = ratisServer;
     this.replica = replica;
     this.target = GroupMembers.of(target);
     this.permitted = permitted;
@@ -48,18 +48,20 @@ final class ConfigurationChange {
   }
 
   static CompletableFuture<RaftReply> start(
-      SharedRatisServer engine,
+      SharedRatisServer ratisServer,
       RunningReplica replica,
       List<RaftMember> target,
       Predicate<List<String>> permitted,
       Duration timeout) {
-    var change = new ConfigurationChange(engine, replica, target, permitted);
-    engine.dialer.suggest(target);
+    var change = new ConfigurationChange(ratisServer, replica, target, permitted);
+    ratisServer.peerClient.suggest(target);
     Thread.startVirtualThread(change::run);
     return change
         .outcome
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .exceptionally(_ -> new RaftReply.Unavailable("the change goes on: " + change.obstacle));
+        .exceptionally(_ ->
+            new RaftReply.Unavailable(
+                "the change of members is still in progress: " + change.lastFailure));
   }
 
   private void run() {
@@ -68,10 +70,10 @@ final class ConfigurationChange {
         switch (step()) {
           case RaftReply.Done _ -> {}
           case RaftReply.NotLeader elsewhere -> outcome.complete(elsewhere);
-          case RaftReply.Overloaded _ -> Thread.sleep(PAUSE);
+          case RaftReply.Overloaded _ -> Thread.sleep(RETRY_DELAY);
           case RaftReply.Unavailable(String reason) -> {
-            obstacle = reason;
-            Thread.sleep(PAUSE);
+            lastFailure = reason;
+            Thread.sleep(RETRY_DELAY);
           }
         }
       }
@@ -91,17 +93,17 @@ final class ConfigurationChange {
         return add(now.current(), wanted);
       }
     }
-    // The quietest goes first, so that the remaining majority is the easiest to reach.
+    // Remove the least recently heard first, so that the remaining majority is easiest to reach.
     Optional<List<RaftMember>> rest =
-        followersByLiveliness()
+        followersByLastContact()
             .filter(peer -> !target.includes(peer.id()))
             .map(leaver -> without(now.current(), leaver))
             .filter(this::permits)
-            .reduce((_, quieter) -> quieter);
+            .reduce((_, lessRecent) -> lessRecent);
     if (rest.isPresent()) {
       return requests.setMembers(now.current(), rest.get()).join();
     }
-    return target.includes(engine.self.id()) ? confirm(now) : handOver();
+    return target.includes(ratisServer.self.id()) ? confirm(now) : handOver();
   }
 
   private boolean permits(List<RaftMember> members) {
@@ -116,16 +118,17 @@ final class ConfigurationChange {
     return members.stream().filter(peer -> !peer.id().equals(leaver.id())).toList();
   }
 
-  private Stream<RaftMember> followersByLiveliness() {
+  private Stream<RaftMember> followersByLastContact() {
     return replica.status().followers().stream()
         .sorted(Comparator.comparing(ReplicaStatus.Follower::silence))
         .map(ReplicaStatus.Follower::peer);
   }
 
   private RaftReply add(List<RaftMember> members, RaftMember newcomer) {
-    var summons = new PeerMethod.Summons(replica.applier().home().group(), engine.self.id());
+    var notice =
+        new PeerMethod.LeaderNotice(replica.adapter().replicaDir().group(), ratisServer.self.id());
     try {
-      if (!engine.dialer.call(newcomer.id(), PeerMethod.INVITE, summons, TIMEOUT)) {
+      if (!ratisServer.peerClient.call(newcomer.id(), PeerMethod.INVITE, notice, INVITE_TIMEOUT)) {
         return new RaftReply.Unavailable(newcomer.id() + " is catching up");
       }
     } catch (IOException e) {
@@ -153,9 +156,9 @@ final class ConfigurationChange {
 
   /// A leader that removes itself stalls the group for seconds, so its successor does it.
   private RaftReply handOver() {
-    return followersByLiveliness()
+    return followersByLastContact()
         .findFirst()
         .map(successor -> replica.requests().transferLeadership(successor.id()).join())
-        .orElse(new RaftReply.Unavailable("there is nobody to take over"));
+        .orElse(new RaftReply.Unavailable("there is no follower to take over the leadership"));
   }
 }

@@ -15,33 +15,33 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// What a running replica must now and then ask its peers outside Raft: whether one has a more
-/// advanced log while nobody leads, and whether the group is whole, so that the files that a repair
-/// set aside can go.
+/// Periodically asks a running replica's peers two things outside Raft: whether one has a more
+/// advanced log while nobody leads, and whether every member has caught up, so that the files that
+/// a repair set aside can be deleted.
 final class PeerCheck {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCheck.class);
   private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /// With less room, files that were set aside give way to new entries.
-  private static final long MIN_ROOM_BYTES = 8 * Checkpoint.MAX_REPLAY_BYTES;
+  /// With less free space, files that were set aside are deleted at once.
+  private static final long MIN_FREE_BYTES = 8 * Checkpoint.MAX_REPLAY_BYTES;
 
-  private final SharedRatisServer engine;
+  private final SharedRatisServer ratisServer;
   private final RunningReplica replica;
-  private final ReplicaDirectory home;
-  private final Runnable startOver;
+  private final ReplicaDirectory replicaDir;
+  private final Runnable restart;
   private long dueAtNanos = System.nanoTime() + INTERVAL_NANOS;
   private boolean sawLeader;
   private volatile boolean mayHaveFilesAside = true;
 
-  PeerCheck(SharedRatisServer engine, RunningReplica replica, Runnable startOver) {
-    this.engine = engine;
+  PeerCheck(SharedRatisServer ratisServer, RunningReplica replica, Runnable restart) {
+    this.ratisServer = ratisServer;
     this.replica = replica;
-    this.home = replica.applier().home();
-    this.startOver = startOver;
+    this.replicaDir = replica.adapter().replicaDir();
+    this.restart = restart;
   }
 
   /// Returns at once.
-  void tend() {
+  void startIfDue() {
     sawLeader |= replica.leader().isPresent();
     if (System.nanoTime() - dueAtNanos >= 0) {
       boolean leaderless = !sawLeader;
@@ -55,35 +55,34 @@ final class PeerCheck {
 
   private void check(boolean leaderless) {
     try {
-      List<Path> setAside = SetAside.list(home);
+      List<Path> setAside = SetAside.list(replicaDir);
       mayHaveFilesAside = !setAside.isEmpty();
       if (!leaderless && setAside.isEmpty()) {
         return;
       }
       Map<String, PeerState> answers =
-          engine.rollCall.ask(home.group(), replica.standing().referrals());
-      PeerState own = replica.standing();
-      if (whole(own, answers) || home.roomBytes() < MIN_ROOM_BYTES) {
+          ratisServer.peerStateCollector.ask(replicaDir.group(), replica.peerState().referrals());
+      PeerState own = replica.peerState();
+      if (allMembersCaughtUp(own, answers) || replicaDir.freeBytes() < MIN_FREE_BYTES) {
         SetAside.delete(setAside);
       }
-      // The peer that is ahead refuses to vote for a shorter log, and may be unable to stand
-      // itself:
-      // it may be the only one that holds its own removal.
+      // The peer that is ahead refuses to vote for a shorter log, and may be unable to become a
+      // candidate itself: it may be the only one that holds its own removal.
       if (leaderless
           && replica.leader().isEmpty()
           && answers.values().stream().anyMatch(peer -> own.last().precedes(peer.last()))) {
-        startOver.run();
+        restart.run();
       }
     } catch (IOException | IllegalStateException e) {
-      LOG.debug("{}: the check will be repeated", home.group(), e);
+      LOG.debug("{}: the check will be repeated", replicaDir.group(), e);
     }
   }
 
-  private boolean whole(PeerState own, Map<String, PeerState> answers) {
-    LogPosition checkpoint = replica.applier().checkpoint().position();
+  private boolean allMembersCaughtUp(PeerState own, Map<String, PeerState> answers) {
+    LogPosition checkpoint = replica.adapter().checkpoint().position();
     return replica.leader().isPresent()
         && own.members().everyone().stream()
-            .map(peer -> peer.id().equals(engine.self.id()) ? own : answers.get(peer.id()))
+            .map(peer -> peer.id().equals(ratisServer.self.id()) ? own : answers.get(peer.id()))
             .allMatch(it -> it != null && it.running() && !it.last().precedes(checkpoint));
   }
 }

@@ -34,15 +34,15 @@ import org.apache.ratis.util.ProtoUtils;
 
 /// Assembles a node's replication, and routes each call from a peer to its replica.
 public final class RatisReplication implements Replication {
-  private static final int MAX_LOANS = 3;
-  private static final Duration LOAN_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_COPY_CALLS = 3;
+  private static final Duration COPY_PERMIT_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path root;
   private final UUID cluster;
   private final NettyResources network = NettyResources.create();
-  private final SharedRatisServer engine;
-  private final PeerServer listener = new PeerServer();
-  private final Semaphore loans = new Semaphore(MAX_LOANS, true);
+  private final SharedRatisServer ratisServer;
+  private final PeerServer peerServer = new PeerServer();
+  private final Semaphore copyPermits = new Semaphore(MAX_COPY_CALLS, true);
   private final Map<String, ReplicaLifecycle> byName = new ConcurrentHashMap<>();
   private final Map<RaftGroupId, ReplicaLifecycle> byId = new ConcurrentHashMap<>();
 
@@ -53,7 +53,7 @@ public final class RatisReplication implements Replication {
     cluster = settings.cluster();
     DurableFiles.createDirectories(root);
     ReplicaDirectory.emptyTrash(root);
-    engine = new SharedRatisServer(settings, new PeerClient(settings, network), network);
+    ratisServer = new SharedRatisServer(settings, new PeerClient(settings, network), network);
     scrubber = new Scrubber(byName.values());
   }
 
@@ -61,8 +61,8 @@ public final class RatisReplication implements Replication {
     var replication = new RatisReplication(settings);
     try {
       replication.route();
-      replication.listener.start(
-          settings, replication.network, replication.engine.dialer::announce);
+      replication.peerServer.start(
+          settings, replication.network, replication.ratisServer.peerClient::announce);
       return replication;
     } catch (IOException e) {
       replication.close();
@@ -71,50 +71,52 @@ public final class RatisReplication implements Replication {
   }
 
   private void route() {
-    listener.onEach(
-        PeerMethod.APPEND, call -> serving(call.getServerRequest()).intake().append(call));
-    listener.onEachInPlace(PeerMethod.PULSE, this::feel);
-    listener.on(PeerMethod.VOTE, call -> serving(call.getServerRequest()).vote(call));
-    listener.on(PeerMethod.TAKE_OVER, call -> serving(call.getServerRequest()).takeOver(call));
-    listener.on(PeerMethod.STANDINGS, this::standings);
-    listener.on(PeerMethod.INVITE, call -> hosted(call.group()).invite(call.leader()));
-    listener.on(
-        PeerMethod.OVERTAKEN,
+    peerServer.onStream(
+        PeerMethod.APPEND, call -> serving(call.getServerRequest()).appendHandler().append(call));
+    peerServer.onStreamNonBlocking(PeerMethod.HEARTBEATS, this::acceptHeartbeats);
+    peerServer.on(PeerMethod.VOTE, call -> serving(call.getServerRequest()).vote(call));
+    peerServer.on(
+        PeerMethod.START_ELECTION, call -> serving(call.getServerRequest()).startElection(call));
+    peerServer.on(PeerMethod.PEER_STATES, this::peerStates);
+    peerServer.on(PeerMethod.INVITE, call -> hosted(call.group()).invite(call.leader()));
+    peerServer.on(
+        PeerMethod.LOG_TRIMMED,
         call -> {
-          hosted(call.group()).overtake();
+          hosted(call.group()).requestRestart();
           return true;
         });
-    listener.on(PeerMethod.MANIFEST, group -> hosted(group).facade().manifest());
-    listener.on(
+    peerServer.on(PeerMethod.MANIFEST, group -> hosted(group).handle().manifest());
+    peerServer.on(
         PeerMethod.BACKLOG,
-        call -> hosted(call.group()).facade().donor().backlogAfter(call.position()));
-    lend(PeerMethod.ENTRIES, call -> hosted(call.group()).facade().entriesAfter(call.position()));
-    lend(PeerMethod.FILE, call -> BytesValue.of(hosted(call.group()).facade().piece(call)));
+        call -> hosted(call.group()).handle().catchUpSource().backlogAfter(call.position()));
+    onCopyCall(
+        PeerMethod.ENTRIES, call -> hosted(call.group()).handle().entriesAfter(call.position()));
+    onCopyCall(PeerMethod.FILE, call -> BytesValue.of(hosted(call.group()).handle().piece(call)));
   }
 
-  /// One bit for each beat: whether the replica here follows that leader, and lacks nothing.
-  private byte[] feel(byte[] pulse) {
-    List<GroupHeartbeat> beats = GroupHeartbeat.decode(pulse);
+  /// One bit for each heartbeat: whether the replica here follows that leader, and lacks nothing.
+  private byte[] acceptHeartbeats(byte[] encoded) {
+    List<GroupHeartbeat> heartbeats = GroupHeartbeat.decode(encoded);
     var accepted = new BitSet();
-    for (int i = 0; i < beats.size(); i++) {
-      GroupHeartbeat beat = beats.get(i);
+    for (int i = 0; i < heartbeats.size(); i++) {
+      GroupHeartbeat heartbeat = heartbeats.get(i);
       accepted.set(
           i,
-          Optional.ofNullable(byId.get(beat.group()))
-              .flatMap(replica -> replica.facade().running())
-              .filter(replica -> replica.intake().accept(beat))
+          Optional.ofNullable(byId.get(heartbeat.group()))
+              .flatMap(replica -> replica.handle().running())
+              .filter(replica -> replica.appendHandler().accept(heartbeat))
               .isPresent());
     }
     return accepted.toByteArray();
   }
 
   /// Bounds the memory that peers' copies take up here.
-  private <Q, R> void lend(PeerMethod<Q, R> call, PeerServer.Handler<Q, R> handler) {
-    listener.on(
+  private <Q, R> void onCopyCall(PeerMethod<Q, R> call, PeerServer.Handler<Q, R> handler) {
+    peerServer.on(
         call,
         request -> {
           try {
-            if (!loans.tryAcquire(LOAN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (!copyPermits.tryAcquire(COPY_PERMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
               throw new IOException("busy with other copies");
             }
           } catch (InterruptedException e) {
@@ -123,14 +125,14 @@ public final class RatisReplication implements Replication {
           try {
             return handler.answer(request);
           } finally {
-            loans.release();
+            copyPermits.release();
           }
         });
   }
 
   private RunningReplica serving(RaftRpcRequestProto header) throws IOException {
     RaftGroupId id = ProtoUtils.toRaftGroupId(header.getRaftGroupId());
-    return find(byId, id).facade().serving();
+    return find(byId, id).handle().serving();
   }
 
   private ReplicaLifecycle hosted(String group) throws IOException {
@@ -143,27 +145,27 @@ public final class RatisReplication implements Replication {
         .orElseThrow(() -> new IOException(group + " is not hosted here"));
   }
 
-  private PeerMethod.Standings standings(PeerMethod.Groups groups) {
+  private PeerMethod.PeerStates peerStates(PeerMethod.Groups groups) {
     var answers = new TreeMap<String, PeerState>();
     for (String group : groups.names()) {
       ReplicaLifecycle replica = byName.get(group);
       (replica == null
-              ? ReplicaDirectory.of(root, cluster, group).retirement()
-              : replica.facade().standing())
-          .ifPresent(standing -> answers.put(group, standing));
+              ? ReplicaDirectory.of(root, cluster, group).retiredState()
+              : replica.handle().peerState())
+          .ifPresent(peerState -> answers.put(group, peerState));
     }
-    return new PeerMethod.Standings(answers);
+    return new PeerMethod.PeerStates(answers);
   }
 
   @Override
   public Replica host(String group, List<RaftMember> members, StateMachine machine) {
-    ReplicaDirectory home = ReplicaDirectory.of(root, cluster, group);
-    var replica = new ReplicaLifecycle(engine, home, members, machine);
+    ReplicaDirectory replicaDir = ReplicaDirectory.of(root, cluster, group);
+    var replica = new ReplicaLifecycle(ratisServer, replicaDir, members, machine);
     if (byName.putIfAbsent(group, replica) != null) {
       throw new IllegalStateException(group + " is already hosted");
     }
-    byId.put(home.id(), replica);
-    engine.hostedGroups.incrementAndGet();
+    byId.put(replicaDir.id(), replica);
+    ratisServer.hostedGroups.incrementAndGet();
     replica.start();
     return replica;
   }
@@ -175,15 +177,15 @@ public final class RatisReplication implements Replication {
 
   @Override
   public void discard(String group, List<RaftMember> successors) throws IOException {
-    ReplicaDirectory home = ReplicaDirectory.of(root, cluster, group);
-    ReplicaLifecycle replica = byId.remove(home.id());
+    ReplicaDirectory replicaDir = ReplicaDirectory.of(root, cluster, group);
+    ReplicaLifecycle replica = byId.remove(replicaDir.id());
     try {
       if (replica != null) {
-        engine.hostedGroups.decrementAndGet();
+        ratisServer.hostedGroups.decrementAndGet();
         replica.close();
         replica.awaitClosed();
       }
-      home.retire(successors);
+      replicaDir.retire(successors);
     } finally {
       byName.remove(group, replica);
     }
@@ -191,26 +193,26 @@ public final class RatisReplication implements Replication {
 
   @Override
   public void locate(RaftMember peer) {
-    engine.dialer.locate(peer);
+    ratisServer.peerClient.locate(peer);
   }
 
   @Override
   public void declareLost(String peerId, long asOfNanos) {
-    engine.losses.declare(peerId, asOfNanos);
+    ratisServer.losses.declare(peerId, asOfNanos);
   }
 
   @Override
   public void withdrawLoss(String peerId) {
-    engine.losses.withdraw(peerId);
+    ratisServer.losses.withdraw(peerId);
   }
 
   @Override
   public void close() {
     scrubber.close();
-    listener.close();
+    peerServer.close();
     byName.values().forEach(ReplicaLifecycle::close);
     byName.values().forEach(ReplicaLifecycle::awaitClosed);
-    engine.close();
+    ratisServer.close();
     network.close();
   }
 }

@@ -30,7 +30,7 @@ import org.slf4j.event.Level;
 /// What other threads, and through them peers and operators, see of a replica in each phase.
 ///
 /// From a report of damage until the disk has been read again, the replica shows as not running,
-/// and lends nothing.
+/// and serves no files to peers.
 public final class ReplicaHandle {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaHandle.class);
 
@@ -38,12 +38,12 @@ public final class ReplicaHandle {
   ///
   /// @param inLog whether its log holds an entry
   private record Stopped(
-      PeerState standing, Predicate<LogPosition> inLog, boolean lendsCheckpoint) {}
+      PeerState peerState, Predicate<LogPosition> inLog, boolean servesCheckpoint) {}
 
-  private final ReplicaDirectory home;
+  private final ReplicaDirectory replicaDir;
   private final String self;
-  private final List<RaftMember> hints;
-  private final CatchUpSource donor;
+  private final List<RaftMember> knownMembers;
+  private final CatchUpSource catchUpSource;
   private final AtomicReference<@Nullable String> damage = new AtomicReference<>();
   private final AtomicInteger failuresInARow = new AtomicInteger();
   private volatile @Nullable RunningReplica running;
@@ -52,41 +52,46 @@ public final class ReplicaHandle {
   private volatile @Nullable Stopped stopped;
 
   private volatile List<RaftMember> members;
-  private volatile ReplicaRecovery.Held held =
-      new ReplicaRecovery.Held(ReplicaStatus.Phase.WAITING, "starting");
+  private volatile ReplicaRecovery.Blocked blocked =
+      new ReplicaRecovery.Blocked(ReplicaStatus.Phase.WAITING, "starting");
 
-  /// @param onDamage hears of damage that is found while lending
+  /// @param onDamage is called with damage that is found while serving a peer's copy
   ReplicaHandle(
-      ReplicaDirectory home, String self, List<RaftMember> hints, Consumer<String> onDamage) {
-    this.home = home;
+      ReplicaDirectory replicaDir,
+      String self,
+      List<RaftMember> knownMembers,
+      Consumer<String> onDamage) {
+    this.replicaDir = replicaDir;
     this.self = self;
-    this.hints = List.copyOf(hints);
-    this.donor = new CatchUpSource(home, onDamage);
-    this.members = this.hints;
+    this.knownMembers = List.copyOf(knownMembers);
+    this.catchUpSource = new CatchUpSource(replicaDir, onDamage);
+    this.members = this.knownMembers;
   }
 
-  void open(RunningReplica replica) {
+  void showRunning(RunningReplica replica) {
     running = replica;
     failuresInARow.set(0);
-    held = new ReplicaRecovery.Held(ReplicaStatus.Phase.WAITING, "starting again");
-    LOG.debug("{}: running", home.group());
+    blocked = new ReplicaRecovery.Blocked(ReplicaStatus.Phase.WAITING, "starting again");
+    LOG.debug("{}: running", replicaDir.group());
   }
 
   /// Stops answering, since the disk is about to change or has not been read.
-  void conceal() {
+  void stopAnswering() {
     stopped = null;
     running = null;
   }
 
   /// Tells peers what is on the disk.
   PeerState publish(StoredReplica stored) {
-    PeerState own = stored.standing();
+    PeerState own = stored.peerState();
     if (stored.blank()) {
-      boolean member = GroupMembers.of(hints).includes(self);
-      own = PeerState.withNothing(member ? PeerState.Kind.BLANK : PeerState.Kind.ELSEWHERE, hints);
+      boolean member = GroupMembers.of(knownMembers).includes(self);
+      own =
+          PeerState.withNothing(
+              member ? PeerState.Kind.BLANK : PeerState.Kind.ELSEWHERE, knownMembers);
     }
     members = own.members().everyone();
-    stopped = new Stopped(own, stored.log()::contains, stored.lendable());
+    stopped = new Stopped(own, stored.log()::contains, stored.canServeCheckpoint());
     return own;
   }
 
@@ -105,77 +110,79 @@ public final class ReplicaHandle {
   }
 
   /// The disk has been read since the report, and [published][#publish].
-  void damageExamined() {
+  void clearDamageReport() {
     damage.set(null);
   }
 
-  void show(ReplicaRecovery.Held now) {
-    if (!now.equals(held)) {
+  void show(ReplicaRecovery.Blocked now) {
+    if (!now.equals(blocked)) {
       LOG.atLevel(now.phase() == ReplicaStatus.Phase.FAILED ? Level.WARN : Level.INFO)
-          .log("{}: {}", home.group(), now.detail());
+          .log("{}: {}", replicaDir.group(), now.detail());
     }
-    held = now;
+    blocked = now;
   }
 
   void fail(Throwable cause) {
     failuresInARow.incrementAndGet();
-    show(new ReplicaRecovery.Held(ReplicaStatus.Phase.FAILED, cause.toString()));
+    show(new ReplicaRecovery.Blocked(ReplicaStatus.Phase.FAILED, cause.toString()));
   }
 
   public Optional<RunningReplica> running() {
     return Optional.ofNullable(damage.get() == null ? running : null);
   }
 
-  /// @throws Refusal if the replica is on its way, so that its leader doesn't give it up
+  /// @throws PeerRefusedException if the replica is recovering, so that its leader counts it as
+  ///   alive
   RunningReplica serving() throws IOException {
     Optional<RunningReplica> replica = running();
     if (replica.isPresent()) {
       return replica.get();
     }
-    ReplicaRecovery.Held now = held();
-    boolean onItsWay =
+    ReplicaRecovery.Blocked now = blocked();
+    boolean recovering =
         now.phase() == ReplicaStatus.Phase.WAITING || now.phase() == ReplicaStatus.Phase.COPYING;
-    throw onItsWay && failuresInARow.get() < 2
+    throw recovering && failuresInARow.get() < 2
         ? new PeerRefusedException(now.detail())
         : new IOException(now.detail());
   }
 
-  public Optional<PeerState> standing() {
+  public Optional<PeerState> peerState() {
     try {
       return running()
-          .map(RunningReplica::standing)
-          .or(() -> Optional.ofNullable(stopped).map(Stopped::standing));
+          .map(RunningReplica::peerState)
+          .or(() -> Optional.ofNullable(stopped).map(Stopped::peerState));
     } catch (IllegalStateException logClosed) {
       return Optional.empty();
     }
   }
 
-  CatchUpSource donor() {
-    return donor;
+  CatchUpSource catchUpSource() {
+    return catchUpSource;
   }
 
   CheckpointManifest manifest() throws IOException {
     requireGoodCheckpoint();
-    return donor.manifest();
+    return catchUpSource.manifest();
   }
 
   ByteString piece(PeerMethod.FileRange range) throws IOException {
     requireGoodCheckpoint();
-    return donor.piece(range);
+    return catchUpSource.piece(range);
   }
 
   private void requireGoodCheckpoint() throws IOException {
     Stopped now = stopped;
-    if (damage.get() != null || (running == null && (now == null || !now.lendsCheckpoint))) {
-      throw new IOException("no good checkpoint of " + home.group());
+    if (damage.get() != null || (running == null && (now == null || !now.servesCheckpoint))) {
+      throw new IOException("no good checkpoint of " + replicaDir.group());
     }
   }
 
   AppendEntriesRequestProto entriesAfter(LogPosition position) throws IOException {
-    PeerState now = standing().orElseThrow(() -> new IOException(home.group() + " is stopping"));
+    PeerState now =
+        peerState().orElseThrow(() -> new IOException(replicaDir.group() + " is stopping"));
     return AppendEntriesRequestProto.newBuilder()
         .setPreviousLog(now.last().toRatis().toProto())
-        .addAllEntries(donor.entriesAfter(position, inLog()))
+        .addAllEntries(catchUpSource.entriesAfter(position, inLog()))
         .build();
   }
 
@@ -183,19 +190,19 @@ public final class ReplicaHandle {
     return running()
         .<Predicate<LogPosition>>map(replica -> entry -> replica.log().contains(entry.toRatis()))
         .or(() -> Optional.ofNullable(stopped).map(Stopped::inLog))
-        .orElseThrow(() -> new IOException(home.group() + " is stopping"));
+        .orElseThrow(() -> new IOException(replicaDir.group() + " is stopping"));
   }
 
   RaftReply unavailable() {
-    return new RaftReply.Unavailable(home.group() + ": " + held().detail());
+    return new RaftReply.Unavailable(replicaDir.group() + ": " + blocked().detail());
   }
 
-  private ReplicaRecovery.Held held() {
-    ReplicaRecovery.Held now = held;
+  private ReplicaRecovery.Blocked blocked() {
+    ReplicaRecovery.Blocked now = blocked;
     return reportedDamage()
         .filter(_ -> now.phase() != ReplicaStatus.Phase.FAILED)
         .map(it ->
-            new ReplicaRecovery.Held(ReplicaStatus.Phase.WAITING, "checking its files: " + it))
+            new ReplicaRecovery.Blocked(ReplicaStatus.Phase.WAITING, "checking its files: " + it))
         .orElse(now);
   }
 
@@ -204,8 +211,8 @@ public final class ReplicaHandle {
     if (replica.isPresent()) {
       return replica.get().status();
     }
-    ReplicaRecovery.Held now = held();
-    long term = Optional.ofNullable(stopped).map(it -> it.standing.term()).orElse(0L);
+    ReplicaRecovery.Blocked now = blocked();
+    long term = Optional.ofNullable(stopped).map(it -> it.peerState.term()).orElse(0L);
     return new ReplicaStatus(
         now.phase(), now.detail(), Optional.empty(), members, term, 0, List.of());
   }

@@ -34,77 +34,80 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// A replica's life: [recover][ReplicaRecovery], run in Ratis, stop, and again. Every kind of
-/// trouble takes this one path, be it a failed write, a bad checksum, a trimmed log or a removal.
+/// A replica's life cycle: [recover][ReplicaRecovery], run in Ratis, stop, and repeat. Every kind
+/// of failure takes this one path, be it a failed write, a bad checksum, a trimmed log or a
+/// removal.
 public final class ReplicaLifecycle implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
-  private static final Duration TICK = Duration.ofMillis(500);
-  private static final Duration FIRST_RETRY = Duration.ofMillis(100);
-  private static final Duration LAST_RETRY = Duration.ofSeconds(1);
-  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(500);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
 
   /// A replica that waits reads its disk again this often: a read error may have passed, or a file
   /// may have been damaged or restored meanwhile.
-  private static final long REREAD_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long REREAD_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private static final long INVITATION_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long INVITATION_LIFETIME_NANOS = Duration.ofSeconds(15).toNanos();
 
   private record Invitation(String leader, long atNanos) {}
 
-  private final SharedRatisServer engine;
-  private final ReplicaDirectory home;
-  private final List<RaftMember> hints;
+  private final SharedRatisServer ratisServer;
+  private final ReplicaDirectory replicaDir;
+  private final List<RaftMember> knownMembers;
   private final StateMachine machine;
-  private final ReplicaHandle facade;
+  private final ReplicaHandle handle;
   private final Thread thread;
-  private final Semaphore news = new Semaphore(0);
+  private final Semaphore wakeups = new Semaphore(0);
   private final AtomicBoolean checkpointRequested = new AtomicBoolean();
   private volatile @Nullable Invitation invitation;
-  private volatile boolean overtaken;
+  private volatile boolean restartRequested;
   private volatile boolean closed;
   private Optional<RecoveryTarget> remembered = Optional.empty();
 
   /// How the last run ended, until the disk has been compared with it.
-  private Optional<RunningReplica.Ending> ending = Optional.empty();
+  private Optional<RunningReplica.FinalState> lastRun = Optional.empty();
 
   ReplicaLifecycle(
-      SharedRatisServer engine,
-      ReplicaDirectory home,
-      List<RaftMember> hints,
+      SharedRatisServer ratisServer,
+      ReplicaDirectory replicaDir,
+      List<RaftMember> knownMembers,
       StateMachine machine) {
-    this.engine = engine;
-    this.home = home;
-    this.hints = List.copyOf(hints);
+    this.ratisServer = ratisServer;
+    this.replicaDir = replicaDir;
+    this.knownMembers = List.copyOf(knownMembers);
     this.machine = machine;
-    this.facade = new ReplicaHandle(home, engine.self.id(), hints, this::reportDamage);
-    this.thread = Thread.ofVirtual().name("replica-" + home.group()).unstarted(this::live);
+    this.handle =
+        new ReplicaHandle(replicaDir, ratisServer.self.id(), knownMembers, this::reportDamage);
+    this.thread =
+        Thread.ofVirtual().name("replica-" + replicaDir.group()).unstarted(this::runUntilClosed);
   }
 
   void start() {
     thread.start();
   }
 
-  public ReplicaHandle facade() {
-    return facade;
+  public ReplicaHandle handle() {
+    return handle;
   }
 
-  private void live() {
-    Duration rest = Duration.ZERO;
+  private void runUntilClosed() {
+    Duration delay = Duration.ZERO;
     while (!closed) {
       try {
-        RatisStateMachineAdapter applier = recover(rest);
-        rest = Duration.ZERO;
-        run(applier, remembered.orElseThrow());
+        RatisStateMachineAdapter adapter = recover(delay);
+        delay = Duration.ZERO;
+        run(adapter, remembered.orElseThrow());
       } catch (UnknownFormatException e) {
         halt(e);
         return;
       } catch (IOException | RuntimeException | InternalError e) {
         // The error is how the JVM reports a mapped file that is cut short or can't be read.
-        LOG.debug("{}: failed", home.group(), e);
+        LOG.debug("{}: failed", replicaDir.group(), e);
         if (!closed) {
-          facade.fail(e);
+          handle.fail(e);
         }
-        rest = REST_AFTER_FAILURE;
+        delay = RESTART_DELAY;
       } catch (InterruptedException e) {
         return;
       }
@@ -117,7 +120,7 @@ public final class ReplicaLifecycle implements Replica {
     try {
       var _ = inspect(Duration.ZERO);
     } catch (IOException | RuntimeException e) {
-      LOG.warn("{}: cannot tell its peers what it holds", home.group(), e);
+      LOG.warn("{}: cannot tell its peers what it holds", replicaDir.group(), e);
     } catch (InterruptedException e) {
       return;
     }
@@ -125,79 +128,83 @@ public final class ReplicaLifecycle implements Replica {
         "stopped at data that this version of depot cannot read. Its files are kept: restart the"
             + " node with the version that wrote them, or a later one. "
             + cause.getMessage();
-    facade.show(new ReplicaRecovery.Held(ReplicaStatus.Phase.FAILED, detail));
+    handle.show(new ReplicaRecovery.Blocked(ReplicaStatus.Phase.FAILED, detail));
   }
 
-  /// Rests only after reading the disk: peers that are starting need its standing, full or not.
-  private StoredReplica inspect(Duration rest) throws IOException, InterruptedException {
+  /// Sleeps only after reading the disk: starting peers need this replica's state, even if its disk
+  /// is full.
+  private StoredReplica inspect(Duration delay) throws IOException, InterruptedException {
     try {
-      boolean damageReported = facade.reportedDamage().isPresent();
+      boolean damageReported = handle.reportedDamage().isPresent();
       StoredReplica stored = readDisk();
-      facade.publish(stored);
+      handle.publish(stored);
       try {
         stored.verifyIfSuspect(damageReported);
       } finally {
-        facade.publish(stored);
+        handle.publish(stored);
       }
       if (remembered.isPresent() && stored.lostEntries()) {
-        new RepairMarkers(home).setMustReach(remembered.get().entry());
+        new RepairMarkers(replicaDir).setMustReach(remembered.get().entry());
       }
       if (damageReported) {
-        facade.damageExamined();
+        handle.clearDamageReport();
       }
       return stored;
     } finally {
-      Thread.sleep(rest);
+      Thread.sleep(delay);
     }
   }
 
   private StoredReplica readDisk() throws IOException {
     try {
-      var stored = new StoredReplica(home);
-      ending.ifPresent(ended ->
-          remembered = remembered.map(atStart -> ended.floor(atStart, stored.log().last())));
-      ending = Optional.empty();
-      remembered.map(RecoveryTarget::entry).ifPresent(stored::recall);
+      var stored = new StoredReplica(replicaDir);
+      lastRun.ifPresent(ended ->
+          remembered = remembered.map(atStart -> ended.target(atStart, stored.log().last())));
+      lastRun = Optional.empty();
+      remembered.map(RecoveryTarget::entry).ifPresent(stored::setAcknowledged);
       return stored;
     } catch (IOException e) {
-      facade.publishUnreadable();
+      handle.publishUnreadable();
       throw e;
     }
   }
 
-  private RatisStateMachineAdapter recover(Duration rest) throws IOException, InterruptedException {
-    StoredReplica stored = inspect(rest);
+  private RatisStateMachineAdapter recover(Duration delay)
+      throws IOException, InterruptedException {
+    StoredReplica stored = inspect(delay);
     long readAtNanos = System.nanoTime();
-    Duration retry = FIRST_RETRY;
+    Duration retry = MIN_RETRY_DELAY;
     while (true) {
-      switch (new ReplicaRecovery(engine, stored, hints, remembered, facade).attempt(inviter())) {
-        case ReplicaRecovery.Ready(RecoveryTarget floor) -> {
-          if (facade.reportedDamage().isEmpty()) {
-            return restore(stored, floor.term());
+      switch (new ReplicaRecovery(ratisServer, stored, knownMembers, remembered, handle)
+          .attempt(inviter())) {
+        case ReplicaRecovery.Ready(RecoveryTarget target) -> {
+          if (handle.reportedDamage().isEmpty()) {
+            return restore(stored, target.term());
           }
         }
-        case ReplicaRecovery.Held held -> facade.show(held);
+        case ReplicaRecovery.Blocked blocked -> handle.show(blocked);
       }
-      awaitNews(retry);
-      retry = Collections.min(List.of(retry.plus(FIRST_RETRY), LAST_RETRY));
-      if (facade.reportedDamage().isPresent() || System.nanoTime() - readAtNanos > REREAD_NANOS) {
+      awaitWakeup(retry);
+      retry = Collections.min(List.of(retry.plus(MIN_RETRY_DELAY), MAX_RETRY_DELAY));
+      if (handle.reportedDamage().isPresent()
+          || System.nanoTime() - readAtNanos > REREAD_INTERVAL_NANOS) {
         stored = inspect(Duration.ZERO);
         readAtNanos = System.nanoTime();
       }
     }
   }
 
-  private RatisStateMachineAdapter restore(StoredReplica stored, long floorTerm)
+  private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm)
       throws IOException {
-    stored.prepareForRatis(floorTerm, engine.self.id());
-    remembered = Optional.of(new RecoveryTarget(floorTerm, stored.log().last()));
+    stored.prepareForRatis(targetTerm, ratisServer.self.id());
+    remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
     try {
       machine.restore(checkpoint.files());
     } catch (UnknownFormatException e) {
       // Damage to a large file can look like another format. The checksums tell which it is.
       stored.verifyIfSuspect(true);
-      if (!stored.whole()) {
+      if (!stored.hasValidCheckpoint()) {
         throw new IOException(stored.damage().orElseThrow(), e);
       }
       throw new UnknownFormatException(checkpoint.directory().toString(), e);
@@ -205,63 +212,65 @@ public final class ReplicaLifecycle implements Replica {
       reportDamage(e.toString());
       throw e;
     }
-    return new RatisStateMachineAdapter(home, machine, checkpoint, news::release);
+    return new RatisStateMachineAdapter(replicaDir, machine, checkpoint, wakeups::release);
   }
 
-  private void run(RatisStateMachineAdapter applier, RecoveryTarget checked)
+  private void run(RatisStateMachineAdapter adapter, RecoveryTarget checked)
       throws IOException, InterruptedException {
-    overtaken = false;
-    facade.conceal();
-    var running = new RunningReplica(engine, applier);
+    restartRequested = false;
+    handle.stopAnswering();
+    var running = new RunningReplica(ratisServer, adapter);
     try {
       running.requireLoaded(checked);
       RatisInternals.allowEviction(running.log(), checked.entry().index());
-      facade.open(running);
+      handle.showRunning(running);
       RatisWatchdog watchdog = running.newWatchdog();
-      var trimmer = new CheckpointPolicy(applier, running.log(), facade.donor());
-      var peerCheck = new PeerCheck(engine, running, this::overtake);
-      while (running.alive() && applier.failure().isEmpty() && !mustStartOver(running)) {
-        watchdog.tend();
-        peerCheck.tend();
-        applier.markApplied();
-        trimmer.tend(checkpointRequested.getAndSet(false));
+      var checkpointPolicy = new CheckpointPolicy(adapter, running.log(), handle.catchUpSource());
+      var peerCheck = new PeerCheck(ratisServer, running, this::requestRestart);
+      while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
+        watchdog.check();
+        peerCheck.startIfDue();
+        adapter.markApplied();
+        checkpointPolicy.maintain(checkpointRequested.getAndSet(false));
         // All the replicas of a node wake together, which costs little more than one.
-        awaitNews(TICK.minusNanos(Math.floorMod(System.nanoTime(), TICK.toNanos())));
+        awaitWakeup(
+            MAINTENANCE_PERIOD.minusNanos(
+                Math.floorMod(System.nanoTime(), MAINTENANCE_PERIOD.toNanos())));
       }
     } finally {
-      facade.conceal();
+      handle.stopAnswering();
       try {
-        ending = Optional.of(running.stop());
+        lastRun = Optional.of(running.stop());
       } finally {
-        engine.losses.noteStopped(home.group());
+        ratisServer.losses.noteStopped(replicaDir.group());
       }
-      applier.markApplied();
+      adapter.markApplied();
     }
-    if (applier.unknownEntry().isPresent()) {
-      throw applier.unknownEntry().get();
+    if (adapter.unknownEntry().isPresent()) {
+      throw adapter.unknownEntry().get();
     }
-    if (applier.failure().isPresent()) {
-      throw new IOException(applier.failure().get());
+    if (adapter.failure().isPresent()) {
+      throw new IOException(adapter.failure().get());
     }
   }
 
-  private boolean mustStartOver(RunningReplica running) {
-    boolean outside = !running.members().includes(engine.self.id()) && inviter().isEmpty();
-    return overtaken || outside || facade.reportedDamage().isPresent();
+  private boolean mustRestart(RunningReplica running) {
+    boolean outside = !running.members().includes(ratisServer.self.id()) && inviter().isEmpty();
+    return restartRequested || outside || handle.reportedDamage().isPresent();
   }
 
-  private void awaitNews(Duration patience) throws InterruptedException {
+  private void awaitWakeup(Duration timeout) throws InterruptedException {
     if (closed) {
       throw new InterruptedException();
     }
-    if (news.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS)) {
-      news.drainPermits();
+    if (wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      wakeups.drainPermits();
     }
   }
 
   private Optional<String> inviter() {
     return Optional.ofNullable(invitation)
-        .filter(latest -> System.nanoTime() - latest.atNanos < INVITATION_NANOS)
+        .filter(latest -> System.nanoTime() - latest.atNanos < INVITATION_LIFETIME_NANOS)
         .map(Invitation::leader);
   }
 
@@ -270,14 +279,14 @@ public final class ReplicaLifecycle implements Replica {
     boolean first = inviter().isEmpty();
     invitation = new Invitation(leader, System.nanoTime());
     if (first) {
-      news.release();
+      wakeups.release();
     }
-    return facade.running().isPresent();
+    return handle.running().isPresent();
   }
 
-  void overtake() {
-    overtaken = true;
-    news.release();
+  void requestRestart() {
+    restartRequested = true;
+    wakeups.release();
   }
 
   /// Begins to stop for good.
@@ -288,7 +297,7 @@ public final class ReplicaLifecycle implements Replica {
 
   void awaitClosed() {
     Uninterruptibles.joinUninterruptibly(thread);
-    facade.show(new ReplicaRecovery.Held(ReplicaStatus.Phase.OUTSIDE, "no longer hosted"));
+    handle.show(new ReplicaRecovery.Blocked(ReplicaStatus.Phase.OUTSIDE, "no longer hosted"));
   }
 
   @Override
@@ -312,15 +321,15 @@ public final class ReplicaLifecycle implements Replica {
       throw new IllegalArgumentException("members must be distinct, and not none: " + members);
     }
     return whileRunning(
-        running -> ConfigurationChange.start(engine, running, members, permitted, timeout));
+        running -> ConfigurationChange.start(ratisServer, running, members, permitted, timeout));
   }
 
   private CompletableFuture<RaftReply> whileRunning(
       Function<RunningReplica, CompletableFuture<RaftReply>> request) {
-    return facade
+    return handle
         .running()
         .map(request)
-        .orElseGet(() -> CompletableFuture.completedFuture(facade.unavailable()));
+        .orElseGet(() -> CompletableFuture.completedFuture(handle.unavailable()));
   }
 
   private static CompletableFuture<RaftReply> within(
@@ -331,27 +340,27 @@ public final class ReplicaLifecycle implements Replica {
 
   @Override
   public void announceCommits() {
-    facade
+    handle
         .running()
-        .ifPresent(running -> running.applier().feeders().values().forEach(LogSender::rouse));
+        .ifPresent(running -> running.adapter().senders().values().forEach(LogSender::wake));
   }
 
   @Override
   public ReplicaStatus status() {
-    return facade.status();
+    return handle.status();
   }
 
   @Override
   public void requestCheckpoint() {
     checkpointRequested.set(true);
-    news.release();
+    wakeups.release();
   }
 
   @Override
   public void reportDamage(String reason) {
-    if (facade.reportDamage(reason)) {
-      LOG.error("{}: damaged: {}", home.group(), reason);
-      news.release();
+    if (handle.reportDamage(reason)) {
+      LOG.error("{}: damaged: {}", replicaDir.group(), reason);
+      wakeups.release();
     }
   }
 }

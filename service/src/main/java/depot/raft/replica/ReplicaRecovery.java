@@ -17,58 +17,61 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /// Takes a stopped replica from whatever is on its disk to the point where Ratis may run it. Each
-/// [attempt][#attempt] asks the peers anew, so a floor that falls is followed down.
+/// [attempt][#attempt] asks the peers anew, so the target can also fall.
 ///
-/// Recovery rule 5: an attempt ends either [Ready], with every doubt settled, or [Held], with the
-/// reason that the status shows. Neither the log nor the checkpoint changes while there is a doubt.
+/// Recovery rule 5: an attempt ends either [Ready], when it is known to hold all that it may have
+/// acknowledged, or [Blocked], with the reason that the status shows. Neither the log nor the
+/// checkpoint changes until the peers' answers have shown that this is safe.
 final class ReplicaRecovery {
   /// How an attempt ended.
-  sealed interface Progress {}
+  sealed interface Outcome {}
 
-  record Ready(RecoveryTarget floor) implements Progress {}
+  record Ready(RecoveryTarget target) implements Outcome {}
 
-  record Held(ReplicaStatus.Phase phase, String detail) implements Progress {}
+  record Blocked(ReplicaStatus.Phase phase, String detail) implements Outcome {}
 
-  private final SharedRatisServer engine;
+  private final SharedRatisServer ratisServer;
   private final StoredReplica stored;
-  private final List<RaftMember> hints;
+  private final List<RaftMember> knownMembers;
   private final Optional<RecoveryTarget> remembered;
-  private final ReplicaHandle facade;
+  private final ReplicaHandle handle;
   private final String self;
 
-  /// @param remembered the most that this process knows the replica to have promised when it last
-  ///   stopped. Once that is held again, it stands in for the peers that don't answer
+  /// @param remembered the highest term and entry that this process knows the replica to have voted
+  ///   in or acknowledged. If the target covers them, silent peers need not be waited for
   ReplicaRecovery(
-      SharedRatisServer engine,
+      SharedRatisServer ratisServer,
       StoredReplica stored,
-      List<RaftMember> hints,
+      List<RaftMember> knownMembers,
       Optional<RecoveryTarget> remembered,
-      ReplicaHandle facade) {
-    this.engine = engine;
+      ReplicaHandle handle) {
+    this.ratisServer = ratisServer;
     this.stored = stored;
-    this.hints = hints;
+    this.knownMembers = knownMembers;
     this.remembered = remembered;
-    this.facade = facade;
-    this.self = engine.self.id();
+    this.handle = handle;
+    this.self = ratisServer.self.id();
   }
 
   private boolean lost(String peer) {
-    return engine.losses.covers(stored.home().group(), peer);
+    return ratisServer.losses.covers(stored.replicaDir().group(), peer);
   }
 
   /// @param inviter the leader that is waiting to add this replica, if any
   /// @throws IOException if this replica's own disk fails
-  Progress attempt(Optional<String> inviter) throws IOException, InterruptedException {
-    PeerState own = facade.publish(stored);
-    List<RaftMember> known = Stream.concat(hints.stream(), own.referrals().stream()).toList();
-    Map<String, PeerState> answers = engine.rollCall.ask(stored.home().group(), known);
-    var gate = new RestartGate(self, hints, own, answers, this::lost);
-    if (gate.unfounded()) {
-      stored.found(hints);
+  Outcome attempt(Optional<String> inviter) throws IOException, InterruptedException {
+    PeerState own = handle.publish(stored);
+    List<RaftMember> known =
+        Stream.concat(knownMembers.stream(), own.referrals().stream()).toList();
+    Map<String, PeerState> answers =
+        ratisServer.peerStateCollector.ask(stored.replicaDir().group(), known);
+    var gate = new RestartGate(self, knownMembers, own, answers, this::lost);
+    if (gate.isNewGroup()) {
+      stored.foundGroup(knownMembers);
       return new Ready(new RecoveryTarget(LogPosition.GENESIS.term(), LogPosition.GENESIS));
     }
     if (gate.members().current().isEmpty()) {
-      List<String> ids = hints.stream().map(RaftMember::id).toList();
+      List<String> ids = knownMembers.stream().map(RaftMember::id).toList();
       if (ids.stream().allMatch(self::equals)) {
         return noOtherCopy("");
       }
@@ -77,48 +80,53 @@ final class ReplicaRecovery {
               ? ids + " to found the group, or one that holds it"
               : "a copy from one of " + ids);
     }
-    LogPosition floor = gate.floor().entry();
-    boolean forgotNothing = remembered.filter(it -> !floor.precedes(it.entry())).isPresent();
+    LogPosition target = gate.target().entry();
+    boolean forgotNothing = remembered.filter(it -> !target.precedes(it.entry())).isPresent();
     if (!forgotNothing && !gate.awaited().isEmpty()) {
-      return waiting(gate.awaited() + ", since this disk may have gone back");
+      return waiting(gate.awaited() + ", since this disk may have been rolled back");
     }
     if (!gate.members().includes(self) && inviter.filter(answers::containsKey).isEmpty()) {
-      return new Held(
+      return new Blocked(
           ReplicaStatus.Phase.OUTSIDE,
           "the members are " + gate.members().everyone().stream().map(RaftMember::id).toList());
     }
     if (!gate.damagedMajority().isEmpty()) {
       return waitingForOperator(gate.damagedMajority());
     }
-    stored.beginRepair(floor);
-    long term = Math.max(gate.floor().term(), remembered.map(RecoveryTarget::term).orElse(0L));
-    return catchUp(gate, new RecoveryTarget(term, floor));
+    stored.beginRepair(target);
+    long term = Math.max(gate.target().term(), remembered.map(RecoveryTarget::term).orElse(0L));
+    return catchUp(gate, new RecoveryTarget(term, target));
   }
 
   /// Tries the peers in turn, the most advanced first.
-  private Progress catchUp(RestartGate gate, RecoveryTarget floor)
+  private Outcome catchUp(RestartGate gate, RecoveryTarget target)
       throws IOException, InterruptedException {
     var refusals = new ArrayList<String>();
     Optional<IOException> ownFailure = Optional.empty();
     for (Map.Entry<String, PeerState> holder : gate.holders()) {
       LogPosition theirs = holder.getValue().last();
-      if (!stored.whole() || stored.log().last().precedes(theirs)) {
+      if (!stored.hasValidCheckpoint() || stored.log().last().precedes(theirs)) {
         String donor = holder.getKey();
-        Held copying = held(ReplicaStatus.Phase.COPYING, "copying from " + donor);
+        Blocked copying = blocked(ReplicaStatus.Phase.COPYING, "copying from " + donor);
         try {
-          new CatchUp(engine.dialer, engine.transfers, stored, donor, () -> facade.show(copying))
+          new CatchUp(
+                  ratisServer.peerClient,
+                  ratisServer.transfers,
+                  stored,
+                  donor,
+                  () -> handle.show(copying))
               .reach(theirs);
         } catch (CatchUp.DonorException e) {
           refusals.add(e.getMessage());
         } catch (IOException e) {
           ownFailure = Optional.of(e);
         } finally {
-          facade.publish(stored);
+          handle.publish(stored);
         }
       }
     }
-    if (stored.whole() && !stored.log().last().precedes(floor.entry())) {
-      return new Ready(floor);
+    if (stored.hasValidCheckpoint() && !stored.log().last().precedes(target.entry())) {
+      return new Ready(target);
     }
     if (ownFailure.isPresent()) {
       throw ownFailure.get();
@@ -126,10 +134,11 @@ final class ReplicaRecovery {
     if (gate.members().consistsOf(self)) {
       return noOtherCopy("");
     }
-    return waiting("a peer with a good copy up to entry " + floor.entry().index() + " " + refusals);
+    return waiting(
+        "a peer with a good copy up to entry " + target.entry().index() + " " + refusals);
   }
 
-  private Held waitingForOperator(List<String> damaged) {
+  private Blocked waitingForOperator(List<String> damaged) {
     return damaged.size() == 1
         ? noOtherCopy(", or declare %s lost to give up the rest".formatted(self))
         : waiting(
@@ -138,16 +147,16 @@ final class ReplicaRecovery {
                 .formatted(damaged));
   }
 
-  private Held noOtherCopy(String alternative) {
-    return held(
+  private Blocked noOtherCopy(String alternative) {
+    return blocked(
         ReplicaStatus.Phase.FAILED, "there is no other copy: restore this disk" + alternative);
   }
 
-  private Held waiting(String forWhat) {
-    return held(ReplicaStatus.Phase.WAITING, "waiting for " + forWhat);
+  private Blocked waiting(String forWhat) {
+    return blocked(ReplicaStatus.Phase.WAITING, "waiting for " + forWhat);
   }
 
-  private Held held(ReplicaStatus.Phase phase, String detail) {
-    return new Held(phase, detail + stored.damage().map(it -> "; to repair: " + it).orElse(""));
+  private Blocked blocked(ReplicaStatus.Phase phase, String detail) {
+    return new Blocked(phase, detail + stored.damage().map(it -> "; to repair: " + it).orElse(""));
   }
 }

@@ -16,11 +16,11 @@ import org.slf4j.event.Level;
 /// reads the logs, and one the checkpoints and working files, which can take days.
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-  private static final Duration NAMES_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration EXISTENCE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CONTENTS_INTERVAL = Duration.ofSeconds(10);
 
   /// For each thread: a terabyte in a day and a half.
-  private static final long BYTES_PER_SECOND = 8 << 20;
+  private static final long MAX_BYTES_PER_SECOND = 8 << 20;
 
   private interface Check {
     void run(RunningReplica replica) throws IOException, InterruptedException;
@@ -34,24 +34,27 @@ final class Scrubber implements AutoCloseable {
     this.replicas = replicas;
     this.threads =
         List.of(
-            start("scrub-names", NAMES_INTERVAL, replica -> replica.diskCheck().checkNames()),
+            start(
+                "scrub-names",
+                EXISTENCE_INTERVAL,
+                replica -> replica.diskCheck().checkFilesExist()),
             start(
                 "scrub-logs",
                 CONTENTS_INTERVAL,
-                it -> it.diskCheck().checkLogContents(Scrubber::pace)),
+                it -> it.diskCheck().checkLogContents(Scrubber::throttle)),
             start("scrub-state", CONTENTS_INTERVAL, Scrubber::checkState));
   }
 
   private static void checkState(RunningReplica replica) throws IOException, InterruptedException {
-    replica.diskCheck().checkCheckpointContents(Scrubber::pace);
-    replica.applier().machine().scrub(Scrubber::pace);
+    replica.diskCheck().checkCheckpointContents(Scrubber::throttle);
+    replica.adapter().machine().scrub(Scrubber::throttle);
   }
 
-  private static void pace(int bytes) {
+  private static void throttle(int bytes) {
     if (Thread.currentThread().isInterrupted()) {
       throw new CancellationException("the node is stopping");
     }
-    LockSupport.parkNanos(bytes * 1_000_000_000L / BYTES_PER_SECOND);
+    LockSupport.parkNanos(bytes * 1_000_000_000L / MAX_BYTES_PER_SECOND);
   }
 
   private Thread start(String name, Duration interval, Check check) {
@@ -72,20 +75,20 @@ final class Scrubber implements AutoCloseable {
   }
 
   private static void check(ReplicaLifecycle hosted, Check check) throws InterruptedException {
-    Optional<RunningReplica> running = hosted.facade().running();
+    Optional<RunningReplica> running = hosted.handle().running();
     try {
       if (running.isPresent()) {
         check.run(running.get());
       }
     } catch (IOException e) {
       // A replica that has stopped meanwhile may have changed its files.
-      if (running.equals(hosted.facade().running()) && !Thread.currentThread().isInterrupted()) {
+      if (running.equals(hosted.handle().running()) && !Thread.currentThread().isInterrupted()) {
         hosted.reportDamage(e.toString());
       }
     } catch (RuntimeException | InternalError e) {
-      LOG.atLevel(running.equals(hosted.facade().running()) ? Level.WARN : Level.DEBUG)
+      LOG.atLevel(running.equals(hosted.handle().running()) ? Level.WARN : Level.DEBUG)
           .setCause(e)
-          .log("a scrub was cut short, and will be repeated");
+          .log("a scrub was interrupted by an error, and will be repeated");
     }
   }
 

@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// A directory `checkpoint-SERIAL-TERM-INDEX` with a `manifest` and the state machine's `files`. It
-/// gets that name only when it is whole and synced, and never changes afterwards.
+/// gets that name only when it is complete and synced, and never changes afterwards.
 ///
 /// @param serial rises with each checkpoint on this disk. The position may not: a repair can put a
 ///   peer's older checkpoint in the place of a damaged one
@@ -26,12 +26,12 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
 
   private static final Pattern NAME =
       Pattern.compile("checkpoint-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
-  private static final long ALWAYS_VERIFIED_BYTES = 4 << 20;
+  private static final long SMALL_FILE_BYTES = 4 << 20;
 
   /// A replica's checkpoints, oldest first.
-  public static List<Checkpoint> all(Path home) throws IOException {
+  public static List<Checkpoint> all(Path replicaDir) throws IOException {
     var found = new ArrayList<Checkpoint>();
-    for (Path path : DurableFiles.list(home)) {
+    for (Path path : DurableFiles.list(replicaDir)) {
       Matcher name = NAME.matcher(DurableFiles.name(path));
       if (name.matches()) {
         var position =
@@ -43,33 +43,33 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
     return found;
   }
 
-  public static Optional<Checkpoint> latest(Path home) throws IOException {
-    return all(home).stream().reduce((_, later) -> later);
+  public static Optional<Checkpoint> latest(Path replicaDir) throws IOException {
+    return all(replicaDir).stream().reduce((_, later) -> later);
   }
 
   /// An empty directory for the files of the next checkpoint.
-  public static Path begin(Path home) throws IOException {
-    DurableFiles.deleteTree(home.resolve("unfinished"));
-    DurableFiles.createDirectories(home);
-    return Files.createDirectories(home.resolve("unfinished").resolve("files"));
+  public static Path begin(Path replicaDir) throws IOException {
+    DurableFiles.deleteTree(replicaDir.resolve("unfinished"));
+    DurableFiles.createDirectories(replicaDir);
+    return Files.createDirectories(replicaDir.resolve("unfinished").resolve("files"));
   }
 
   /// Makes what was put in [#begin]'s directory, and synced, the latest checkpoint.
-  public static Checkpoint finish(Path home, CheckpointManifest manifest) throws IOException {
-    Path unfinished = home.resolve("unfinished");
+  public static Checkpoint finish(Path replicaDir, CheckpointManifest manifest) throws IOException {
+    Path unfinished = replicaDir.resolve("unfinished");
     DurableFiles.sync(unfinished.resolve("files"));
     DurableFiles.replace(unfinished.resolve("manifest"), manifest.encode());
     DurableFiles.sync(unfinished);
-    long serial = latest(home).map(Checkpoint::serial).orElse(0L) + 1;
+    long serial = latest(replicaDir).map(Checkpoint::serial).orElse(0L) + 1;
     LogPosition position = manifest.position();
     Path directory =
-        home.resolve("checkpoint-" + serial + "-" + position.term() + "-" + position.index());
+        replicaDir.resolve("checkpoint-" + serial + "-" + position.term() + "-" + position.index());
     Files.move(unfinished, directory, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.sync(home);
+    DurableFiles.sync(replicaDir);
     return new Checkpoint(directory, serial, position);
   }
 
-  /// Describes and syncs the files of the next checkpoint, but for those linked from this one.
+  /// Describes and syncs the files of the next checkpoint, except those linked from this one.
   ///
   /// Recovery rule 2: a file's own checksum is verified *after* its digest is taken. So a digest
   /// always names the bytes that the state machine wrote, and any file that matches it is good.
@@ -109,7 +109,7 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
 
   /// Checks that every file is there, and the content of the small ones, or of all.
   public void verify(boolean largeFilesToo) throws IOException {
-    var _ = verify(largeFilesToo ? Long.MAX_VALUE : ALWAYS_VERIFIED_BYTES);
+    var _ = verify(largeFilesToo ? Long.MAX_VALUE : SMALL_FILE_BYTES);
   }
 
   /// Checks that every file is there, and the content of those up to a size.
@@ -130,12 +130,12 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
   }
 
   /// The checkpoints that were made before this one.
-  List<Checkpoint> predecessors(Path home) throws IOException {
-    return all(home).stream().filter(other -> other.serial < serial).toList();
+  List<Checkpoint> predecessors(Path replicaDir) throws IOException {
+    return all(replicaDir).stream().filter(other -> other.serial < serial).toList();
   }
 
-  public void deletePredecessors(Path home) throws IOException {
-    for (Checkpoint other : predecessors(home)) {
+  public void deletePredecessors(Path replicaDir) throws IOException {
+    for (Checkpoint other : predecessors(replicaDir)) {
       DurableFiles.deleteTree(other.directory);
     }
   }

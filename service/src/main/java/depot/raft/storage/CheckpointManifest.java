@@ -38,24 +38,24 @@ public record CheckpointManifest(
       }
     }
 
-    /// @param pace is told the size of each read
-    public static Item describe(Path file, IntConsumer pace) throws IOException {
+    /// @param throttle is called with the size of each read
+    public static Item describe(Path file, IntConsumer throttle) throws IOException {
       MessageDigest digest = Digest.sha256();
       var buffer = new byte[64 << 10];
       long bytes = 0;
       try (InputStream in = Files.newInputStream(file)) {
         for (int read; (read = in.read(buffer)) >= 0; bytes += read) {
           digest.update(buffer, 0, read);
-          pace.accept(read);
+          throttle.accept(read);
         }
       }
       return new Item(DurableFiles.name(file), bytes, HexFormat.of().formatHex(digest.digest()));
     }
 
     /// @throws IOException unless the file can be read, and has exactly this content
-    public void verify(Path file, IntConsumer pace) throws IOException {
+    public void verify(Path file, IntConsumer throttle) throws IOException {
       verifySize(file);
-      if (!describe(file, pace).digest.equals(digest)) {
+      if (!describe(file, throttle).digest.equals(digest)) {
         throw new IOException(file + " fails its checksum");
       }
     }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /// One file of Ratis's log: `log_FIRST-LAST`, or `log_inprogress_FIRST` while it grows. Ratis
 /// starts a new file for each term. We read and write the format ourselves because a replica's log
-/// must be measured, lent and extended while Ratis is not running it.
+/// must be measured, served to peers and extended while Ratis is not running it.
 ///
 /// ```
 /// "RaftLog1" | (varint length | LogEntryProto | CRC32C of those two)* | zeros
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /// @param last the last index that its name allows
 public record LogFile(Path path, long first, long last) {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
-  private static final long GROWING = Long.MAX_VALUE;
+  private static final long OPEN_END = Long.MAX_VALUE;
   private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
   private static final int SECTOR_BYTES = 512;
   private static final Pattern NAME =
@@ -50,7 +50,7 @@ public record LogFile(Path path, long first, long last) {
       Matcher name = NAME.matcher(DurableFiles.name(path));
       if (name.matches()) {
         boolean open = name.group(1) != null;
-        long last = open ? GROWING : Long.parseLong(name.group(3));
+        long last = open ? OPEN_END : Long.parseLong(name.group(3));
         found.add(new LogFile(path, Long.parseLong(name.group(open ? 1 : 2)), last));
       }
     }
@@ -77,7 +77,7 @@ public record LogFile(Path path, long first, long last) {
   }
 
   public boolean open() {
-    return last == GROWING;
+    return last == OPEN_END;
   }
 
   /// The length of a file that holds just these entries.
@@ -85,9 +85,10 @@ public record LogFile(Path path, long first, long last) {
     return HEADER.length + entries.stream().mapToLong(e -> framedBytes(e) + Integer.BYTES).sum();
   }
 
-  /// The name has the last word. When a leader replaces a tail, Ratis truncates the file and
-  /// renames it but never syncs it again, so after a power loss the replaced entries may be back. A
-  /// closed file with fewer entries than its name says is corrupt, as is one that can't be read.
+  /// The file's name decides where it ends. When a leader replaces a tail, Ratis truncates the file
+  /// and renames it but never syncs it again, so after a power loss the replaced entries may be
+  /// back. A closed file with fewer entries than its name says is corrupt, as is one that can't be
+  /// read.
   public Content read() {
     // A channel would leave a native buffer of the file's size with every thread that reads one.
     try (var in = new FileInputStream(path.toFile())) {
@@ -119,7 +120,7 @@ public record LogFile(Path path, long first, long last) {
         }
         int body = at + in.getTotalBytesRead();
         LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, (int) end - body);
-        if (entry.getIndex() != first + entries.size() || !makesSense(entry, end - at)) {
+        if (entry.getIndex() != first + entries.size() || !isWellFormed(entry, end - at)) {
           return new Content(entries, true);
         }
         entries.add(entry);
@@ -132,7 +133,7 @@ public record LogFile(Path path, long first, long last) {
   }
 
   /// A file is cut at the length that its entries take when written, so they must have taken that.
-  private static boolean makesSense(LogEntryProto entry, long storedBytes) {
+  private static boolean isWellFormed(LogEntryProto entry, long storedBytes) {
     try {
       GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry());
       return framedBytes(entry) == storedBytes;

@@ -5,8 +5,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /// A place in a group's log, ordered as Raft orders logs: by term, then by index.
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
-  /// Before everything: where a replica stands that holds nothing.
-  public static final LogPosition NOWHERE = new LogPosition(0, -1);
+  /// Before everything: the position of a replica that holds nothing.
+  public static final LogPosition NONE = new LogPosition(0, -1);
 
   /// After everything: the bound on a log whose end can't be read.
   static final LogPosition UNKNOWN = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);

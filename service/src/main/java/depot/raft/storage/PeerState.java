@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 ///
 /// @param reached beyond `last` if the replica knows that it has lost entries: an upper bound on
 ///   what it may have acknowledged
-/// @param members the latest in the log if it holds one; otherwise whom it was told to ask
+/// @param members the latest in the log if it holds one; otherwise the members that it was told of
 /// @param voters everyone who may still vote or lead, whether or not `members` is committed
 /// @param running whether it takes part in Raft
 public record PeerState(
@@ -23,8 +23,7 @@ public record PeerState(
     boolean running) {
   /// Of a replica whose directory can't be read at all.
   public static final PeerState UNREADABLE =
-      holding(
-          0, LogPosition.NOWHERE, LogPosition.UNKNOWN, GroupMembers.UNKNOWN, List.of(), -1, false);
+      holding(0, LogPosition.NONE, LogPosition.UNKNOWN, GroupMembers.UNKNOWN, List.of(), -1, false);
 
   public enum Kind {
     /// It has a log up to `last`, or the remains of one.
@@ -40,8 +39,7 @@ public record PeerState(
 
   public static PeerState withNothing(Kind kind, List<RaftMember> referrals) {
     GroupMembers members = GroupMembers.of(referrals);
-    return new PeerState(
-        kind, 0, LogPosition.NOWHERE, LogPosition.NOWHERE, members, List.of(), false);
+    return new PeerState(kind, 0, LogPosition.NONE, LogPosition.NONE, members, List.of(), false);
   }
 
   /// Recovery rule 3. A newly elected leader appends a list of members that may never be committed,
@@ -76,7 +74,7 @@ public record PeerState(
         running);
   }
 
-  /// Whom a starting replica must ask in turn.
+  /// The further peers that a starting replica must ask.
   public List<RaftMember> referrals() {
     return Stream.concat(members.everyone().stream(), voters.stream()).distinct().toList();
   }

@@ -16,21 +16,21 @@ import java.util.regex.Pattern;
 /// damaged                 a file of the checkpoint failed its check: read them all at the next start
 /// must-reach-TERM-INDEX   a log that ends before this has lost entries, or is still being repaired
 /// ```
-public record RepairMarkers(ReplicaDirectory home) {
+public record RepairMarkers(ReplicaDirectory replicaDir) {
   private static final Pattern MUST_REACH = Pattern.compile("must-reach-(\\d{1,18})-(\\d{1,18})");
 
   boolean damaged() {
-    return Files.exists(home.directory().resolve("damaged"));
+    return Files.exists(replicaDir.directory().resolve("damaged"));
   }
 
   void markDamaged() throws IOException {
-    create(home.directory().resolve("damaged"));
+    create(replicaDir.directory().resolve("damaged"));
   }
 
-  /// [LogPosition#NOWHERE] if there is no such marker.
+  /// [LogPosition#NONE] if there is no such marker.
   public LogPosition mustReach() throws IOException {
-    LogPosition highest = LogPosition.NOWHERE;
-    for (Path path : DurableFiles.list(home.directory())) {
+    LogPosition highest = LogPosition.NONE;
+    for (Path path : DurableFiles.list(replicaDir.directory())) {
       Matcher name = MUST_REACH.matcher(DurableFiles.name(path));
       if (name.matches()) {
         highest =
@@ -44,10 +44,10 @@ public record RepairMarkers(ReplicaDirectory home) {
   public void setMustReach(LogPosition position) throws IOException {
     Path marker = mustReach(position);
     create(marker);
-    for (Path path : DurableFiles.list(home.directory())) {
+    for (Path path : DurableFiles.list(replicaDir.directory())) {
       if (MUST_REACH.matcher(DurableFiles.name(path)).matches() && !path.equals(marker)) {
         Files.delete(path);
-        DurableFiles.sync(home.directory());
+        DurableFiles.sync(replicaDir.directory());
       }
     }
   }
@@ -63,16 +63,16 @@ public record RepairMarkers(ReplicaDirectory home) {
   }
 
   void clearDamaged() throws IOException {
-    Files.deleteIfExists(home.directory().resolve("damaged"));
+    Files.deleteIfExists(replicaDir.directory().resolve("damaged"));
   }
 
   private Path mustReach(LogPosition position) {
-    return home.directory().resolve("must-reach-" + position.term() + "-" + position.index());
+    return replicaDir.directory().resolve("must-reach-" + position.term() + "-" + position.index());
   }
 
   private void create(Path marker) throws IOException {
-    DurableFiles.createDirectories(home.log());
+    DurableFiles.createDirectories(replicaDir.log());
     Files.write(marker, new byte[0]);
-    DurableFiles.sync(home.directory());
+    DurableFiles.sync(replicaDir.directory());
   }
 }

@@ -29,7 +29,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/UUID/current/    Ratis's log, and its term and vote; the UUID is the group's id
 /// GROUP/replaced-*       see SetAside; there may be more beside the log
 /// GROUP/damaged          see RepairMarkers, also for `must-reach-*`
-/// GROUP/retired          all that is left of a discarded replica: whom to ask instead
+/// GROUP/retired          all that is left of a discarded replica: the members to ask instead
 /// ```
 public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9-]{0,99}");
@@ -46,11 +46,11 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
   }
 
   public RaftGroupId id() {
-    return RaftGroupId.valueOf(mix(cluster, group));
+    return RaftGroupId.valueOf(xorWithName(cluster, group));
   }
 
   /// Turns a cluster's identity into a group's id, and the id back into the identity.
-  private static UUID mix(UUID id, String group) {
+  private static UUID xorWithName(UUID id, String group) {
     UUID name = UUID.nameUUIDFromBytes(group.getBytes(UTF_8));
     return new UUID(
         id.getMostSignificantBits() ^ name.getMostSignificantBits(),
@@ -66,7 +66,7 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
         found.put(
             directory,
             groupIds(directory).stream()
-                .map(id -> mix(id, group))
+                .map(id -> xorWithName(id, group))
                 .collect(Collectors.toCollection(TreeSet::new)));
       }
     }
@@ -113,7 +113,7 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     return directory.resolve("incoming");
   }
 
-  public long roomBytes() {
+  public long freeBytes() {
     return directory.toFile().getUsableSpace();
   }
 
@@ -158,7 +158,7 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
     }
   }
 
-  public Optional<PeerState> retirement() {
+  public Optional<PeerState> retiredState() {
     try {
       GroupMembers successors =
           ReplicationJson.decode(Files.readAllBytes(tombstone()), GroupMembers.class);

@@ -10,7 +10,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /// Recovery rule 1: a repair renames what it replaces to `replaced-RANDOM-NAME`, and never deletes
-/// it. Nothing reads such a file again. It is kept for an operator until the group is whole.
+/// it. Nothing reads such a file again. It is kept for an operator until every member has caught
+/// up.
 public final class SetAside {
   private static final String PREFIX = "replaced-";
 
@@ -24,9 +25,10 @@ public final class SetAside {
     }
   }
 
-  public static List<Path> list(ReplicaDirectory home) throws IOException {
+  public static List<Path> list(ReplicaDirectory replicaDir) throws IOException {
     return Stream.concat(
-            DurableFiles.list(home.directory()).stream(), DurableFiles.list(home.log()).stream())
+            DurableFiles.list(replicaDir.directory()).stream(),
+            DurableFiles.list(replicaDir.log()).stream())
         .filter(path -> DurableFiles.name(path).startsWith(PREFIX))
         .toList();
   }

@@ -15,20 +15,20 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 ///
 /// No file is changed in place. One thread changes the log, and any may call [#contains].
 public final class StoredLog {
-  /// The good entries of one file.
+  /// The valid entries of one file.
   ///
   /// @param intact whether the file is closed and holds exactly these entries
   /// @param changes the memberships among them
   /// @param lastCommand the index of the last command among them, or -1
-  private record Stretch(
+  private record ValidFile(
       LogFile file,
       LogPosition last,
       boolean intact,
       List<GroupMembers> changes,
       long lastCommand) {
-    static Stretch of(LogFile file, List<LogEntryProto> entries) {
+    static ValidFile of(LogFile file, List<LogEntryProto> entries) {
       LogPosition last = LogPosition.of(entries.getLast());
-      return new Stretch(
+      return new ValidFile(
           file,
           last,
           file.last() == last.index() && file.path().toFile().length() == LogFile.bytesFor(entries),
@@ -52,14 +52,14 @@ public final class StoredLog {
 
   private final Path directory;
   private final LogPosition checkpoint;
-  private final List<Stretch> stretches = new CopyOnWriteArrayList<>();
+  private final List<ValidFile> validFiles = new CopyOnWriteArrayList<>();
   private final LogPosition written;
 
   /// Reads every file and changes none. A file that can't be read counts as corrupt.
   public StoredLog(Path directory, LogPosition checkpoint) throws IOException {
     this.directory = directory;
     this.checkpoint = checkpoint;
-    LogPosition known = LogPosition.NOWHERE;
+    LogPosition known = LogPosition.NONE;
     long unreadableUpTo = -1;
     for (LogFile file : LogFile.all(directory)) {
       LogFile.Content content = file.read();
@@ -74,28 +74,28 @@ public final class StoredLog {
       if (end > checkpoint.index()) {
         known = known.max(new LogPosition(entries.getFirst().getTerm(), end));
       }
-      admit(Stretch.of(file, entries));
+      addIfContiguous(ValidFile.of(file, entries));
     }
     if (firstIndex() != checkpoint.index() + 1 && !contains(checkpoint)) {
-      stretches.clear();
+      validFiles.clear();
     }
     boolean termUnknown = unreadableUpTo > last().index();
     written = termUnknown ? new LogPosition(LogPosition.UNKNOWN.term(), unreadableUpTo) : known;
   }
 
-  private void admit(Stretch next) {
+  private void addIfContiguous(ValidFile next) {
     long first = next.file.first();
     boolean covered = first <= checkpoint.index() + 1;
     // A gap that the checkpoint covers is harmless: trimming the log can leave one.
-    if (covered && !stretches.isEmpty() && last().index() + 1 < first) {
-      stretches.clear();
+    if (covered && !validFiles.isEmpty() && last().index() + 1 < first) {
+      validFiles.clear();
     }
     // A file where the term falls was deleted, and a power loss brought it back.
     boolean outdated =
-        (!stretches.isEmpty() && next.last.term() < last().term())
+        (!validFiles.isEmpty() && next.last.term() < last().term())
             || (first > checkpoint.index() && next.last.term() < checkpoint.term());
-    if (!outdated && (stretches.isEmpty() ? covered : first == last().index() + 1)) {
-      stretches.add(next);
+    if (!outdated && (validFiles.isEmpty() ? covered : first == last().index() + 1)) {
+      validFiles.add(next);
     }
   }
 
@@ -111,38 +111,38 @@ public final class StoredLog {
   }
 
   public long firstIndex() {
-    return stretches.isEmpty() ? checkpoint.index() + 1 : stretches.getFirst().file.first();
+    return validFiles.isEmpty() ? checkpoint.index() + 1 : validFiles.getFirst().file.first();
   }
 
   public LogPosition last() {
-    return stretches.isEmpty() ? checkpoint : stretches.getLast().last;
+    return validFiles.isEmpty() ? checkpoint : validFiles.getLast().last;
   }
 
   public boolean contains(LogPosition position) {
-    return stretches.stream().anyMatch(stretch -> stretch.contains(position));
+    return validFiles.stream().anyMatch(valid -> valid.contains(position));
   }
 
   /// The changes of members after the checkpoint, in order.
   public List<GroupMembers> members() {
-    return stretches.stream()
-        .flatMap(stretch -> stretch.changes.stream())
+    return validFiles.stream()
+        .flatMap(valid -> valid.changes.stream())
         .filter(change -> change.index() > checkpoint.index())
         .toList();
   }
 
   /// The index of the last command, or -1.
   long lastCommand() {
-    return stretches.stream().mapToLong(Stretch::lastCommand).max().orElse(-1);
+    return validFiles.stream().mapToLong(ValidFile::lastCommand).max().orElse(-1);
   }
 
-  /// Makes leftovers of the files that the checkpoint covers.
+  /// Removes the files that the checkpoint covers from this log, so that they count as leftovers.
   void forgetBeforeCheckpoint() {
-    stretches.removeIf(stretch -> stretch.last.index() < checkpoint.index());
+    validFiles.removeIf(valid -> valid.last.index() < checkpoint.index());
   }
 
-  /// Needs no room on the disk.
+  /// Needs no free space on the disk.
   void setLeftoversAside() throws IOException {
-    Set<LogFile> kept = stretches.stream().map(Stretch::file).collect(Collectors.toSet());
+    Set<LogFile> kept = validFiles.stream().map(ValidFile::file).collect(Collectors.toSet());
     for (LogFile file : LogFile.all(directory).reversed()) {
       if (!kept.contains(file)) {
         SetAside.move(file.path());
@@ -152,20 +152,20 @@ public final class StoredLog {
   }
 
   /// Leaves only closed, synced files that hold exactly this log.
-  public void tidy() throws IOException {
+  public void normalize() throws IOException {
     setLeftoversAside();
-    for (int i = 0; i < stretches.size(); i++) {
-      Stretch stretch = stretches.get(i);
-      if (!stretch.intact) {
-        stretches.set(i, rewrite(stretch, stretch.last.index()));
+    for (int i = 0; i < validFiles.size(); i++) {
+      ValidFile valid = validFiles.get(i);
+      if (!valid.intact) {
+        validFiles.set(i, rewrite(valid, valid.last.index()));
       }
     }
   }
 
   /// Writes the entries into a new file. To sync the old one would not do: after a failed sync,
   /// Linux serves the lost pages from its cache and reports the next sync as a success.
-  private Stretch rewrite(Stretch stretch, long lastIndex) throws IOException {
-    LogFile old = stretch.file;
+  private ValidFile rewrite(ValidFile valid, long lastIndex) throws IOException {
+    LogFile old = valid.file;
     LogFile.Content content = old.read();
     int count = (int) (lastIndex - old.first() + 1);
     if (content.entries().size() < count) {
@@ -180,7 +180,7 @@ public final class StoredLog {
       Files.delete(old.path());
     }
     DurableFiles.sync(directory);
-    return Stretch.of(fresh, kept);
+    return ValidFile.of(fresh, kept);
   }
 
   /// Does what a Raft follower does with entries whose predecessor it holds: skips those that it
@@ -199,18 +199,18 @@ public final class StoredLog {
     truncateFrom(first);
     LogFile file = LogFile.write(directory, fresh);
     DurableFiles.sync(directory);
-    stretches.add(Stretch.of(file, fresh));
+    validFiles.add(ValidFile.of(file, fresh));
   }
 
   public void truncateFrom(long index) throws IOException {
-    while (!stretches.isEmpty() && last().index() >= index) {
-      Stretch stretch = stretches.getLast();
-      if (stretch.file.first() >= index) {
-        SetAside.move(stretch.file.path());
-        stretches.removeLast();
+    while (!validFiles.isEmpty() && last().index() >= index) {
+      ValidFile valid = validFiles.getLast();
+      if (valid.file.first() >= index) {
+        SetAside.move(valid.file.path());
+        validFiles.removeLast();
         DurableFiles.sync(directory);
       } else {
-        stretches.set(stretches.size() - 1, rewrite(stretch, index - 1));
+        validFiles.set(validFiles.size() - 1, rewrite(valid, index - 1));
       }
     }
   }

@@ -19,10 +19,10 @@ import java.util.regex.Pattern;
 public final class StoredReplica {
   private static final Pattern TERM = Pattern.compile("(?m)^term=(\\d{1,15})$");
 
-  /// With less, a replica would start only to fail at its next large entry.
-  private static final long MIN_ROOM_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
+  /// With less free space, a replica would start only to fail at its next large entry.
+  private static final long MIN_FREE_BYTES = 2L * Replica.MAX_COMMAND_BYTES;
 
-  private final ReplicaDirectory home;
+  private final ReplicaDirectory replicaDir;
   private final RepairMarkers markers;
   private final OptionalLong term;
   private final boolean wasBlank;
@@ -37,13 +37,13 @@ public final class StoredReplica {
 
   /// Reads and checks the disk, and changes nothing. Damage is noted, not thrown, and a file that
   /// can't be read is damaged.
-  public StoredReplica(ReplicaDirectory home) throws IOException {
-    this.home = home;
-    this.markers = new RepairMarkers(home);
+  public StoredReplica(ReplicaDirectory replicaDir) throws IOException {
+    this.replicaDir = replicaDir;
+    this.markers = new RepairMarkers(replicaDir);
     suspect = markers.damaged();
     term = readTerm();
-    checkpoint = Checkpoint.latest(home.directory());
-    log = new StoredLog(home.log(), checkpointPosition());
+    checkpoint = Checkpoint.latest(replicaDir.directory());
+    log = new StoredLog(replicaDir.log(), checkpointPosition());
     LogPosition written = log.written();
     if (written.term() == LogPosition.UNKNOWN.term()) {
       written = new LogPosition(term.orElse(written.term()), written.index());
@@ -51,20 +51,20 @@ public final class StoredReplica {
     reached = written.max(markers.mustReach());
     if (checkpoint.isPresent()) {
       verifyCheckpoint(false);
-    } else if (Files.exists(home.termFile()) || lostEntries()) {
-      checkpointDamage = Optional.of("there is no checkpoint in " + home.directory());
-      if (Files.exists(home.termFile()) && log.written().equals(LogPosition.NOWHERE)) {
+    } else if (Files.exists(replicaDir.termFile()) || lostEntries()) {
+      checkpointDamage = Optional.of("there is no checkpoint in " + replicaDir.directory());
+      if (Files.exists(replicaDir.termFile()) && log.written().equals(LogPosition.NONE)) {
         reached = LogPosition.UNKNOWN;
       }
     }
     wasBlank = checkpoint.isEmpty() && checkpointDamage.isEmpty();
   }
 
-  /// Ratis keeps no checksum here. A term that is too low is raised by the gate, and one that is
-  /// too high costs an election.
+  /// Ratis keeps no checksum here. A term that is too low is raised by the `RestartGate`, and one
+  /// that is too high costs an election.
   private OptionalLong readTerm() {
     try {
-      Matcher line = TERM.matcher(new String(Files.readAllBytes(home.termFile()), UTF_8));
+      Matcher line = TERM.matcher(new String(Files.readAllBytes(replicaDir.termFile()), UTF_8));
       return line.find() ? OptionalLong.of(Long.parseLong(line.group(1))) : OptionalLong.empty();
     } catch (IOException absentOrUnreadable) {
       return OptionalLong.empty();
@@ -81,7 +81,7 @@ public final class StoredReplica {
   }
 
   private CheckpointManifest requireOwn(CheckpointManifest found) throws IOException {
-    if (!found.group().equals(home.id().getUuid())) {
+    if (!found.group().equals(replicaDir.id().getUuid())) {
       throw new IOException("the checkpoint is of another cluster or group, " + found.group());
     }
     return found;
@@ -89,22 +89,23 @@ public final class StoredReplica {
 
   /// Reads the checkpoint's large files too, if damage has been reported since the last repair.
   public void verifyIfSuspect(boolean damageReported) throws IOException {
-    if (whole() && (damageReported || suspect)) {
+    if (hasValidCheckpoint() && (damageReported || suspect)) {
       verifyCheckpoint(true);
-      if (!whole()) {
+      if (!hasValidCheckpoint()) {
         markers.markDamaged();
       }
     }
     suspect = false;
   }
 
-  /// Takes this process's word for how far the log went. It is exact, whereas the files only hint.
-  public void recall(LogPosition acknowledged) {
+  /// Sets the last acknowledged entry from this process's memory. That is exact, whereas the files
+  /// give only a bound.
+  public void setAcknowledged(LogPosition acknowledged) {
     reached = acknowledged;
   }
 
-  public ReplicaDirectory home() {
-    return home;
+  public ReplicaDirectory replicaDir() {
+    return replicaDir;
   }
 
   public StoredLog log() {
@@ -116,7 +117,7 @@ public final class StoredReplica {
   }
 
   public LogPosition checkpointPosition() {
-    return checkpoint.map(Checkpoint::position).orElse(LogPosition.NOWHERE);
+    return checkpoint.map(Checkpoint::position).orElse(LogPosition.NONE);
   }
 
   /// The files that the checkpoint should have, whether or not it does.
@@ -140,17 +141,17 @@ public final class StoredReplica {
   }
 
   /// Whether it has a checkpoint that passed its checks.
-  public boolean whole() {
+  public boolean hasValidCheckpoint() {
     return checkpoint.isPresent() && checkpointDamage.isEmpty();
   }
 
-  /// Whether its checkpoint may be lent.
-  public boolean lendable() {
-    return whole() && !suspect;
+  /// Whether its checkpoint may be served to peers.
+  public boolean canServeCheckpoint() {
+    return hasValidCheckpoint() && !suspect;
   }
 
   /// Without a manifest it names no members, since it can't tell which list is committed.
-  public PeerState standing() {
+  public PeerState peerState() {
     LogPosition last = log.last();
     return PeerState.holding(
         Math.max(term.orElse(0), last.term()),
@@ -162,37 +163,39 @@ public final class StoredReplica {
         false);
   }
 
-  /// The first change to the disk, once the peers have shown that `floor` holds every committed
-  /// entry. A replica that lost entries goes on saying so until it has reached the floor, however
+  /// The first change to the disk, once the peers have shown that `target` holds every committed
+  /// entry. A replica that lost entries goes on saying so until it has reached the target, however
   /// often it restarts.
-  public void beginRepair(LogPosition floor) throws IOException {
+  public void beginRepair(LogPosition target) throws IOException {
     if (lostEntries() || blank()) {
-      markers.setMustReach(floor);
-      reached = floor;
+      markers.setMustReach(target);
+      reached = target;
     }
-    tidy();
+    cleanUp();
   }
 
   /// On a disk that is nearly full this also gives up what only peers could want, and what was set
   /// aside if nothing is missing: a replica that can't start would never trim that.
-  void tidy() throws IOException {
-    home.reopen();
-    if (whole() && !lostEntries() && home.roomBytes() < Checkpoint.MAX_REPLAY_BYTES) {
+  void cleanUp() throws IOException {
+    replicaDir.reopen();
+    if (hasValidCheckpoint()
+        && !lostEntries()
+        && replicaDir.freeBytes() < Checkpoint.MAX_REPLAY_BYTES) {
       log.forgetBeforeCheckpoint();
       log.setLeftoversAside();
-      checkpoint.orElseThrow().deletePredecessors(home.directory());
-      SetAside.delete(SetAside.list(home));
+      checkpoint.orElseThrow().deletePredecessors(replicaDir.directory());
+      SetAside.delete(SetAside.list(replicaDir));
     }
-    log.tidy();
+    log.normalize();
   }
 
-  public void found(List<RaftMember> members) throws IOException {
-    tidy();
-    Checkpoint.begin(home.directory());
+  public void foundGroup(List<RaftMember> members) throws IOException {
+    cleanUp();
+    Checkpoint.begin(replicaDir.directory());
     install(
         new CheckpointManifest(
             CheckpointManifest.FORMAT,
-            home.id().getUuid(),
+            replicaDir.id().getUuid(),
             LogPosition.GENESIS,
             GroupMembers.of(members),
             List.of()));
@@ -201,15 +204,15 @@ public final class StoredReplica {
   /// Moves in log files of committed entries that end just before this log's first.
   public void prependLog(List<LogFile> files) throws IOException {
     for (LogFile file : files.reversed()) {
-      Path name = home.log().resolve(DurableFiles.name(file.path()));
+      Path name = replicaDir.log().resolve(DurableFiles.name(file.path()));
       Files.move(file.path(), name, StandardCopyOption.ATOMIC_MOVE);
     }
-    DurableFiles.sync(home.log());
+    DurableFiles.sync(replicaDir.log());
     log = rereadLog();
   }
 
   private StoredLog rereadLog() throws IOException {
-    var onDisk = new StoredLog(home.log(), checkpointPosition());
+    var onDisk = new StoredLog(replicaDir.log(), checkpointPosition());
     if (!onDisk.last().equals(log.last())) {
       throw new IOException("the log now ends at %s, not %s".formatted(onDisk.last(), log.last()));
     }
@@ -220,42 +223,42 @@ public final class StoredReplica {
   /// unless that would give up anything that may be committed. A later checkpoint holds all that is
   /// committed before it. An earlier one must be continued by the whole of this log.
   public void install(CheckpointManifest installed) throws IOException {
-    var continuation = new StoredLog(home.log(), requireOwn(installed).position());
+    var continuation = new StoredLog(replicaDir.log(), requireOwn(installed).position());
     if (installed.position().index() <= checkpointPosition().index()
         && continuation.last().precedes(log.last())) {
       throw new IOException(
           "a checkpoint at %s would give up the log from %s to %s"
               .formatted(installed.position(), continuation.last(), log.last()));
     }
-    Checkpoint finished = Checkpoint.finish(home.directory(), installed);
+    Checkpoint finished = Checkpoint.finish(replicaDir.directory(), installed);
     checkpoint = Optional.of(finished);
     manifest = Optional.of(installed);
     checkpointDamage = Optional.empty();
     log = continuation;
-    for (Checkpoint replaced : finished.predecessors(home.directory())) {
+    for (Checkpoint replaced : finished.predecessors(replicaDir.directory())) {
       SetAside.move(replaced.directory());
     }
-    log.tidy();
+    log.normalize();
   }
 
-  /// Writes Ratis's two unchecksummed files afresh. The vote in `floorTerm` counts as spent, since
+  /// Writes Ratis's two unchecksummed files afresh. The vote in `targetTerm` counts as spent, since
   /// the disk may have forgotten it.
-  public void prepareForRatis(long floorTerm, String self) throws IOException {
-    DurableFiles.deleteTree(home.incoming());
-    long room = home.roomBytes();
-    if (room < MIN_ROOM_BYTES) {
-      throw new IOException("the disk is full: %d bytes are free".formatted(room));
+  public void prepareForRatis(long targetTerm, String self) throws IOException {
+    DurableFiles.deleteTree(replicaDir.incoming());
+    long freeBytes = replicaDir.freeBytes();
+    if (freeBytes < MIN_FREE_BYTES) {
+      throw new IOException("the disk is full: %d bytes are free".formatted(freeBytes));
     }
     // The files may have been read long ago, and what was copied has not been read back.
     log = rereadLog();
     checkpoint.orElseThrow().verify(false);
     // A start that failed half way may still hold the lock on the old file.
-    Files.deleteIfExists(home.ratis().resolve("in_use.lock"));
-    String vote = "term=" + Math.max(floorTerm, standing().term()) + "\nvotedFor=" + self + "\n";
-    DurableFiles.replace(home.termFile(), vote.getBytes(UTF_8));
+    Files.deleteIfExists(replicaDir.ratis().resolve("in_use.lock"));
+    String vote = "term=" + Math.max(targetTerm, peerState().term()) + "\nvotedFor=" + self + "\n";
+    DurableFiles.replace(replicaDir.termFile(), vote.getBytes(UTF_8));
     DurableFiles.replace(
-        home.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
-    DurableFiles.sync(home.log());
+        replicaDir.membersFile(), manifest.orElseThrow().members().toEntry().toByteArray());
+    DurableFiles.sync(replicaDir.log());
     markers.clearDamaged();
   }
 }

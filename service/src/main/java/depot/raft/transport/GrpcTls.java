@@ -22,20 +22,20 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.JdkSslContext;
 final class GrpcTls {
   private GrpcTls() {}
 
-  static ChannelCredentials forDialing(Optional<SSLContext> tls) {
+  static ChannelCredentials forClient(Optional<SSLContext> tls) {
     return tls.map(context -> NettySslContextChannelCredentials.create(forNetty(context, true)))
         .orElseGet(InsecureChannelCredentials::create);
   }
 
-  static ServerCredentials forListening(Optional<SSLContext> tls) {
+  static ServerCredentials forServer(Optional<SSLContext> tls) {
     return tls.map(context -> NettySslContextServerCredentials.create(forNetty(context, false)))
         .orElseGet(InsecureServerCredentials::create);
   }
 
-  private static JdkSslContext forNetty(SSLContext context, boolean dialing) {
+  private static JdkSslContext forNetty(SSLContext context, boolean client) {
     return new JdkSslContext(
         context,
-        dialing,
+        client,
         /* ciphers= */ null,
         IdentityCipherSuiteFilter.INSTANCE,
         new ApplicationProtocolConfig(

@@ -19,8 +19,8 @@ public record NettyResources(EventLoopGroup loop, ByteBufAllocator buffers)
   /// Chunks of 2^8 pages hold the largest buffer that gRPC asks for.
   private static final int CHUNK_ORDER = 8;
 
-  /// gRPC prints a stack trace for every stranger and broken connection. Held here, since the level
-  /// would go with the logger.
+  /// gRPC prints a stack trace for every unauthorised or broken connection. This reference keeps
+  /// the logger, and so its level, from being garbage collected.
   private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
 
   public static NettyResources create() {

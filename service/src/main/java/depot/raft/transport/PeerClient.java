@@ -26,8 +26,8 @@ import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
 
 /// Calls peers by id, over one connection each.
 public final class PeerClient implements AutoCloseable {
-  private static final long REDIAL_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long DEAD_LINE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long RECONNECT_AFTER_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long DEAD_CONNECTION_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -36,20 +36,20 @@ public final class PeerClient implements AutoCloseable {
   private final byte[] cluster;
   private final ChannelCredentials encryption;
   private final NettyResources network;
-  private final AdaptiveTimeout tempo = new AdaptiveTimeout(System::nanoTime);
+  private final AdaptiveTimeout adaptiveTimeout = new AdaptiveTimeout(System::nanoTime);
   private final Map<String, String> advertised = new ConcurrentHashMap<>();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
-  private final Map<String, Line> lines = new ConcurrentHashMap<>();
+  private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
-  /// gRPC backs off for up to two minutes after a failure, as TCP does across a cut. So a line that
-  /// has failed is dropped, and the next call dials afresh.
-  public final class Line {
+  /// gRPC backs off for up to two minutes after a failure, as TCP does across a network partition.
+  /// So a connection that has failed is dropped, and the next call opens a new one.
+  public final class Connection {
     final String address;
     public final ManagedChannel channel;
     final Metadata headers = new Metadata();
-    volatile long provenAtNanos = System.nanoTime();
+    volatile long repliedAtNanos = System.nanoTime();
 
-    Line(String id, String address) {
+    Connection(String id, String address) {
       this.address = address;
       headers.put(PeerMethod.CREDENTIAL, credential);
       headers.put(PeerMethod.CLUSTER, cluster);
@@ -70,14 +70,14 @@ public final class PeerClient implements AutoCloseable {
               .build();
     }
 
-    public void prove() {
-      provenAtNanos = System.nanoTime();
+    public void noteReply() {
+      repliedAtNanos = System.nanoTime();
     }
 
     boolean brokenBy(Status.Code failure) {
-      long unprovenNanos = System.nanoTime() - provenAtNanos;
-      return (failure == Status.Code.UNAVAILABLE && unprovenNanos > REDIAL_NANOS)
-          || (failure == Status.Code.DEADLINE_EXCEEDED && unprovenNanos > DEAD_LINE_NANOS);
+      long sinceReplyNanos = System.nanoTime() - repliedAtNanos;
+      return (failure == Status.Code.UNAVAILABLE && sinceReplyNanos > RECONNECT_AFTER_NANOS)
+          || (failure == Status.Code.DEADLINE_EXCEEDED && sinceReplyNanos > DEAD_CONNECTION_NANOS);
     }
   }
 
@@ -85,7 +85,7 @@ public final class PeerClient implements AutoCloseable {
     this.self = settings.self();
     this.credential = PeerMethod.credential(settings.secret());
     this.cluster = settings.cluster().toString().getBytes(UTF_8);
-    this.encryption = GrpcTls.forDialing(settings.tls());
+    this.encryption = GrpcTls.forClient(settings.tls());
     this.network = network;
   }
 
@@ -97,7 +97,7 @@ public final class PeerClient implements AutoCloseable {
     }
   }
 
-  /// Takes a peer's own word, if it says that it has moved.
+  /// Records the address that a peer advertises, and uses it if it has changed.
   public void announce(RaftMember peer) {
     String before = advertised.put(peer.id(), peer.address());
     if (before == null) {
@@ -115,67 +115,68 @@ public final class PeerClient implements AutoCloseable {
     return new RaftMember(recorded.id(), addresses.getOrDefault(recorded.id(), recorded.address()));
   }
 
-  /// @throws Refusal if the peer answered "not now"
+  /// @throws PeerRefusedException if the peer answered "not now"
   public <Q, R> R call(String id, PeerMethod<Q, R> call, Q request, Duration timeout)
       throws IOException {
-    Line line = line(id);
+    Connection connection = connection(id);
     try {
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
-      R reply = ClientCalls.blockingUnaryCall(line.channel, call.method(), options, request);
-      line.prove();
+      R reply = ClientCalls.blockingUnaryCall(connection.channel, call.method(), options, request);
+      connection.noteReply();
       return reply;
     } catch (StatusRuntimeException e) {
-      throw failure(id, line, e.getStatus());
+      throw failure(id, connection, e.getStatus());
     }
   }
 
-  /// A call that the peer answers at once. It is patient, since its time tells the
-  /// [AdaptiveTimeout].
+  /// A call that the peer answers at once. Its timeout is long, because its duration is a sample
+  /// for the [AdaptiveTimeout].
   public <Q, R> R probe(String id, PeerMethod<Q, R> call, Q request) throws IOException {
     long askedAtNanos = System.nanoTime();
-    R reply = call(id, call, request, tempo.stretch(PROBE_TIMEOUT));
-    tempo.noteArrival(askedAtNanos);
+    R reply = call(id, call, request, adaptiveTimeout.stretch(PROBE_TIMEOUT));
+    adaptiveTimeout.noteArrival(askedAtNanos);
     return reply;
   }
 
-  public AdaptiveTimeout tempo() {
-    return tempo;
+  public AdaptiveTimeout adaptiveTimeout() {
+    return adaptiveTimeout;
   }
 
-  IOException failure(String id, Line line, Status status) {
+  IOException failure(String id, Connection connection, Status status) {
     if (status.getCode() == Status.Code.FAILED_PRECONDITION) {
-      line.prove();
+      connection.noteReply();
       return new PeerRefusedException(id + ": " + status.getDescription());
     }
-    if (line.brokenBy(status.getCode()) && lines.remove(id, line)) {
+    if (connection.brokenBy(status.getCode()) && connections.remove(id, connection)) {
       // Calls in flight end by their own timeouts.
-      line.channel.shutdown();
+      connection.channel.shutdown();
     }
     return new IOException(
-        "%s at %s: %s %s".formatted(id, line.address, status.getCode(), status.getDescription()),
+        "%s at %s: %s %s"
+            .formatted(id, connection.address, status.getCode(), status.getDescription()),
         status.getCause());
   }
 
-  public Line line(String id) throws IOException {
+  public Connection connection(String id) throws IOException {
     String address = addresses.get(id);
     if (address == null || network.loop().isShuttingDown()) {
       throw new IOException("can't call %s at %s".formatted(id, address));
     }
-    return lines.compute(
+    return connections.compute(
         id,
-        (_, line) -> {
-          if (line != null && line.address.equals(address)) {
-            return line;
+        (_, connection) -> {
+          if (connection != null && connection.address.equals(address)) {
+            return connection;
           }
-          if (line != null) {
-            line.channel.shutdown();
+          if (connection != null) {
+            connection.channel.shutdown();
           }
-          return new Line(id, address);
+          return new Connection(id, address);
         });
   }
 
   @Override
   public void close() {
-    lines.values().forEach(line -> line.channel.shutdownNow());
+    connections.values().forEach(connection -> connection.channel.shutdownNow());
   }
 }

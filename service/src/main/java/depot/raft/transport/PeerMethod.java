@@ -41,10 +41,10 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
 
   public record Groups(List<String> names) {}
 
-  /// Leaves out the groups that the node can't speak for just now.
-  public record Standings(Map<String, PeerState> byGroup) {}
+  /// Leaves out the groups whose state the node does not know at the moment.
+  public record PeerStates(Map<String, PeerState> byGroup) {}
 
-  public record Summons(String group, String leader) {}
+  public record LeaderNotice(String group, String leader) {}
 
   public record EntriesAfter(String group, LogPosition position) {}
 
@@ -55,10 +55,11 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
               "Append",
               proto(AppendEntriesRequestProto.getDefaultInstance()),
               proto(AppendEntriesReplyProto.getDefaultInstance()))
-          .repeated();
+          .streaming();
 
   /// [GroupHeartbeat]s, and a bit for each.
-  public static final PeerMethod<byte[], byte[]> PULSE = of("Pulse", bytes(), bytes()).repeated();
+  public static final PeerMethod<byte[], byte[]> HEARTBEATS =
+      of("Pulse", bytes(), bytes()).streaming();
 
   public static final PeerMethod<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
       of(
@@ -66,22 +67,22 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
           proto(RequestVoteRequestProto.getDefaultInstance()),
           proto(RequestVoteReplyProto.getDefaultInstance()));
   public static final PeerMethod<StartLeaderElectionRequestProto, StartLeaderElectionReplyProto>
-      TAKE_OVER =
+      START_ELECTION =
           of(
               "TakeOver",
               proto(StartLeaderElectionRequestProto.getDefaultInstance()),
               proto(StartLeaderElectionReplyProto.getDefaultInstance()));
 
-  public static final PeerMethod<Groups, Standings> STANDINGS =
-      of("Standings", json(Groups.class), json(Standings.class));
+  public static final PeerMethod<Groups, PeerStates> PEER_STATES =
+      of("Standings", json(Groups.class), json(PeerStates.class));
 
   /// Asks a newcomer to copy the group and start. The reply says whether it is running.
-  public static final PeerMethod<Summons, Boolean> INVITE =
-      of("Invite", json(Summons.class), json(Boolean.class));
+  public static final PeerMethod<LeaderNotice, Boolean> INVITE =
+      of("Invite", json(LeaderNotice.class), json(Boolean.class));
 
   /// Tells a follower that the entries it needs are trimmed, so it must copy a checkpoint.
-  public static final PeerMethod<Summons, Boolean> OVERTAKEN =
-      of("Overtaken", json(Summons.class), json(Boolean.class));
+  public static final PeerMethod<LeaderNotice, Boolean> LOG_TRIMMED =
+      of("Overtaken", json(LeaderNotice.class), json(Boolean.class));
 
   /// The reply holds the entries, and the donor's last position in place of the previous one.
   public static final PeerMethod<EntriesAfter, AppendEntriesRequestProto> ENTRIES =
@@ -99,13 +100,13 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
   public static final PeerMethod<FileRange, BytesValue> FILE =
       of("File", json(FileRange.class), proto(BytesValue.getDefaultInstance()));
 
-  /// What a caller shows in place of the secret, which may guard other ports too.
+  /// What a caller sends in place of the secret, which may protect other ports too.
   static byte[] credential(Optional<String> secret) {
     return CheckpointManifest.digestOf((SERVICE + ":" + secret.orElse("")).getBytes(UTF_8));
   }
 
   /// For a [PeerStream].
-  private PeerMethod<Q, R> repeated() {
+  private PeerMethod<Q, R> streaming() {
     return new PeerMethod<>(
         method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build());
   }

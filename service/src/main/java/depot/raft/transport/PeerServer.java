@@ -50,23 +50,23 @@ public final class PeerServer implements AutoCloseable {
   }
 
   /// Answers a [PeerStream], one request at a time.
-  public <Q, R> void onEach(PeerMethod<Q, R> call, Handler<Q, R> handler) {
-    onEach(call, handler, threads);
+  public <Q, R> void onStream(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+    onStream(call, handler, threads);
   }
 
   /// The same on the network's thread, for a handler that never blocks.
-  public <Q, R> void onEachInPlace(PeerMethod<Q, R> call, Handler<Q, R> handler) {
-    onEach(call, handler, Runnable::run);
+  public <Q, R> void onStreamNonBlocking(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+    onStream(call, handler, Runnable::run);
   }
 
-  private <Q, R> void onEach(PeerMethod<Q, R> call, Handler<Q, R> handler, Executor executor) {
+  private <Q, R> void onStream(PeerMethod<Q, R> call, Handler<Q, R> handler, Executor executor) {
     service.addMethod(
         call.method(),
         ServerCalls.asyncBidiStreamingCall(
-            replies -> converse(handler, executor, (ServerCallStreamObserver<R>) replies)));
+            replies -> streamHandler(handler, executor, (ServerCallStreamObserver<R>) replies)));
   }
 
-  private static <Q, R> StreamObserver<Q> converse(
+  private static <Q, R> StreamObserver<Q> streamHandler(
       Handler<Q, R> handler, Executor executor, ServerCallStreamObserver<R> replies) {
     replies.disableAutoRequest();
     replies.request(1);
@@ -101,7 +101,7 @@ public final class PeerServer implements AutoCloseable {
       Replication.Settings settings, NettyResources network, Consumer<RaftMember> callers)
       throws IOException {
     server =
-        NettyServerBuilder.forAddress(settings.bind(), GrpcTls.forListening(settings.tls()))
+        NettyServerBuilder.forAddress(settings.bind(), GrpcTls.forServer(settings.tls()))
             .bossEventLoopGroup(network.loop())
             .workerEventLoopGroup(network.loop())
             .withChildOption(ChannelOption.ALLOCATOR, network.buffers())
@@ -113,20 +113,20 @@ public final class PeerServer implements AutoCloseable {
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxConnectionIdle(2, TimeUnit.MINUTES)
             .keepAliveTime(1, TimeUnit.MINUTES)
-            .intercept(new Doorkeeper(settings, callers))
+            .intercept(new Authenticator(settings, callers))
             .addService(service.build())
             .build()
             .start();
   }
 
-  /// Turns a call away on its headers, before its body is read.
-  private static final class Doorkeeper implements ServerInterceptor {
+  /// Authenticates a call by its headers, before its body is read.
+  private static final class Authenticator implements ServerInterceptor {
     private final byte[] credential;
     private final String cluster;
     private final String self;
     private final Consumer<RaftMember> callers;
 
-    Doorkeeper(Replication.Settings settings, Consumer<RaftMember> callers) {
+    Authenticator(Replication.Settings settings, Consumer<RaftMember> callers) {
       this.credential = PeerMethod.credential(settings.secret());
       this.cluster = settings.cluster().toString();
       this.self = settings.self().id();

@@ -12,30 +12,31 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.jspecify.annotations.Nullable;
 
 /// One thread's repeated calls to one peer, over a stream that stays open. Setting up a call costs
-/// more than a heartbeat does. Any failure ends the stream, so a late reply is never mistaken.
+/// more than a heartbeat does. Any failure ends the stream, so a late reply is never taken for the
+/// reply to a later request.
 public final class PeerStream<Q, R> implements AutoCloseable {
-  private record Open<Q, R>(PeerClient.Line line, BlockingClientCall<Q, R> stream) {}
+  private record Open<Q, R>(PeerClient.Connection connection, BlockingClientCall<Q, R> stream) {}
 
-  private final PeerClient dialer;
+  private final PeerClient peerClient;
   private final String id;
   private final PeerMethod<Q, R> call;
   private @Nullable Open<Q, R> open;
 
-  public PeerStream(PeerClient dialer, String id, PeerMethod<Q, R> call) {
-    this.dialer = dialer;
+  public PeerStream(PeerClient peerClient, String id, PeerMethod<Q, R> call) {
+    this.peerClient = peerClient;
     this.id = id;
     this.call = call;
   }
 
-  /// @throws Refusal if the peer answered "not now"
+  /// @throws PeerRefusedException if the peer answered "not now"
   public R ask(Q request, Duration timeout) throws IOException, InterruptedException {
     if (open == null) {
-      PeerClient.Line line = dialer.line(id);
+      PeerClient.Connection connection = peerClient.connection(id);
       open =
           new Open<>(
-              line,
+              connection,
               ClientCalls.blockingBidiStreamingCall(
-                  line.channel, call.method(), CallOptions.DEFAULT));
+                  connection.channel, call.method(), CallOptions.DEFAULT));
     }
     Open<Q, R> current = open;
     Status failure;
@@ -45,7 +46,7 @@ public final class PeerStream<Q, R> implements AutoCloseable {
       current.stream.write(request, timeout.toNanos(), TimeUnit.NANOSECONDS);
       R reply = current.stream.read(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (reply != null) {
-        current.line.prove();
+        current.connection.noteReply();
         return reply;
       }
       failure = Status.UNAVAILABLE.withDescription("the stream ended");
@@ -57,7 +58,7 @@ public final class PeerStream<Q, R> implements AutoCloseable {
       failure = Status.DEADLINE_EXCEEDED;
     }
     close();
-    throw dialer.failure(id, current.line, failure);
+    throw peerClient.failure(id, current.connection, failure);
   }
 
   @Override

@@ -104,14 +104,14 @@ public final class LoadRoutes {
     List<Load> loads =
         parse(() -> json(call, MAX_RESTORE_BYTES).valueStream().map(LoadJson::read).toList());
     long batchCount = loads.stream().mapToLong(load -> load.manifest().batches()).sum();
-    if (loads.size() > LoadQuery.PAGE_LOADS
+    if (loads.size() > LoadQuery.MAX_LOADS_PER_PAGE
         || batchCount > LoadManifest.MAX_BATCHES
         || loads.stream()
             .anyMatch(load -> load.manifest().restore() || !load.rowsBySender().isEmpty())) {
       throw new ProblemException(
           400,
           "send at most %s loads of %s batches in all, with no senders, and none that is a restore"
-              .formatted(LoadQuery.PAGE_LOADS, LoadManifest.MAX_BATCHES));
+              .formatted(LoadQuery.MAX_LOADS_PER_PAGE, LoadManifest.MAX_BATCHES));
     }
     return restore(call, List.of(), loads);
   }
@@ -148,7 +148,7 @@ public final class LoadRoutes {
       while (!more && pages.hasNext()) {
         List<Load> page = pages.next();
         listed.addAll(page);
-        more = page.size() == LoadQuery.PAGE_LOADS || listed.size() >= MAX_LISTED_LOADS;
+        more = page.size() == LoadQuery.MAX_LOADS_PER_PAGE || listed.size() >= MAX_LISTED_LOADS;
       }
     }
     HttpReply reply =

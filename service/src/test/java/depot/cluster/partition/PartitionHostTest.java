@@ -169,7 +169,7 @@ class PartitionHostTest {
     later[0]++;
     try (var machine =
         new PartitionStateMachine(
-            0, Space.GEO, root, StoreSettings.USUAL, InstantSource.system(), _ -> {})) {
+            0, Space.GEO, root, StoreSettings.DEFAULT, InstantSource.system(), _ -> {})) {
       assertThatThrownBy(() -> machine.apply(later)).isInstanceOf(UnknownFormatException.class);
     }
   }

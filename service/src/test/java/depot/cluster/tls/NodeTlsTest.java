@@ -10,9 +10,9 @@ import depot.cluster.AbandonedCall;
 import depot.cluster.TestCluster;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.raft.Knock;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
+import depot.raft.ReplicationProbe;
 import depot.server.api.RpcRoute;
 import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
@@ -130,28 +130,28 @@ class NodeTlsTest {
         var ports = new Ports(tls.context(), directory)) {
       ports.refuse(newPeer);
       copy(both, files.authorities());
-      tls.look();
+      tls.checkFiles();
       ports.admit(newPeer);
 
       Instant oldExpiry = tls.expiry();
       copy(theirs.key(), files.key());
-      tls.look();
+      tls.checkFiles();
       assertThat(tls.problem().orElseThrow()).contains("keeping the old", "is not the key of");
       ports.admit(context(ours));
       copy(theirs.certificate(), files.certificate());
-      tls.look();
+      tls.checkFiles();
       assertThat(tls.problem()).isEmpty();
       assertThat(tls.expiry()).isAfter(oldExpiry);
       ports.areRefusedBy(context(ours), "not from a CA that");
       ports.admit(oldPeer);
 
       copy(theirs.authorities(), files.authorities());
-      tls.look();
+      tls.checkFiles();
       ports.refuse(oldPeer);
       ports.admit(newPeer);
 
       now.set(tls.expiry().plusSeconds(1));
-      tls.look();
+      tls.checkFiles();
       assertThat(tls.problem().orElseThrow()).contains("node.crt expired at");
     }
   }
@@ -265,7 +265,7 @@ class NodeTlsTest {
     }
 
     private void callReplication(SSLContext tls) throws IOException {
-      Knock.at(peer, new UUID(0, 0), Optional.empty(), Optional.of(tls));
+      ReplicationProbe.call(peer, new UUID(0, 0), Optional.empty(), Optional.of(tls));
     }
 
     @Override

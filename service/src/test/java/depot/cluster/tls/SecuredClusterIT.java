@@ -10,8 +10,8 @@ import depot.cli.local.ClusterFile;
 import depot.client.tls.Pem;
 import depot.client.tls.TlsContexts;
 import depot.cluster.TestCluster;
-import depot.raft.Knock;
 import depot.raft.RaftMember;
+import depot.raft.ReplicationProbe;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -114,17 +114,18 @@ class SecuredClusterIT {
     var secret = Optional.of(Files.readString(secrets.resolve("secret")).strip());
     var identity = UUID.fromString(cluster.status().identity());
     Optional<SSLContext> member = Optional.of(TlsIdentity.read(ours).contextFor(HOST));
-    Knock.at(node, identity, secret, member);
-    assertThatThrownBy(() -> Knock.at(node, UUID.randomUUID(), secret, member))
+    ReplicationProbe.call(node, identity, secret, member);
+    assertThatThrownBy(() -> ReplicationProbe.call(node, UUID.randomUUID(), secret, member))
         .hasMessageContaining("this node belongs to cluster " + identity);
-    assertThatThrownBy(() -> Knock.at(node, identity, secret, Optional.empty()))
+    assertThatThrownBy(() -> ReplicationProbe.call(node, identity, secret, Optional.empty()))
         .hasMessageContaining("UNAVAILABLE");
-    assertThatThrownBy(
-            () -> Knock.at(node, identity, secret, Optional.of(TlsContexts.in(ours.authorities()))))
+    assertThatThrownBy(() ->
+            ReplicationProbe.call(
+                node, identity, secret, Optional.of(TlsContexts.in(ours.authorities()))))
         .hasMessageContaining("UNAVAILABLE");
-    assertThatThrownBy(() -> Knock.at(node, identity, Optional.empty(), member))
+    assertThatThrownBy(() -> ReplicationProbe.call(node, identity, Optional.empty(), member))
         .hasMessageContaining("UNAUTHENTICATED");
-    assertThatThrownBy(() -> Knock.at(node, identity, Optional.of("guess"), member))
+    assertThatThrownBy(() -> ReplicationProbe.call(node, identity, Optional.of("guess"), member))
         .hasMessageContaining("UNAUTHENTICATED");
 
     // Java would withhold a certificate that the server did not ask for; curl shows it regardless.
@@ -175,7 +176,7 @@ class SecuredClusterIT {
       String address = startNode(nodes, "renewed", HOST + ":1", options(files));
       awaitLog("renewed", "listens at");
       Run.depot("certs", "--dir", directory, HOST, "--renew").exits(0);
-      awaitLog("renewed", "Took up new TLS files");
+      awaitLog("renewed", "Loaded new TLS files");
       Pem renewed = Pem.read(files.certificate());
       String reply =
           shell("curl -sS --cacert ca.crt -w '%{certs}' https://" + address + "/metrics");

@@ -3,10 +3,10 @@ package depot.raft.ratis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.raft.Diary;
+import depot.raft.LineListMachine;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
-import depot.raft.Trial;
+import depot.raft.TestGroup;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
@@ -43,7 +43,7 @@ class AppendHandlerTest {
   @TempDir Path root;
   private final CompletableFuture<Boolean> diskMayWrite = new CompletableFuture<>();
   private final NettyResources network = NettyResources.create();
-  private SharedRatisServer engine;
+  private SharedRatisServer ratisServer;
   private RunningReplica replica;
 
   private static RaftMember peer(String id) {
@@ -56,23 +56,23 @@ class AppendHandlerTest {
         LOG_WRITER_STARTS,
         (id, _, _) -> SELF.id().equals(String.valueOf(id)) && diskMayWrite.join());
     var settings = new Replication.Settings(SELF, new InetSocketAddress(0), root, Optional.empty());
-    engine = new SharedRatisServer(settings, new PeerClient(settings, network), network);
-    var stored = new StoredReplica(ReplicaDirectory.of(root, settings.cluster(), Trial.GROUP));
-    stored.found(THREE);
+    ratisServer = new SharedRatisServer(settings, new PeerClient(settings, network), network);
+    var stored = new StoredReplica(ReplicaDirectory.of(root, settings.cluster(), TestGroup.GROUP));
+    stored.foundGroup(THREE);
     stored.prepareForRatis(1, SELF.id());
-    var diary = new Diary(root.resolve("state"));
+    var machine = new LineListMachine(root.resolve("state"));
     replica =
         new RunningReplica(
-            engine,
+            ratisServer,
             new RatisStateMachineAdapter(
-                stored.home(), diary, stored.checkpoint().orElseThrow(), () -> {}));
+                stored.replicaDir(), machine, stored.checkpoint().orElseThrow(), () -> {}));
   }
 
   @AfterEach
   void stop() {
     diskMayWrite.complete(true);
     replica.stop();
-    engine.close();
+    ratisServer.close();
     network.close();
   }
 
@@ -84,7 +84,8 @@ class AppendHandlerTest {
     var header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(ByteString.copyFromUtf8("x"))
-            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(replica.applier().home().id()));
+            .setRaftGroupId(
+                ProtoUtils.toRaftGroupIdProtoBuilder(replica.adapter().replicaDir().id()));
     return AppendEntriesRequestProto.newBuilder()
         .setServerRequest(header)
         .setLeaderTerm(entry.getTerm())
@@ -94,15 +95,15 @@ class AppendHandlerTest {
   }
 
   private void accept(LogPosition previous, LogEntryProto entry) throws IOException {
-    assertThat(replica.intake().append(append(previous, entry)).getResult())
+    assertThat(replica.appendHandler().append(append(previous, entry)).getResult())
         .isEqualTo(AppendResult.SUCCESS);
   }
 
   @Test
   void anEntryThatIsSentAgainIsNotAcknowledgedBeforeItIsSynced() throws Exception {
     AppendEntriesRequestProto request = append(LogPosition.GENESIS, entry(2, 1, THREE));
-    var first = replica.applier().getServer().join().appendEntriesAsync(request);
-    assertThatThrownBy(() -> replica.intake().append(request))
+    var first = replica.adapter().getServer().join().appendEntriesAsync(request);
+    assertThatThrownBy(() -> replica.appendHandler().append(request))
         .isInstanceOf(PeerRefusedException.class);
     diskMayWrite.complete(true);
     first.join();
@@ -110,24 +111,24 @@ class AppendHandlerTest {
   }
 
   @Test
-  void aBeatIsAcceptedOnlyFromTheKnownLeaderAndWithNothingMissing() throws Exception {
+  void aHeartbeatIsAcceptedOnlyFromTheKnownLeaderAndWithNothingMissing() throws Exception {
     diskMayWrite.complete(true);
-    RaftGroupId group = replica.applier().home().id();
-    assertThat(replica.intake().accept(new GroupHeartbeat(group, 1, 0)))
+    RaftGroupId group = replica.adapter().replicaDir().id();
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 1, 0)))
         .as("before any append")
         .isFalse();
     // The replica has no peers here, so on a slow machine it may stand for election in between.
-    Trial.eventually(() -> {
+    TestGroup.eventually(() -> {
       accept(LogPosition.GENESIS, entry(2, 1, THREE));
-      return replica.intake().accept(new GroupHeartbeat(group, 2, 0));
+      return replica.appendHandler().accept(new GroupHeartbeat(group, 2, 0));
     });
-    assertThat(replica.intake().accept(new GroupHeartbeat(group, 1, 0)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 1, 0)))
         .as("a deposed leader")
         .isFalse();
-    assertThat(replica.intake().accept(new GroupHeartbeat(group, 3, 0)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 3, 0)))
         .as("a new leader")
         .isFalse();
-    assertThat(replica.intake().accept(new GroupHeartbeat(group, 2, 1)))
+    assertThat(replica.appendHandler().accept(new GroupHeartbeat(group, 2, 1)))
         .as("a missed commit")
         .isFalse();
   }

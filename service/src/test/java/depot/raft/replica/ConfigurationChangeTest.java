@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus.Phase;
-import depot.raft.Trial;
-import depot.raft.Trial.Node;
+import depot.raft.TestGroup;
+import depot.raft.TestGroup.Node;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogFile;
@@ -30,25 +30,28 @@ class ConfigurationChangeTest {
 
   @Test
   void aDeadMemberIsReplacedStandsDownAndMayJoinAgain() throws Exception {
-    try (var trial = new Trial(root, 3, 4)) {
-      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c"), d = trial.node("d");
-      trial.write(5);
+    try (var testGroup = new TestGroup(root, 3, 4)) {
+      Node a = testGroup.node("a"),
+          b = testGroup.node("b"),
+          c = testGroup.node("c"),
+          d = testGroup.node("d");
+      testGroup.write(5);
       c.stop();
       d.start();
-      Trial.eventually(() -> d.phase() == Phase.OUTSIDE);
-      trial.changeMembers(a, b, d);
-      trial.assertNothingLost(List.of(a, b, d));
+      TestGroup.eventually(() -> d.phase() == Phase.OUTSIDE);
+      testGroup.changeMembers(a, b, d);
+      testGroup.assertNothingLost(List.of(a, b, d));
 
       c.start();
-      Trial.eventually(() -> c.phase() == Phase.OUTSIDE);
-      c.hints = Trial.peers(List.of(a, b, d));
-      c.replication().discard(Trial.GROUP, c.hints);
+      TestGroup.eventually(() -> c.phase() == Phase.OUTSIDE);
+      c.knownMembers = TestGroup.peers(List.of(a, b, d));
+      c.replication().discard(TestGroup.GROUP, c.knownMembers);
       assertThat(c.replication().stored()).isEmpty();
 
       c.start();
-      trial.changeMembers(b, c, d);
-      trial.assertNothingLost(List.of(b, c, d));
-      Trial.eventually(() -> a.phase() == Phase.OUTSIDE);
+      testGroup.changeMembers(b, c, d);
+      testGroup.assertNothingLost(List.of(b, c, d));
+      TestGroup.eventually(() -> a.phase() == Phase.OUTSIDE);
     }
   }
 
@@ -56,27 +59,30 @@ class ConfigurationChangeTest {
   /// machine.
   @Test
   void aMoveAfterOneThatWasCalledOffNeverPutsAMajorityOnOneMachine() throws Exception {
-    try (var trial = new Trial(root, 3, 5)) {
-      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c"), d = trial.node("d");
+    try (var testGroup = new TestGroup(root, 3, 5)) {
+      Node a = testGroup.node("a"),
+          b = testGroup.node("b"),
+          c = testGroup.node("c"),
+          d = testGroup.node("d");
       d.start();
-      trial.node("e").start();
-      trial.changeMembers(a, b, c, d);
-      List<Node> target = List.of(a, b, trial.node("e"));
+      testGroup.node("e").start();
+      testGroup.changeMembers(a, b, c, d);
+      List<Node> target = List.of(a, b, testGroup.node("e"));
       Predicate<List<String>> apart =
           ids -> 2 * ids.stream().filter(id -> "cde".contains(id)).count() <= ids.size();
 
-      trial.request(
-          replica -> replica.changeMembers(Trial.peers(target), apart, Duration.ofSeconds(5)));
+      testGroup.request(
+          replica -> replica.changeMembers(TestGroup.peers(target), apart, Duration.ofSeconds(5)));
 
-      trial.assertNothingLost(target);
-      trial.stopAll();
+      testGroup.assertNothingLost(target);
+      testGroup.stopAll();
       assertThat(memberLists(a)).contains(List.of("a", "b", "c", "d")).allMatch(apart);
     }
   }
 
   private static List<List<String>> memberLists(Node stopped) throws IOException {
     var lists = new ArrayList<List<String>>();
-    for (LogFile file : LogFile.all(stopped.home().log())) {
+    for (LogFile file : LogFile.all(stopped.replicaDir().log())) {
       file.read().entries().stream()
           .filter(entry -> entry.hasConfigurationEntry())
           .map(entry -> GroupMembers.of(entry.getIndex(), entry.getConfigurationEntry()))
@@ -87,84 +93,87 @@ class ConfigurationChangeTest {
 
   @Test
   void aDiskFromBeforeTwoChangesFindsTheGroupThroughRetiredMembers() throws Exception {
-    try (var trial = new Trial(root, 3, 5)) {
-      Node a = trial.node("a"), d = trial.node("d"), e = trial.node("e");
-      trial.assertNothingLost(trial.nodes().subList(0, 3));
+    try (var testGroup = new TestGroup(root, 3, 5)) {
+      Node a = testGroup.node("a"), d = testGroup.node("d"), e = testGroup.node("e");
+      testGroup.assertNothingLost(testGroup.nodes().subList(0, 3));
       Callable<Path> rollBack = a.backUp();
       d.start();
       e.start();
-      trial.changeMembers(a, d, e);
-      for (Node retired : trial.nodes().subList(1, 3)) {
-        retired.replication().discard(Trial.GROUP, Trial.peers(List.of(a, d, e)));
+      testGroup.changeMembers(a, d, e);
+      for (Node retired : testGroup.nodes().subList(1, 3)) {
+        retired.replication().discard(TestGroup.GROUP, TestGroup.peers(List.of(a, d, e)));
       }
-      trial.write(5);
+      testGroup.write(5);
       a.stop();
       rollBack.call();
       a.start();
-      trial.assertNothingLost(List.of(a, d, e));
+      testGroup.assertNothingLost(List.of(a, d, e));
     }
   }
 
   @Test
   void aDiskFromWhenTheGroupHadOneMemberDoesNotRunAlone() throws Exception {
-    try (var trial = new Trial(root, 1, 3)) {
-      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c");
-      trial.write(2);
+    try (var testGroup = new TestGroup(root, 1, 3)) {
+      Node a = testGroup.node("a"), b = testGroup.node("b"), c = testGroup.node("c");
+      testGroup.write(2);
       Callable<Path> rollBack = a.backUp();
       b.start();
       c.start();
-      trial.changeMembers(a, b, c);
-      trial.write(2);
-      trial.stopAll();
+      testGroup.changeMembers(a, b, c);
+      testGroup.write(2);
+      testGroup.stopAll();
       rollBack.call();
-      a.hints = Trial.peers(trial.nodes());
+      a.knownMembers = TestGroup.peers(testGroup.nodes());
       a.start();
-      Trial.forAWhile(() -> a.phase() == Phase.WAITING);
+      TestGroup.holdsThroughout(() -> a.phase() == Phase.WAITING);
       b.start();
       c.start();
-      trial.assertNothingLost();
+      testGroup.assertNothingLost();
     }
   }
 
   @Test
   void aChangeCutShortByAPowerLossEndsWithTheNewcomersVote() throws Exception {
-    try (var trial = new Trial(root, 3, 4)) {
-      List<Node> survivors = List.of(trial.node("a"), trial.node("b"), trial.node("d"));
-      trial.write(2);
-      trial.assertNothingLost(trial.nodes().subList(0, 3));
-      trial.stopAll();
-      StoredLog log = new StoredReplica(trial.node("a").home()).log();
-      log.tidy();
+    try (var testGroup = new TestGroup(root, 3, 4)) {
+      List<Node> survivors = List.of(testGroup.node("a"), testGroup.node("b"), testGroup.node("d"));
+      testGroup.write(2);
+      testGroup.assertNothingLost(testGroup.nodes().subList(0, 3));
+      testGroup.stopAll();
+      StoredLog log = new StoredReplica(testGroup.node("a").replicaDir()).log();
+      log.normalize();
       var joint =
           new GroupMembers(
-              log.last().index() + 1, Trial.peers(trial.nodes()), trial.node("a").hints);
+              log.last().index() + 1,
+              TestGroup.peers(testGroup.nodes()),
+              testGroup.node("a").knownMembers);
       log.merge(List.of(joint.toEntry().toBuilder().setTerm(log.last().term()).build()));
       for (Node node : survivors) {
         node.start();
         node.replication().declareLost("c");
       }
-      trial.assertNothingLost(survivors);
+      testGroup.assertNothingLost(survivors);
     }
   }
 
   @Test
   void aMemberWhoseRemovalWasCutShortMayJoinAgain() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c");
-      trial.write(2);
-      trial.assertNothingLost(trial.nodes());
-      trial.stopAll();
-      StoredLog log = new StoredReplica(a.home()).log();
-      log.tidy();
-      var joint = new GroupMembers(log.last().index() + 1, Trial.peers(List.of(a, b)), a.hints);
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      Node a = testGroup.node("a"), b = testGroup.node("b"), c = testGroup.node("c");
+      testGroup.write(2);
+      testGroup.assertNothingLost(testGroup.nodes());
+      testGroup.stopAll();
+      StoredLog log = new StoredReplica(a.replicaDir()).log();
+      log.normalize();
+      var joint =
+          new GroupMembers(log.last().index() + 1, TestGroup.peers(List.of(a, b)), a.knownMembers);
       log.merge(List.of(joint.toEntry().toBuilder().setTerm(log.last().term()).build()));
-      for (Node node : trial.nodes()) {
+      for (Node node : testGroup.nodes()) {
         node.start();
       }
-      trial.write(2);
+      testGroup.write(2);
 
-      trial.changeMembers(a, b, c);
-      trial.assertNothingLost(trial.nodes());
+      testGroup.changeMembers(a, b, c);
+      testGroup.assertNothingLost(testGroup.nodes());
     }
   }
 
@@ -172,71 +181,75 @@ class ConfigurationChangeTest {
   /// never be committed, so C can still be elected, with a vote that B has forgotten.
   @Test
   void aStartDoesNotTrustAnUncommittedListOfMembers() throws Exception {
-    try (var trial = new Trial(root, 4, 4)) {
-      Node a = trial.node("a"), b = trial.node("b"), c = trial.node("c"), d = trial.node("d");
-      trial.assertNothingLost();
-      trial.stopAll();
-      StoredLog log = new StoredReplica(a.home()).log();
-      log.tidy();
+    try (var testGroup = new TestGroup(root, 4, 4)) {
+      Node a = testGroup.node("a"),
+          b = testGroup.node("b"),
+          c = testGroup.node("c"),
+          d = testGroup.node("d");
+      testGroup.assertNothingLost();
+      testGroup.stopAll();
+      StoredLog log = new StoredReplica(a.replicaDir()).log();
+      log.normalize();
       LogPosition last = log.last();
-      List<RaftMember> staying = Trial.peers(List.of(a, b, d));
-      var joint = new GroupMembers(last.index() + 1, staying, a.hints);
+      List<RaftMember> staying = TestGroup.peers(List.of(a, b, d));
+      var joint = new GroupMembers(last.index() + 1, staying, a.knownMembers);
       var reduced = new GroupMembers(last.index() + 2, staying, List.of());
       log.merge(List.of(joint.toEntry().toBuilder().setTerm(last.term()).build()));
       log.merge(List.of(reduced.toEntry().toBuilder().setTerm(last.term() + 1).build()));
       for (Node node : List.of(a, b, d)) {
         node.start();
       }
-      Trial.forAWhile(() -> b.phase() == Phase.WAITING);
-      Trial.eventually(() -> b.replica().status().detail().contains("[c]"));
+      TestGroup.holdsThroughout(() -> b.phase() == Phase.WAITING);
+      TestGroup.eventually(() -> b.replica().status().detail().contains("[c]"));
       c.start();
-      trial.assertNothingLost(List.of(a, b, d));
+      testGroup.assertNothingLost(List.of(a, b, d));
     }
   }
 
   @Test
   void aStartDoesNotWaitForAMemberWhoseRemovalIsDone() throws Exception {
-    try (var trial = new Trial(root, 4, 4)) {
-      List<Node> staying = trial.nodes().subList(0, 3);
-      trial.node("d").stop();
-      trial.changeMembers(staying.toArray(Node[]::new));
-      trial.stopAll();
+    try (var testGroup = new TestGroup(root, 4, 4)) {
+      List<Node> staying = testGroup.nodes().subList(0, 3);
+      testGroup.node("d").stop();
+      testGroup.changeMembers(staying.toArray(Node[]::new));
+      testGroup.stopAll();
       for (Node node : staying) {
         node.start();
       }
-      trial.assertNothingLost(staying);
+      testGroup.assertNothingLost(staying);
     }
   }
 
   @Test
   void threeOfFourElectALeaderThoughOnlyTheLeaverHasItsRemoval() throws Exception {
-    try (var trial = new Trial(root, 4, 4)) {
-      trial.assertNothingLost();
-      Node leader = trial.leader();
-      List<Node> followers = trial.followers();
+    try (var testGroup = new TestGroup(root, 4, 4)) {
+      testGroup.assertNothingLost();
+      Node leader = testGroup.leader();
+      List<Node> followers = testGroup.followers();
       List<Node> staying = followers.subList(1, 3);
       RunningReplica running =
-          ((ReplicaLifecycle) leader.replica()).facade().running().orElseThrow();
-      ReplicaHandle leaver = ((ReplicaLifecycle) followers.getFirst().replica()).facade();
-      staying.forEach(node -> trial.link(leader, node).cut(true));
+          ((ReplicaLifecycle) leader.replica()).handle().running().orElseThrow();
+      ReplicaHandle leaver = ((ReplicaLifecycle) followers.getFirst().replica()).handle();
+      staying.forEach(node -> testGroup.link(leader, node).cut(true));
       var _ =
           running
               .requests()
               .setMembers(
-                  leader.hints, Trial.peers(List.of(leader, staying.get(0), staying.get(1))));
-      Trial.eventually(() -> !leaver.standing().orElseThrow().members().previous().isEmpty());
+                  leader.knownMembers,
+                  TestGroup.peers(List.of(leader, staying.get(0), staying.get(1))));
+      TestGroup.eventually(() -> !leaver.peerState().orElseThrow().members().previous().isEmpty());
       leader.stop();
-      trial.assertNothingLost(staying);
+      testGroup.assertNothingLost(staying);
     }
   }
 
   @Test
   void aLeaderThatIsLeftOutHandsOver() throws Exception {
-    try (var trial = new Trial(root, 3, 3)) {
-      List<Node> staying = trial.followers();
-      trial.changeMembers(staying.toArray(Node[]::new));
-      trial.assertNothingLost(staying);
-      assertThat(trial.leader().replica().status().members()).hasSize(2);
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      List<Node> staying = testGroup.followers();
+      testGroup.changeMembers(staying.toArray(Node[]::new));
+      testGroup.assertNothingLost(staying);
+      assertThat(testGroup.leader().replica().status().members()).hasSize(2);
     }
   }
 }

@@ -33,7 +33,7 @@ class StoredLogTest {
 
   private StoredLog open(LogPosition checkpoint) throws IOException {
     var log = new StoredLog(directory, checkpoint);
-    log.tidy();
+    log.normalize();
     return log;
   }
 

@@ -118,7 +118,7 @@ final class TrackedPartition extends TrackedGroup {
             SmallFileBuild.SPACE,
             replica.checkpoint().files(),
             scratch,
-            StoreSettings.USUAL,
+            StoreSettings.DEFAULT,
             InstantSource.system())) {
       store.scrub(_ -> {});
       if (store.statistics().drops() != store.statistics().version() * BATCH_DROPS) {

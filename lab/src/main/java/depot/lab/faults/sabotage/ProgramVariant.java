@@ -20,8 +20,9 @@ public record ProgramVariant(boolean hasty, Optional<PlantedBug> sabotage) {
   private static final List<BytecodeEdit> HASTE =
       List.of(
           new BytecodeEdit.Constant(
-              RAFT + "replica.CheckpointPolicy", "tend", 16L << 20, 32L << 10),
-          new BytecodeEdit.Constant(RAFT + "ratis.RatisSettings", "aimAt", 4L << 20, 128L << 10));
+              RAFT + "replica.CheckpointPolicy", "maintain", 16L << 20, 32L << 10),
+          new BytecodeEdit.Constant(
+              RAFT + "ratis.RatisSettings", "configureForGroup", 4L << 20, 128L << 10));
 
   public void writeClasses(Path directory) throws IOException {
     var edits = new ArrayList<BytecodeEdit>(hasty ? HASTE : List.of());

@@ -40,11 +40,14 @@ public final class SmallFileBuild {
   private static final List<BytecodeEdit> EDITS =
       List.of(
           new BytecodeEdit.Constant(
-              RAFT + "replica.CheckpointPolicy", "tend", 16L << 20, 64L << 10),
-          new BytecodeEdit.Constant(RAFT + "replica.CheckpointPolicy", "tend", 1L << 20, 64L << 10),
+              RAFT + "replica.CheckpointPolicy", "maintain", 16L << 20, 64L << 10),
+          new BytecodeEdit.Constant(
+              RAFT + "replica.CheckpointPolicy", "maintain", 1L << 20, 64L << 10),
           new BytecodeEdit.Constant(RAFT + "replica.CheckpointPolicy", "<clinit>", 10L, 1L),
-          new BytecodeEdit.Constant(RAFT + "ratis.RatisSettings", "aimAt", 4L << 20, 4L << 10),
-          new BytecodeEdit.Constant(RAFT + "ratis.RatisSettings", "aimAt", 128L << 10, 4L << 10),
+          new BytecodeEdit.Constant(
+              RAFT + "ratis.RatisSettings", "configureForGroup", 4L << 20, 4L << 10),
+          new BytecodeEdit.Constant(
+              RAFT + "ratis.RatisSettings", "configureForGroup", 128L << 10, 4L << 10),
           // Merged runs then count as large, and are not hashed at a start.
           new BytecodeEdit.Constant(RAFT + "storage.Checkpoint", "verify", 4L << 20, 12L << 10),
           new BytecodeEdit.Constant("depot.store.StoreSettings", "<clinit>", 16_384, 128),

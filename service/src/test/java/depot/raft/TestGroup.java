@@ -34,16 +34,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Nodes in this process, with real sockets and disks, that host one group. Each pair is joined by
-/// a [Link] in each direction.
-public final class Trial implements AutoCloseable {
+/// a [TcpRelay] in each direction.
+public final class TestGroup implements AutoCloseable {
   public static final String GROUP = "diary";
   static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /// Long enough for several elections, had they been possible.
-  private static final Duration A_WHILE = Duration.ofSeconds(3);
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);
 
   private final Map<String, Node> nodes = new TreeMap<>();
-  private final Map<List<String>, Link> links = new HashMap<>();
+  private final Map<List<String>, TcpRelay> links = new HashMap<>();
   private final List<String> acknowledged = Collections.synchronizedList(new ArrayList<>());
   private final Map<Thread, List<String>> byWriter = new ConcurrentHashMap<>();
   private final AtomicInteger serial = new AtomicInteger();
@@ -51,8 +51,8 @@ public final class Trial implements AutoCloseable {
   public final class Node {
     final RaftMember peer;
     final Path directory;
-    final Diary diary;
-    public List<RaftMember> hints = List.of();
+    final LineListMachine machine;
+    public List<RaftMember> knownMembers = List.of();
     UUID cluster = new UUID(0, 0);
     Optional<String> secret = Optional.of("shared");
     volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -62,7 +62,7 @@ public final class Trial implements AutoCloseable {
     Node(String id, Path root) {
       peer = new RaftMember(id, "127.0.0.1:1");
       directory = root.resolve(id);
-      diary = new Diary(root.resolve(id + "-diary"));
+      machine = new LineListMachine(root.resolve(id + "-diary"));
     }
 
     void listen() throws IOException {
@@ -86,7 +86,7 @@ public final class Trial implements AutoCloseable {
 
     public void start() throws IOException {
       listen();
-      replica = replication().host(GROUP, hints, diary);
+      replica = replication().host(GROUP, knownMembers, machine);
     }
 
     public void stop() {
@@ -115,7 +115,7 @@ public final class Trial implements AutoCloseable {
       return hosted == null ? ReplicaStatus.Phase.FAILED : hosted.status().phase();
     }
 
-    public ReplicaDirectory home() {
+    public ReplicaDirectory replicaDir() {
       return ReplicaDirectory.of(directory, cluster, GROUP);
     }
 
@@ -140,15 +140,15 @@ public final class Trial implements AutoCloseable {
   }
 
   /// Starts the first `members` of `count` nodes, and waits until they run.
-  public Trial(Path root, int members, int count) throws IOException {
+  public TestGroup(Path root, int members, int count) throws IOException {
     for (char id = 'a'; id < 'a' + count; id++) {
       nodes.put(String.valueOf(id), new Node(String.valueOf(id), root));
     }
     List<Node> founders = nodes().subList(0, members);
     for (Node from : nodes()) {
-      from.hints = peers(founders);
+      from.knownMembers = peers(founders);
       for (Node to : nodes()) {
-        links.put(List.of(from.id(), to.id()), new Link(() -> to.bind));
+        links.put(List.of(from.id(), to.id()), new TcpRelay(() -> to.bind));
       }
     }
     for (Node founder : founders) {
@@ -188,8 +188,8 @@ public final class Trial implements AutoCloseable {
     await().pollInterval(Duration.ofMillis(20)).atMost(TIMEOUT).until(condition);
   }
 
-  public static void forAWhile(Callable<Boolean> condition) throws Exception {
-    for (long end = System.nanoTime() + A_WHILE.toNanos(); System.nanoTime() < end; ) {
+  public static void holdsThroughout(Callable<Boolean> condition) throws Exception {
+    for (long end = System.nanoTime() + OBSERVATION_TIME.toNanos(); System.nanoTime() < end; ) {
       assertThat(condition.call()).isTrue();
       Thread.sleep(20);
     }
@@ -203,7 +203,7 @@ public final class Trial implements AutoCloseable {
     return requireNonNull(nodes.get(id));
   }
 
-  public Link link(Node from, Node to) {
+  public TcpRelay link(Node from, Node to) {
     return requireNonNull(links.get(List.of(from.id(), to.id())));
   }
 
@@ -277,12 +277,12 @@ public final class Trial implements AutoCloseable {
     write(1);
     String last = acknowledged.getLast();
     for (Node node : members) {
-      eventually(() -> node.phase().running() && node.diary.lines().contains(last));
+      eventually(() -> node.phase().running() && node.machine.lines().contains(last));
       for (List<String> written : byWriter.values()) {
-        assertThat(node.diary.lines()).as(node.id()).containsSubsequence(written);
+        assertThat(node.machine.lines()).as(node.id()).containsSubsequence(written);
       }
     }
-    eventually(() -> members.stream().map(node -> node.diary.lines()).distinct().count() == 1);
+    eventually(() -> members.stream().map(node -> node.machine.lines()).distinct().count() == 1);
   }
 
   public void assertNothingLost() {
@@ -298,7 +298,7 @@ public final class Trial implements AutoCloseable {
   @Override
   public void close() throws IOException {
     stopAll();
-    for (Link link : links.values()) {
+    for (TcpRelay link : links.values()) {
       link.close();
     }
   }

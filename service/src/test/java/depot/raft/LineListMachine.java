@@ -14,7 +14,7 @@ import java.util.concurrent.Callable;
 
 /// A state machine that keeps every command. A checkpoint adds one immutable file and links the
 /// earlier ones, as a partition does. The empty command changes nothing.
-public final class Diary implements StateMachine {
+public final class LineListMachine implements StateMachine {
   private final Path directory;
   private final List<String> lines = new ArrayList<>();
   private int filed;
@@ -32,7 +32,7 @@ public final class Diary implements StateMachine {
   /// Is called once, during the next restore.
   volatile Callable<?> duringNextRestore = () -> true;
 
-  public Diary(Path directory) {
+  public LineListMachine(Path directory) {
     this.directory = directory;
   }
 
@@ -88,7 +88,7 @@ public final class Diary implements StateMachine {
       Path file = directory.resolve("%09d".formatted(filed));
       Files.write(file, lines.subList(filed, lines.size()));
       if (flipNextFile) {
-        Trial.flipBit(file, 2);
+        TestGroup.flipBit(file, 2);
         flipNextFile = false;
       }
       filed = lines.size();

@@ -16,29 +16,30 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// A one-way TCP relay that can be cut, for the calls of one node to another.
-public final class Link implements AutoCloseable {
-  private final ServerSocket entrance = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+public final class TcpRelay implements AutoCloseable {
+  private final ServerSocket serverSocket =
+      new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
   private volatile boolean cut;
 
-  Link(Supplier<InetSocketAddress> destination) throws IOException {
+  TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
     Thread.startVirtualThread(() -> {
-      while (!entrance.isClosed()) {
+      while (!serverSocket.isClosed()) {
         relay(destination);
       }
     });
   }
 
   String address() {
-    return "127.0.0.1:" + entrance.getLocalPort();
+    return "127.0.0.1:" + serverSocket.getLocalPort();
   }
 
   private void relay(Supplier<InetSocketAddress> destination) {
     var far = new Socket();
     Socket near = far;
     try {
-      near = entrance.accept();
+      near = serverSocket.accept();
       sockets.addAll(List.of(near, far));
       if (cut) {
         throw new IOException("cut");
@@ -47,8 +48,8 @@ public final class Link implements AutoCloseable {
       pump(near, far);
       pump(far, near);
     } catch (IOException e) {
-      hangUp(near);
-      hangUp(far);
+      closeSocket(near);
+      closeSocket(far);
     }
   }
 
@@ -62,9 +63,9 @@ public final class Link implements AutoCloseable {
           to.getOutputStream().write(buffer, 0, length);
         }
       } catch (IOException e) {
-        hangUp(from);
+        closeSocket(from);
       }
-      hangUp(to);
+      closeSocket(to);
     });
   }
 
@@ -82,7 +83,7 @@ public final class Link implements AutoCloseable {
     }
   }
 
-  private void hangUp(Socket socket) {
+  private void closeSocket(Socket socket) {
     sockets.remove(socket);
     try {
       socket.close();
@@ -94,13 +95,13 @@ public final class Link implements AutoCloseable {
   public void cut(boolean now) {
     cut = now;
     if (now) {
-      sockets.forEach(this::hangUp);
+      sockets.forEach(this::closeSocket);
     }
   }
 
   @Override
   public void close() throws IOException {
-    entrance.close();
+    serverSocket.close();
     cut(true);
   }
 }

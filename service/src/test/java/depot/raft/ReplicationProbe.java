@@ -12,11 +12,11 @@ import java.util.UUID;
 import javax.net.ssl.SSLContext;
 
 /// One harmless call at a replication port, made as a peer makes it.
-public final class Knock {
-  private Knock() {}
+public final class ReplicationProbe {
+  private ReplicationProbe() {}
 
   /// @throws IOException unless it is answered
-  public static void at(
+  public static void call(
       RaftMember node, UUID cluster, Optional<String> secret, Optional<SSLContext> tls)
       throws IOException {
     var caller = new RaftMember("caller", "127.0.0.1:1");
@@ -24,9 +24,10 @@ public final class Knock {
         new Replication.Settings(
             cluster, caller, new InetSocketAddress(0), Path.of(""), secret, tls);
     try (NettyResources network = NettyResources.create();
-        var dialer = new PeerClient(settings, network)) {
-      dialer.locate(node);
-      dialer.call(node.id(), PeerMethod.STANDINGS, new PeerMethod.Groups(List.of()), Trial.TIMEOUT);
+        var peerClient = new PeerClient(settings, network)) {
+      peerClient.locate(node);
+      peerClient.call(
+          node.id(), PeerMethod.PEER_STATES, new PeerMethod.Groups(List.of()), TestGroup.TIMEOUT);
     }
   }
 }
