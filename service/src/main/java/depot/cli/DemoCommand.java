@@ -43,28 +43,28 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--points", paramLabel = "N", description = "Drops (default: ${DEFAULT-VALUE}).")
   private long points = 2_000_000;
 
-  @Option(names = "--seconds", description = "For the plan (default: 10).")
+  @Option(names = "--seconds", description = "The plan's time limit (default: 10).")
   private double seconds = Question.DEFAULT_SECONDS;
 
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "For the plan's files (default: ${DEFAULT-VALUE}).")
+      description = "The directory for the plan's files (default: ${DEFAULT-VALUE}).")
   private Path out = Path.of("demo-plan");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = Workload.named("courier", points, PARTITIONS, SEED);
     Question question = Question.of(SITES, seconds);
-    PlanOutput.requireRoom(spec, out);
+    PlanOutput.requireWritable(spec, out);
     Path directory = Files.createTempDirectory("depot-demo-");
     try (Terminal terminal = Terminal.of(spec);
         var _ = new ShutdownCleanup(() -> remove(directory))) {
       terminal.note("1. Starting %s nodes in %s".formatted(NODES, directory));
       var shape = new LocalClusterSpec(NODES, PARTITIONS, workload.space(), false, 0, List.of());
-      ClusterFile roster = LocalCluster.up(directory, shape, terminal::progress);
+      ClusterFile clusterFile = LocalCluster.up(directory, shape, terminal::progress);
       try {
-        return show(roster, workload, question, terminal);
+        return show(clusterFile, workload, question, terminal);
       } finally {
         terminal.note("5. Stopping the cluster. 'depot up' starts one that stays.");
       }
@@ -73,12 +73,12 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private int show(ClusterFile roster, Workload workload, Question question, Terminal terminal)
+  private int show(ClusterFile clusterFile, Workload workload, Question question, Terminal terminal)
       throws IOException {
     int threads = Runtime.getRuntime().availableProcessors();
     try (ClusterConnection connection =
         ClusterConnection.to(
-            roster.nodes().stream().map(node -> URI.create(node.url())).toArray(URI[]::new))) {
+            clusterFile.nodes().stream().map(node -> URI.create(node.url())).toArray(URI[]::new))) {
       var cluster = new ClusterPlanSource(connection, threads, terminal);
       terminal.note("2. Ingesting drops across the United States");
       WorkloadWriter.ofAll(workload, threads, terminal).sendTo(connection);

@@ -31,7 +31,10 @@ final class ErrorHandler {
       case NoSuchFileException absent ->
           say(command, ExitCode.BAD_INPUT, absent.getFile() + ": there is no such file");
       case FileAlreadyExistsException taken ->
-          say(command, ExitCode.BAD_INPUT, taken.getFile() + ": a file is in the way");
+          say(
+              command,
+              ExitCode.BAD_INPUT,
+              taken.getFile() + ": a file with this name exists already");
       case AccessDeniedException denied ->
           say(command, ExitCode.FAILED, denied.getFile() + ": permission is denied");
       case ClusterException problem when problem.status() == 401 ->
@@ -59,7 +62,7 @@ final class ErrorHandler {
     Throwable cause = failure.getCause();
     boolean wrapper =
         failure instanceof UncheckedIOException
-            // As futures and pools rethrow, on another thread.
+            // Futures and pools wrap an exception from another thread in this way.
             || (cause != null && cause.toString().equals(failure.getMessage()));
     return wrapper && cause != null ? unwrap(cause) : failure;
   }

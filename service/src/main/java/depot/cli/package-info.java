@@ -1,2 +1,2 @@
-/// The `depot` command. Each room below holds the commands about one thing.
+/// The `depot` command. Each subpackage holds the commands on one subject.
 package depot.cli;

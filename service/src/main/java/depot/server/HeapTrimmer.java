@@ -5,47 +5,50 @@ import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 
-/// Keeps the heap near what is live, by asking for the full collections that the JVM puts off.
+/// Keeps the heap close to the size of the live data, by requesting the full collections that the
+/// JVM postpones.
 ///
-/// A quiet node would never have one, and so would keep the heap of its last backfill or plan. And
-/// the serial collector fills the whole of `-Xmx` with garbage before it has one, while a tight
-/// limit would kill a node that is given more replicas, or an unusually large survey.
+/// An idle node would never run one, and so would keep the heap of its last backfill or plan. The
+/// serial collector also fills the whole of `-Xmx` with garbage before it runs one, while a tight
+/// `-Xmx` would kill a node that is given more replicas, or an unusually large query.
 final class HeapTrimmer implements AutoCloseable {
-  private static final Duration QUIET_SPELL = Duration.ofSeconds(10);
-  private static final Duration MAX_CPU_WHEN_QUIET = QUIET_SPELL.dividedBy(5);
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(10);
+  private static final Duration MAX_CPU_WHEN_IDLE = IDLE_PERIOD.dividedBy(5);
   private static final long MIN_GROWTH_BYTES = 4 << 20;
 
-  /// One in each quiet spell: logs are trimmed, and let go of their cache, half a minute later.
+  /// One per idle period. Several are needed, because Raft logs are trimmed and release their cache
+  /// half a minute after the work ends.
   private static final int COLLECTIONS_AFTER_WORK = 5;
 
-  private static final Duration MIN_GAP = Duration.ofMillis(100);
-  private static final Duration MAX_GAP = Duration.ofSeconds(2);
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final long ALLOWED_GARBAGE_BYTES = 80 << 20;
 
   private final Runtime runtime = Runtime.getRuntime();
   private final Thread thread;
   private Duration cpuBefore = Duration.ZERO;
-  private long quietHeapBytes;
+  private long idleHeapBytes;
   private long liveBytes;
   private int collectionsDue;
 
-  /// @param underLoad whether to trim a busy node too; a planner is better left to its collector
-  HeapTrimmer(boolean underLoad) {
-    thread = Thread.ofPlatform().daemon().name("heap").start(() -> watch(underLoad));
+  /// @param whileBusy whether to trim a busy node too; a planner is better left to its collector
+  HeapTrimmer(boolean whileBusy) {
+    thread = Thread.ofPlatform().daemon().name("heap").start(() -> watch(whileBusy));
   }
 
-  /// Old garbage grows only in a collection, so this looks after each, and otherwise sleeps.
-  private void watch(boolean underLoad) {
+  /// The old generation grows only during a collection, so this checks after each one, and
+  /// otherwise sleeps.
+  private void watch(boolean whileBusy) {
     try {
       while (true) {
-        long endNanos = System.nanoTime() + QUIET_SPELL.toNanos();
-        while (underLoad && System.nanoTime() - endNanos < 0) {
+        long endNanos = System.nanoTime() + IDLE_PERIOD.toNanos();
+        while (whileBusy && System.nanoTime() - endNanos < 0) {
           awaitCollection();
           trimIfBloated();
-          Thread.sleep(MIN_GAP);
+          Thread.sleep(MIN_CHECK_INTERVAL);
         }
         Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
-        trimIfQuiet();
+        trimIfIdle();
       }
     } catch (InterruptedException closed) {
       // The node is stopping.
@@ -54,26 +57,26 @@ final class HeapTrimmer implements AutoCloseable {
 
   private static void awaitCollection() throws InterruptedException {
     var collected = new ReferenceQueue<Object>();
-    var bait = new WeakReference<>(new Object(), collected);
+    var sentinel = new WeakReference<>(new Object(), collected);
     try {
-      collected.remove(MAX_GAP.toMillis());
+      collected.remove(MAX_CHECK_INTERVAL.toMillis());
     } finally {
-      Reference.reachabilityFence(bait);
+      Reference.reachabilityFence(sentinel);
     }
   }
 
-  private void trimIfQuiet() {
+  private void trimIfIdle() {
     Duration cpu =
-        ProcessHandle.current().info().totalCpuDuration().orElse(cpuBefore.plus(QUIET_SPELL));
-    boolean quiet = cpu.minus(cpuBefore).compareTo(MAX_CPU_WHEN_QUIET) < 0;
+        ProcessHandle.current().info().totalCpuDuration().orElse(cpuBefore.plus(IDLE_PERIOD));
+    boolean idle = cpu.minus(cpuBefore).compareTo(MAX_CPU_WHEN_IDLE) < 0;
     cpuBefore = cpu;
-    if (runtime.totalMemory() > quietHeapBytes + Math.max(MIN_GROWTH_BYTES, quietHeapBytes / 4)) {
+    if (runtime.totalMemory() > idleHeapBytes + Math.max(MIN_GROWTH_BYTES, idleHeapBytes / 4)) {
       collectionsDue = COLLECTIONS_AFTER_WORK;
     }
-    if (quiet && collectionsDue > 0) {
+    if (idle && collectionsDue > 0) {
       collectionsDue--;
       collect();
-      quietHeapBytes = runtime.totalMemory();
+      idleHeapBytes = runtime.totalMemory();
     }
   }
 

@@ -21,45 +21,46 @@ import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Has the JVM load and compile the code of a plan before anybody waits for one. It costs processor
-/// time and resident memory, so a node that holds little stays cold. See journal/first-plan.md.
+/// Makes the JVM load and compile the planning code before the first real question. It costs
+/// processor time and resident memory, so a node that holds few drops skips it. See
+/// journal/first-plan.md.
 final class JitWarmUp implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(JitWarmUp.class);
-  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
-  private static final long DROPS_WORTH_IT = 500_000;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final long MIN_DROPS = 500_000;
 
-  /// A planner with this many cores has some to spare, and does not wait for drops.
-  private static final int AMPLE_CORES = 8;
+  /// A planner with this many cores warms up at once, without waiting for drops.
+  private static final int MIN_CORES_TO_START_AT_ONCE = 8;
 
   static final int SITES = 300;
-  private static final int USUAL_SITES = 2_000;
+  private static final int TYPICAL_SITES = 2_000;
   private static final int THREADS = 4;
   private static final double SEARCH_SECONDS = 1;
 
-  /// What a search does only once, such as opening and ending, is compiled by the third.
+  /// Code that a search runs only once, such as its set-up, is compiled by the third search.
   private static final int SEARCHES = 3;
 
-  /// With no memory to spare, a net leaves drops out, and the search must settle as a real one
-  /// does.
+  /// With no heap budget the net omits drops, so the search runs constraint generation as a real
+  /// one does.
   private static final long HEAP_BYTES = 0;
 
   private static final int ROUNDS = 5;
 
-  /// These come before the dry run, by which time a backfill has reached every partition.
+  /// These rounds come before the dry run, by which time a backfill has reached every partition.
   private static final int EARLY_ROUNDS = 2;
 
-  private static final int DRILLS_IN_A_ROUND = 4;
+  private static final int QUERIES_PER_ROUND = 4;
   private static final double ROUND_SECONDS = 0.5;
 
   private final Topology topology;
   private final PartitionHost partitions;
-  private final PlanJobRunner clerk;
+  private final PlanJobRunner jobRunner;
   private final Thread thread;
 
-  JitWarmUp(Topology topology, PartitionHost partitions, PlanJobRunner clerk) {
+  JitWarmUp(Topology topology, PartitionHost partitions, PlanJobRunner jobRunner) {
     this.topology = topology;
     this.partitions = partitions;
-    this.clerk = clerk;
+    this.jobRunner = jobRunner;
     this.thread = Thread.ofPlatform().daemon().name("warm-up").start(this::run);
   }
 
@@ -71,7 +72,7 @@ final class JitWarmUp implements AutoCloseable {
   private void run() {
     boolean planner = topology.self().has(NodeRole.PLANNER);
     try {
-      if (!planner || Runtime.getRuntime().availableProcessors() < AMPLE_CORES) {
+      if (!planner || Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_START_AT_ONCE) {
         awaitDrops();
       }
       var drops = new WarmUpDropSource(topology.map().space());
@@ -80,13 +81,13 @@ final class JitWarmUp implements AutoCloseable {
         rehearse(drops, SITES, SEARCH_SECONDS);
       }
       awaitDrops();
-      drill(0, EARLY_ROUNDS);
+      runQueryRounds(0, EARLY_ROUNDS);
       if (topology.isFirstPlanner()) {
-        rehearse(drops, USUAL_SITES, 0);
-        rehearse(drops, USUAL_SITES, 0);
-        present(clerk.runDry(USUAL_SITES, Deadline.after(0, System::nanoTime)));
+        rehearse(drops, TYPICAL_SITES, 0);
+        rehearse(drops, TYPICAL_SITES, 0);
+        encode(jobRunner.runDry(TYPICAL_SITES, Deadline.after(0, System::nanoTime)));
       }
-      drill(EARLY_ROUNDS, ROUNDS);
+      runQueryRounds(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -96,23 +97,24 @@ final class JitWarmUp implements AutoCloseable {
   }
 
   private void awaitDrops() throws InterruptedException {
-    while (topology.self().has(NodeRole.DATA) && partitions.dropsHeld() < DROPS_WORTH_IT) {
-      Thread.sleep(BETWEEN_LOOKS);
+    while (topology.self().has(NodeRole.DATA) && partitions.dropsHeld() < MIN_DROPS) {
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  /// The pause lets the compiler catch up, so that the next round meets its work.
-  private void drill(int fromRound, int toRound) throws IOException, InterruptedException {
+  /// Runs sample queries. The pause lets the compiler finish, so that the next round runs the
+  /// compiled code.
+  private void runQueryRounds(int fromRound, int toRound) throws IOException, InterruptedException {
     for (int round = fromRound; round < toRound; round++) {
       Deadline deadline = Deadline.after(ROUND_SECONDS, System::nanoTime);
-      for (int drill = 0; drill < DRILLS_IN_A_ROUND && !deadline.passed(); drill++) {
-        partitions.drill(round * DRILLS_IN_A_ROUND + drill);
+      for (int query = 0; query < QUERIES_PER_ROUND && !deadline.passed(); query++) {
+        partitions.drill(round * QUERIES_PER_ROUND + query);
       }
-      Thread.sleep(BETWEEN_LOOKS);
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  /// Plans for made-up drops, in this process.
+  /// Computes a plan for synthetic drops, in this process.
   static PlanOutcome rehearse(WarmUpDropSource drops, int sites, double seconds)
       throws ArchiveUnavailableException {
     Question question = Question.of(sites, seconds).withThreads(THREADS);
@@ -120,12 +122,12 @@ final class JitWarmUp implements AutoCloseable {
         new Planner(
                 drops, PlanPublisher.ALONE, new NetCache(), HEAP_BYTES, InstantSource.system(), 0)
             .answer(question, Deadline.after(seconds, System::nanoTime), null, _ -> {});
-    present(outcome);
+    encode(outcome);
     return outcome;
   }
 
-  /// Takes a plan through every format on its way to a client.
-  private static void present(PlanOutcome outcome) throws ArchiveUnavailableException {
+  /// Encodes a plan in every format that it passes through on its way to a client.
+  private static void encode(PlanOutcome outcome) throws ArchiveUnavailableException {
     if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
       PlanJobServer.rehearse(plan.question(), PlanArchive.rehearse(plan));
     }

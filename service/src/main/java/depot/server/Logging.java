@@ -28,7 +28,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     // Ratis warns many times a second for as long as a peer is down.
     root.setLevel(Level.toLevel(System.getenv("DEPOT_LIBRARY_LOG"), Level.ERROR));
     loggers.getLogger("depot").setLevel(Level.toLevel(System.getenv("DEPOT_LOG"), Level.INFO));
-    // The record of who did what stays, however quiet the rest is.
+    // The access log stays on, whatever the level of the other logs.
     loggers.getLogger("depot.server.http.AccessLog").setLevel(Level.INFO);
     // Ratis complains of every name that JMX refuses, and depot does not use JMX.
     loggers.getLogger("org.apache.ratis.util.JmxRegister").setLevel(Level.OFF);

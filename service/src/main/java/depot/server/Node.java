@@ -33,7 +33,7 @@ import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// One node, put together: its ports, its place in the cluster, and then its [NodeServices].
+/// Assembles one node: opens its ports, finds its cluster, and then starts its [NodeServices].
 public final class Node implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
 
@@ -49,7 +49,7 @@ public final class Node implements AutoCloseable {
 
   /// Listens, and returns once the node has found its cluster, however long that takes.
   ///
-  /// @throws IllegalArgumentException if the settings do not fit the disk or the cluster
+  /// @throws IllegalArgumentException if the settings conflict with the disk or the cluster
   public void start() throws IOException, InterruptedException {
     Member self = settings.self();
     var router =
@@ -80,7 +80,7 @@ public final class Node implements AutoCloseable {
     NodeServices services =
         open(new NodeServices(parts.cache(), wire, parts.catalog(), settings.directory()));
     if (self.has(NodeRole.PLANNER)) {
-      services.keep(settings.schedule()).ifPresent(probes::measure);
+      services.startSchedule(settings.schedule()).ifPresent(probes::measure);
     }
     MembershipService membership =
         open(new MembershipService(parts, services, settings.directory(), settings.repairDelay()));
@@ -125,13 +125,17 @@ public final class Node implements AutoCloseable {
 
     var replicas = new LocalReplicas(open(replication(cluster, directory.groups(), tls)));
     var cache = new MapCache(settings.self(), wire, directory.mapFile());
-    var state = new CatalogState(NodeServices.LEDGERS, cache::adopt);
-    var relocations = new AddressAnnouncements(wire, cache, replicas, settings.seeds());
-    bootstrap.findMap(cluster, cache, replicas, state, relocations);
+    var state = new CatalogState(NodeServices.CATALOG_TABLES, cache::adopt);
+    var announcements = new AddressAnnouncements(wire, cache, replicas, settings.seeds());
+    bootstrap.findMap(cluster, cache, replicas, state, announcements);
     var catalog =
         new CatalogClient(
-            wire, cache, relocations::endpoint, state, () -> replicas.get(GroupAssignment.CATALOG));
-    return new MembershipService.Parts(wire, cache, replicas, state, catalog, relocations);
+            wire,
+            cache,
+            announcements::endpoint,
+            state,
+            () -> replicas.get(GroupAssignment.CATALOG));
+    return new MembershipService.Parts(wire, cache, replicas, state, catalog, announcements);
   }
 
   private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)
@@ -155,7 +159,7 @@ public final class Node implements AutoCloseable {
     return part;
   }
 
-  /// Nothing rests on this: a node may as well be killed.
+  /// An orderly stop. Correctness does not depend on it: a node may be killed at any time.
   @Override
   public void close() {
     for (AutoCloseable part = opened.poll(); part != null; part = opened.poll()) {

@@ -51,11 +51,11 @@ final class NodeDirectory implements AutoCloseable {
   private final Optional<Owner> recorded;
   private final Optional<CatalogMap> map;
 
-  /// The clusters that each part of the disk was found to be of.
+  /// For each part of the disk, the identities of the clusters that it was found to belong to.
   private final Map<Path, Set<UUID>> parts = new TreeMap<>();
 
-  /// @throws IllegalArgumentException if the directory is in use, is another node's, or is of a
-  ///   version from before format levels
+  /// @throws IllegalArgumentException if the directory is in use, is another node's, or was written
+  ///   by a version from before format levels
   NodeDirectory(Path directory, String clusterName, String node) throws IOException {
     this.directory = directory;
     this.clusterName = clusterName;
@@ -86,7 +86,7 @@ final class NodeDirectory implements AutoCloseable {
     }
   }
 
-  /// Damage to the record must not keep a node down: the map and the replicas bear the identity
+  /// A damaged identity file must not stop the node: the map and the replicas carry the identity
   /// too.
   private Optional<Owner> readOwner() {
     Path file = directory.resolve(IDENTITY);
@@ -100,7 +100,7 @@ final class NodeDirectory implements AutoCloseable {
     }
   }
 
-  /// Other names are more likely a slip in the command than a foreign disk, so the node stops.
+  /// Other names are more likely a mistake in the command than a foreign disk, so the node stops.
   private void requireSameNames(Owner owner) {
     if (!owner.clusterName().equals(clusterName) || !owner.node().equals(node)) {
       throw new IllegalArgumentException(
@@ -118,7 +118,7 @@ final class NodeDirectory implements AutoCloseable {
     return directory.resolve(GROUPS);
   }
 
-  /// The cluster that most of the disk was found to be of: the record, the map and each replica
+  /// The cluster to which most of the disk belongs. The identity file, the map and each replica
   /// count once.
   Optional<UUID> storedCluster() {
     return parts.values().stream()
@@ -139,7 +139,8 @@ final class NodeDirectory implements AutoCloseable {
     return map.map(it -> UUID.fromString(it.identity()));
   }
 
-  /// Makes this the directory of a node of that cluster, and sets aside whatever is of another.
+  /// Claims the directory for a node of that cluster, and sets aside whatever belongs to another
+  /// cluster.
   void claim(UUID cluster) throws IOException {
     Optional<UUID> stored = storedCluster();
     if (stored.filter(other -> !other.equals(cluster)).isPresent()) {
@@ -166,7 +167,7 @@ final class NodeDirectory implements AutoCloseable {
         throw new IOException(
             "%s cannot be written: %s".formatted(directory.resolve(IDENTITY), e.getMessage()), e);
       }
-      // The map and the replicas bear the identity too.
+      // The map and the replicas carry the identity too.
       log.warn(
           "{} cannot be written; the next start tries again: {}",
           directory.resolve(IDENTITY),

@@ -26,11 +26,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/// What a node is for: partitions and plans. Made once the node has a map, though perhaps before
-/// the partitions have been placed.
+/// A node's partition and plan services. Created once the node has a map, which may be before the
+/// partitions have been placed.
 final class NodeServices implements PartitionLifecycle, AutoCloseable {
-  /// What the catalog keeps beside the map.
-  static final Map<String, Supplier<CatalogTable>> LEDGERS = Map.of(PlanChain.NAME, PlanChain::new);
+  /// The tables that the catalog keeps in addition to the map.
+  static final Map<String, Supplier<CatalogTable>> CATALOG_TABLES =
+      Map.of(PlanChain.NAME, PlanChain::new);
 
   private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 
@@ -51,7 +52,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     planning =
         new PlanningServices(
             topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
-    warmUp = new JitWarmUp(topology, partitions, planning.clerk());
+    warmUp = new JitWarmUp(topology, partitions, planning.jobRunner());
   }
 
   void addTo(Router router, int maxSeconds) {
@@ -61,10 +62,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     ApiDescription.addTo(router);
   }
 
-  /// For a planner, whether or not it has a schedule.
-  Optional<NightlyScheduler> keep(Optional<NightlySchedule> schedule) {
+  /// Starts the nightly schedule, if there is one. Call it on every planner, so that one without a
+  /// schedule releases its reserved name.
+  Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
-    return schedule.map(planning::keep);
+    return schedule.map(planning::startSchedule);
   }
 
   @Override

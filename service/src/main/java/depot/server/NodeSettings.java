@@ -12,14 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/// Everything that a node is told when it starts.
+/// A node's settings at start-up.
 ///
 /// @param cluster a name; nodes ignore callers that give another
 /// @param bindHost the address to listen on
-/// @param charter what to found if there is no cluster yet, and to expect if there is
+/// @param charter the configuration with which to found a cluster, or to expect of an existing one
 /// @param repairDelay how long a node may be silent before it is replaced
-/// @param schedule kept only by a planner
-/// @param maxSeconds the most that a client's question may ask for
+/// @param schedule run only by a planner
+/// @param maxSeconds the longest time limit that a client's question may ask for
 public record NodeSettings(
     String cluster,
     Member self,

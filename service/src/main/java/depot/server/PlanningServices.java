@@ -35,24 +35,25 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Assembles a node's part in plans: the tree, the archive, the planner if it is one, and the API.
+/// Assembles a node's planning services: the aggregation tree, the archive, the job server if the
+/// node is a planner, and their routes.
 final class PlanningServices implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PlanningServices.class);
 
-  /// Well inside the time for which the wire keeps an idle connection.
+  /// Well below the time after which an idle connection between nodes is closed.
   private static final long WAKING_GAP_SECONDS = 10;
 
   private final ScheduledExecutorService tending =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofVirtual().name("waking-the-tree").factory());
-  private final ScheduledExecutorService nights =
+  private final ScheduledExecutorService scheduleThread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("nightly").factory());
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final PeriodicTask planRepair;
-  private final PlanJobRunner clerk;
+  private final PlanJobRunner jobRunner;
   private final PlanRequests requests;
-  private @Nullable PlanJobServer desk;
+  private @Nullable PlanJobServer jobServer;
 
   PlanningServices(
       Topology topology,
@@ -64,27 +65,27 @@ final class PlanningServices implements AutoCloseable {
       throws IOException {
     Runtime runtime = Runtime.getRuntime();
     var suspects = new FailureDetector(topology, wire, System::nanoTime);
-    var surveyThreads =
-        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("survey-", 0).factory());
+    var queryThreads =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-", 0).factory());
     tree =
         new AggregationTree(
             topology,
             wire,
             suspects,
             partitions,
-            surveyThreads,
+            queryThreads,
             runtime.availableProcessors(),
             AggregationTree.FAN_IN,
             System::nanoTime);
     archive = new PlanArchive(topology, wire, catalog, suspects, directory, archiveLimitBytes);
-    clerk = new PlanJobRunner(tree, archive, InstantSource.system());
+    jobRunner = new PlanJobRunner(tree, archive, InstantSource.system());
     requests =
         new PlanRequests(
             topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
-      desk = new PlanJobServer(topology.self().id(), capacity, clerk, System::nanoTime);
-      desk.serve(wire);
+      jobServer = new PlanJobServer(topology.self().id(), capacity, jobRunner, System::nanoTime);
+      jobServer.serve(wire);
     }
     var _ =
         tending.scheduleWithFixedDelay(
@@ -96,8 +97,8 @@ final class PlanningServices implements AutoCloseable {
     return tree.drops();
   }
 
-  PlanJobRunner clerk() {
-    return clerk;
+  PlanJobRunner jobRunner() {
+    return jobRunner;
   }
 
   void addTo(Router router, int maxSeconds) {
@@ -111,7 +112,7 @@ final class PlanningServices implements AutoCloseable {
   /// That comes before the schedule's first request.
   void reserveName(Optional<NightlySchedule> schedule) {
     String name = schedule.map(it -> it.question().name()).orElse(null);
-    nights.execute(() -> {
+    scheduleThread.execute(() -> {
       while (!Thread.currentThread().isInterrupted()) {
         try {
           archive.reserveName(name);
@@ -123,8 +124,8 @@ final class PlanningServices implements AutoCloseable {
     });
   }
 
-  /// @throws IllegalArgumentException if its question does not suit the cluster
-  NightlyScheduler keep(NightlySchedule schedule) {
+  /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
+  NightlyScheduler startSchedule(NightlySchedule schedule) {
     schedule.question().requireSuits(drops().space(), drops().partitions());
     var nightly =
         new NightlyScheduler(
@@ -137,7 +138,7 @@ final class PlanningServices implements AutoCloseable {
                         () -> false)
                     .state(),
             InstantSource.system());
-    var _ = nights.scheduleWithFixedDelay(() -> look(nightly), 0, 1, TimeUnit.SECONDS);
+    var _ = scheduleThread.scheduleWithFixedDelay(() -> look(nightly), 0, 1, TimeUnit.SECONDS);
     return nightly;
   }
 
@@ -155,16 +156,16 @@ final class PlanningServices implements AutoCloseable {
 
   @Override
   public void close() {
-    if (desk != null) {
-      desk.close();
+    if (jobServer != null) {
+      jobServer.close();
     }
-    nights.shutdownNow();
+    scheduleThread.shutdownNow();
     tending.shutdown();
     planRepair.close();
   }
 
   private void wakeTree(Topology topology) {
-    if (desk != null && topology.isFirstPlanner()) {
+    if (jobServer != null && topology.isFirstPlanner()) {
       tree.wake();
     }
   }

@@ -1,3 +1,3 @@
-/// A node's assembly: [depot.server.Node] opens its ports, joins the cluster and starts its
+/// Assembles a node: [depot.server.Node] opens its ports, joins the cluster and starts its
 /// services.
 package depot.server;

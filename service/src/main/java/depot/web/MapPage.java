@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// The map, as one HTML document that needs nothing else: each `{{name}}` in `page.html` is
 /// replaced by the resource of that name. A node serves it empty, and it then calls the API; as a
-/// file it carries its plan.
+/// file it has its plan embedded.
 public final class MapPage {
   public static final String FILE_NAME = "map.html";
 

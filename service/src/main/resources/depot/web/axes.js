@@ -1,4 +1,4 @@
-// The grid of a scatter plot, which has no coastline to tell where anything is.
+// The grid lines and labels of a scatter plot, which has no coastline for orientation.
 
 /** Round values from `low` to `high`: about five to ten of them. */
 function ticks(low, high) {

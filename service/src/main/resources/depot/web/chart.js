@@ -100,7 +100,7 @@ class Chart {
     else this.map.on('move', () => drawAxes(this.map, this.projection));
     // A few remote sites should not shrink all the others to a speck.
     const sites = plan.sites.map((site) => site.at);
-    const corners = extent(plan.space === 'geo' ? mainland(sites) : sites);
+    const corners = extent(plan.space === 'geo' ? withoutOutliers(sites) : sites);
     this.fit(corners.flatMap((corner) => this.projection.circle(corner, plan.radius, 8)), false);
   }
 

@@ -1,4 +1,5 @@
-// Puts the page together: a file shows the plan that it carries, and a node's page what the cluster has.
+// Puts the page together: a file shows the plan embedded in it, and a node's page shows the
+// cluster's plans.
 
 const HEALTH_GAP_MS = 30_000;
 
@@ -111,7 +112,7 @@ if (carried) {
   if (carried.density) chart?.shade(carried.density);
 } else {
   await attempt(connect)();
-  // To be asked for a token is no trouble.
+  // A request for a token is not shown as an error.
   if (!$('login').hidden && !sessionStorage.getItem('token')) $('trouble').hidden = true;
   // A status asks every node, so only a page that someone is looking at repeats it.
   setInterval(() => document.hidden || $('live').hidden || checkHealth(), HEALTH_GAP_MS);

@@ -11,7 +11,7 @@ function element(tag, properties, ...children) {
 /** The form and the archive are below the answer, which would otherwise change out of sight. */
 const scrollToTop = () => document.querySelector('aside').scrollTo(0, 0);
 
-/** Whatever a click or a submission starts, its failure is shown. */
+/** Wraps an event handler so that its failure is shown on the page. */
 const attempt = (action) => async (event) => {
   event?.preventDefault();
   $('trouble').hidden = true;
@@ -67,7 +67,7 @@ function describeComparison(plan, other) {
     row('Factor', (it) => factorText(it.factor)),
     row('Drops', (it) => count(it.drops) + (it.complete ? '' : ' (partial)')),
   ]);
-  // Every pair is measured, which only plans of moderate size can afford.
+  // This compares every pair of sites, so it is done only for plans of moderate size.
   const affordable = plan.sites.length * other.sites.length <= 25e6;
   const {distance} = projectionOf(plan);
   const stayed = (site) => other.sites.some((theirs) => distance(site.at, theirs.at) <= plan.radius / 10);
@@ -79,9 +79,9 @@ function describeComparison(plan, other) {
 function describeHealth(status) {
   Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
   if (!status.nodes) return;
-  const ailing = status.partitions.filter((group) => group.state !== 'healthy');
+  const unhealthy = status.partitions.filter((group) => group.state !== 'healthy');
   $('health-words').textContent = `${counted(status.drops, 'drop')} in ${counted(status.partitionCount, 'partition')} on ` +
-    `${counted(status.nodes.length, 'node')}. ${ailing.slice(0, 20).map((group) => `Partition ${group.partition} is ${group.state}.`).join(' ')}`;
+    `${counted(status.nodes.length, 'node')}. ${unhealthy.slice(0, 20).map((group) => `Partition ${group.partition} is ${group.state}.`).join(' ')}`;
   const worstFirst = status.nodes.toSorted((a, b) => (a.state === 'ready') - (b.state === 'ready')).slice(0, 100);
   fillTable('nodes', ['Node', 'State', 'Replicas', 'Stored'],
     worstFirst.map((node) => [

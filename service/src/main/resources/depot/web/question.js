@@ -1,4 +1,4 @@
-// From the what-if form to the body of POST /v1/plans. The node judges the values.
+// From the what-if form to the body of POST /v1/plans. The node validates the values.
 
 const SPELLINGS = {lat: /^lat(itude)?$/, lon: /^(lon|lng|long|longitude)$/, x: /^x$/, y: /^y$/, z: /^z$/, w: /^w$/};
 
@@ -40,7 +40,7 @@ async function questionIn(form, space) {
     if (!mine) throw new Error('Choose a file under “My depots” to score.');
     return {score: mine, ...scope};
   }
-  // On a map a bare 30 would be metres; as text it is refused for want of a unit.
+  // On a map a bare 30 would be metres; as text it is refused because it has no unit.
   const radius = (space !== 'geo' && Number(field.radius.value)) || field.radius.value;
   return {
     ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),

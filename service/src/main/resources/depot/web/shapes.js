@@ -38,7 +38,7 @@ function plane(plan) {
   };
 }
 
-/** Otherwise the shadows of all the sites' balls would bury the plot. */
+/** Whether the space has two dimensions. In more, the projections of all the balls would hide the plot. */
 const isFlat = (plan) => !/[34]$/.test(plan.space);
 
 const projectionOf = (plan) => (plan.space === 'geo' ? sphere : plane(plan));
@@ -51,7 +51,7 @@ function extent(points, share = 0) {
 }
 
 /** The points within half its size of the box that holds most of them. */
-function mainland(points) {
+function withoutOutliers(points) {
   const [low, high] = extent(points, 0.1);
   return points.filter((point) => [0, 1].every((axis) => Math.abs(point[axis] - (low[axis] + high[axis]) / 2) <= high[axis] - low[axis]));
 }

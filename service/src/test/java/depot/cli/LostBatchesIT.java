@@ -22,7 +22,7 @@ class LostBatchesIT {
   @TempDir private Path root;
 
   @Test
-  void aPlanOwesNothingToALostBatchWhoseVersionWasMadeAgain() throws IOException {
+  void aPlanIgnoresALostBatchWhoseVersionWasReused() throws IOException {
     try (var cluster = TestCluster.up(root.resolve("cluster"), 5, 1)) {
       List<String> replicas = cluster.replicas(0);
       save(cluster, "kept", 0);

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JitWarmUpTest {
   @ParameterizedTest
   @EnumSource(Space.class)
-  void aRehearsalGoesThroughEveryFormat(Space space) throws ArchiveUnavailableException {
+  void aWarmUpPlanGoesThroughEveryFormat(Space space) throws ArchiveUnavailableException {
     var drops = new WarmUpDropSource(space);
     for (int sites : List.of(1, JitWarmUp.SITES)) {
       assertThat(JitWarmUp.rehearse(drops, sites, 0)).isInstanceOf(PlanOutcome.Issued.class);
@@ -30,7 +30,7 @@ class JitWarmUpTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 10_000})
-  void aDrillTakesAnyNumberOfDrops(int drops) {
+  void warmUpQueriesTakeAnyNumberOfDrops(int drops) {
     double[] coordinates = new SplittableRandom(drops).doubles(2L * drops).toArray();
     var holding =
         PartitionSnapshot.of(0, 1, List.of(Segment.of(new Points(Space.GEO, coordinates))));

@@ -25,7 +25,7 @@ class NightlyIT {
 
   /// The cluster starts empty and after the time, so the question is refused until it has drops.
   @Test
-  void theNightHasOnePlanThoughItIsRefusedAndItsPlannerIsKilled() throws IOException {
+  void oneNightlyPlanIsPublishedThoughItIsRefusedAndItsPlannerIsKilled() throws IOException {
     LocalDateTime due = LocalDateTime.now(ZoneId.of("Asia/Tokyo")).minusMinutes(1);
     String request = "nightly-" + due.toLocalDate();
     Path config =

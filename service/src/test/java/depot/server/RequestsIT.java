@@ -144,7 +144,7 @@ class RequestsIT {
 
   /// A planner of this size has at most four seats for long plans.
   @Test
-  void theNightlyPlanIsMadeThoughWhatIfsHoldEverySeat() throws IOException {
+  void theNightlyPlanIsMadeThoughWhatIfsOccupyEveryPlanner() throws IOException {
     for (int whatIf = 0; whatIf < 20; whatIf++) {
       assertThat(ask(LONG, "Prefer", "respond-async").statusCode()).isEqualTo(202);
     }

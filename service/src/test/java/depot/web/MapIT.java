@@ -134,7 +134,7 @@ class MapIT {
   }
 
   @Test
-  void aFileNeedsNoNetworkAndTellsASitesLoad() throws IOException {
+  void aMapFileNeedsNoNetworkAndShowsASitesDemand() throws IOException {
     Path drops = Files.writeString(directory.resolve("0.csv"), "x,y\n0,0\n6,0\n6,0\n3,0\n");
     TestCluster.succeed(
         "plan", drops.toString(), "-k=1", "--seconds=0", "--sites=drops", "--out=" + directory);

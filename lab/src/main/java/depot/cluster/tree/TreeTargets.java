@@ -17,7 +17,7 @@ public final class TreeTargets {
   private static final Coverage.Entry ENTRY = new Coverage.Entry(3, 2, 203);
   private static final List<TreeOperation<?>> ERRANDS =
       Stream.concat(
-              Stream.of(new byte[0]), QueryTargets.surveys().stream().map(PartitionQuery::encode))
+              Stream.of(new byte[0]), QueryTargets.queries().stream().map(PartitionQuery::encode))
           .<TreeOperation<?>>map(TreeOperation::decode)
           .toList();
 

@@ -42,10 +42,10 @@ import tools.jackson.databind.json.JsonMapper;
 /// A fresh cluster of the shipped program with new data, used only as its users could.
 final class BenchmarkCluster implements AutoCloseable {
   private static final int REPLICAS = 3;
-  private static final Duration LATEST_PLAN = Duration.ofMinutes(10);
+  private static final Duration MAX_PLAN_LATENESS = Duration.ofMinutes(10);
 
   /// A client reads its replies on one thread, which must not be what is measured.
-  private static final int DROPS_A_SECOND_FOR_A_CLIENT = 20_000;
+  private static final int MAX_DROPS_PER_SECOND_PER_CLIENT = 20_000;
 
   /// @param seconds from the request to the last byte of the answer
   record Timed(Plan plan, double seconds) {}
@@ -54,20 +54,20 @@ final class BenchmarkCluster implements AutoCloseable {
 
   private final List<Saved> days = new CopyOnWriteArrayList<>();
   private final List<ClusterConnection> senders = new ArrayList<>();
-  private final BenchmarkOptions setting;
+  private final BenchmarkOptions options;
   private final long seed;
   private final Workload workload;
   private final Path directory;
-  private final ClusterFile roster;
+  private final ClusterFile clusterFile;
   private final ClusterConnection connection;
 
-  BenchmarkCluster(BenchmarkOptions setting, long seed) throws IOException, InterruptedException {
-    this.setting = setting;
+  BenchmarkCluster(BenchmarkOptions options, long seed) throws IOException, InterruptedException {
+    this.options = options;
     this.seed = seed;
-    workload = Workload.named(setting.workload, setting.drops, setting.partitions, seed);
-    directory = Files.createTempDirectory(Files.createDirectories(setting.directory), "depot-");
-    roster = DepotProcess.up(directory, setting.nodes, setting.partitions, workload.space());
-    List<URI> urls = roster.nodes().stream().map(node -> URI.create(node.url())).toList();
+    workload = Workload.named(options.workload, options.drops, options.partitions, seed);
+    directory = Files.createTempDirectory(Files.createDirectories(options.directory), "depot-");
+    clusterFile = DepotProcess.up(directory, options.nodes, options.partitions, workload.space());
+    List<URI> urls = clusterFile.nodes().stream().map(node -> URI.create(node.url())).toList();
     connection = new ClusterConnection(urls, Optional.empty(), ClusterConnection.USUAL_TIMEOUT);
   }
 
@@ -76,13 +76,13 @@ final class BenchmarkCluster implements AutoCloseable {
     long startNanos = System.nanoTime();
     DepotProcess.run(
         "generate",
-        setting.workload,
-        "--points=" + setting.drops,
-        "--partitions=" + setting.partitions,
+        options.workload,
+        "--points=" + options.drops,
+        "--partitions=" + options.partitions,
         "--seed=" + seed,
-        "--url=" + roster.nodes().getFirst().url());
+        "--url=" + clusterFile.nodes().getFirst().url());
     double dropsPerSecond = workload.drops() / secondsSince(startNanos);
-    // Or the first plan's wait would include this client's own start.
+    // Otherwise the first plan's wait would include this client's own start-up.
     connection.send(ApiRequest.get("/healthz"));
     return dropsPerSecond;
   }
@@ -91,7 +91,7 @@ final class BenchmarkCluster implements AutoCloseable {
   void ingestOneMoreDay() {
     var day =
         Workload.named(
-            setting.workload, setting.drops / 300, setting.partitions, seed + 1 + days.size());
+            options.workload, options.drops / 300, options.partitions, seed + 1 + days.size());
     var client = new PartitionClient(connection);
     IntStream.range(0, day.partitions())
         .parallel()
@@ -111,12 +111,12 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   LiveTraffic startTraffic() throws IOException {
-    var traffic = new TrafficGenerator(workload, setting.trafficDropsPerSecond, seed);
+    var traffic = new TrafficGenerator(workload, options.trafficDropsPerSecond, seed);
     var clients = new ArrayList<PartitionClient>();
     do {
-      senders.add(roster.connect(ClusterConnection.USUAL_TIMEOUT));
+      senders.add(clusterFile.connect(ClusterConnection.USUAL_TIMEOUT));
       clients.add(new PartitionClient(senders.getLast()));
-    } while (clients.size() * DROPS_A_SECOND_FOR_A_CLIENT < setting.trafficDropsPerSecond);
+    } while (clients.size() * MAX_DROPS_PER_SECOND_PER_CLIENT < options.trafficDropsPerSecond);
     return new LiveTraffic(clients, traffic);
   }
 
@@ -137,7 +137,7 @@ final class BenchmarkCluster implements AutoCloseable {
     ApiRequest request =
         ApiRequest.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
-            .withTimeout(LATEST_PLAN.plusSeconds((long) question.seconds()));
+            .withTimeout(MAX_PLAN_LATENESS.plusSeconds((long) question.seconds()));
     long startNanos = System.nanoTime();
     byte[] answer = connection.send(request).body();
     double waited = secondsSince(startNanos);
@@ -145,14 +145,14 @@ final class BenchmarkCluster implements AutoCloseable {
     return new Timed(new PlanClient(connection).get(id), waited);
   }
 
-  ClusterFile roster() {
-    return roster;
+  ClusterFile clusterFile() {
+    return clusterFile;
   }
 
   /// How many requests the nodes have answered with a status, by their own metrics.
   long answered(int status) throws IOException {
     long count = 0;
-    for (ClusterFile.Entry node : roster.nodes()) {
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
       byte[] page =
           connection.send(ApiRequest.get("/metrics").preferring(URI.create(node.url()))).body();
       count +=
@@ -171,9 +171,10 @@ final class BenchmarkCluster implements AutoCloseable {
     return ClusterStatus.fetch(connection);
   }
 
-  /// Sends a node a signal, such as `KILL`. The result is the moment at which it went.
+  /// Sends a node a signal, such as `KILL`. The result is the moment at which it was sent.
   CompletableFuture<Long> signalAfter(double seconds, String signal, String node) {
-    long pid = Optional.ofNullable(NodeProcesses.running(roster).get(node)).orElseThrow().pid();
+    long pid =
+        Optional.ofNullable(NodeProcesses.running(clusterFile).get(node)).orElseThrow().pid();
     var kill = new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid));
     return CompletableFuture.supplyAsync(
         () -> {
@@ -188,7 +189,7 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   /// Starts the nodes that are down, and returns once all is healthy.
-  void revive() throws IOException, InterruptedException {
+  void startStoppedNodes() throws IOException, InterruptedException {
     DepotProcess.run("up", "--dir", directory);
   }
 
@@ -196,7 +197,7 @@ final class BenchmarkCluster implements AutoCloseable {
   double restart() throws IOException, InterruptedException {
     NodeProcesses.kill(processes());
     long startNanos = System.nanoTime();
-    revive();
+    startStoppedNodes();
     return secondsSince(startNanos);
   }
 
@@ -205,14 +206,14 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   /// On each replica: all of the nodes' directories, with a file of several names counted once.
-  double diskBytesADrop() throws IOException, InterruptedException {
+  double diskBytesPerDrop() throws IOException, InterruptedException {
     var command = new ArrayList<>(List.of("du", "-skc"));
-    roster.nodes().forEach(node -> command.add(node.dir()));
+    clusterFile.nodes().forEach(node -> command.add(node.dir()));
     Process du = new ProcessBuilder(command).redirectError(Redirect.DISCARD).start();
     try (var lines = du.inputReader()) {
       String total = lines.lines().toList().getLast();
       du.waitFor();
-      return 1_024.0 * Long.parseLong(total.split("\t", -1)[0]) / REPLICAS / setting.drops;
+      return 1_024.0 * Long.parseLong(total.split("\t", -1)[0]) / REPLICAS / options.drops;
     }
   }
 
@@ -263,13 +264,13 @@ final class BenchmarkCluster implements AutoCloseable {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }
-    for (ClusterFile.Entry node : roster.nodes()) {
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
       DurableFiles.deleteTree(Path.of(node.dir()));
     }
   }
 
   private Question fresh(double seconds) {
-    return Question.of(setting.k, seconds).withFresh(true);
+    return Question.of(options.k, seconds).withFresh(true);
   }
 
   private static double secondsSince(long startNanos) {

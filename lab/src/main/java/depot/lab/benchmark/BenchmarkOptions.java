@@ -20,7 +20,7 @@ final class BenchmarkOptions {
   @Option(names = "-k")
   int k = 2_000;
 
-  @Option(names = "--seconds", description = "What a plan is given.")
+  @Option(names = "--seconds", description = "Each plan's time limit.")
   double seconds = 10;
 
   @Option(names = "--traffic", description = "Drops a second, in small batches, during plans.")

@@ -35,15 +35,15 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
   private static final int NIGHTLY_PLANS = 2;
   private static final int HEAD_START_SECONDS = 3;
 
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, 463);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(100_000_000, 16, 96, 463);
 
   @Option(names = "--planners")
   private int planners = 50;
 
   @Override
   public Integer call() throws Exception {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
-      print("%s; %d planners", setting, planners);
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
+      print("%s; %d planners", options, planners);
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic();
           var threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -52,13 +52,13 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
         Future<List<Timed>> nightly = threads.submit(() -> nightly(bench, HEAD_START_SECONDS));
         var reads = new ArrayList<Future<Double>>();
         var whatIfs = new ArrayList<Future<Timed>>();
-        var random = new SplittableRandom(setting.seed);
+        var random = new SplittableRandom(options.seed);
         // In each tick one planner reads, and one in sixty of them also asks.
         long dueNanos = System.nanoTime();
         while (!nightly.isDone()) {
           reads.add(threads.submit(bench::readLatest));
           if (random.nextInt(SECONDS_BETWEEN_WHAT_IFS) == 0) {
-            Question whatIf = Question.of(setting.k / 2 + 1 + random.nextInt(setting.k), 1);
+            Question whatIf = Question.of(options.k / 2 + 1 + random.nextInt(options.k), 1);
             whatIfs.add(threads.submit(() -> bench.ask(whatIf)));
           }
           dueNanos += TimeUnit.SECONDS.toNanos(1) / planners;
@@ -81,7 +81,7 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
     Thread.sleep(Duration.ofSeconds(afterSeconds));
     var plans = new ArrayList<Timed>();
     while (plans.size() < NIGHTLY_PLANS) {
-      plans.add(bench.plan(setting.seconds));
+      plans.add(bench.plan(options.seconds));
     }
     return plans;
   }

@@ -23,9 +23,9 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class FactorBenchmark implements Callable<Integer> {
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, 1);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(100_000_000, 16, 96, 1);
 
-  @Option(names = "--threads", description = "The planner's.")
+  @Option(names = "--threads", description = "The planner's threads.")
   private int threads = 16;
 
   @Option(names = "--steps", description = "Also prints where each plan's time went.")
@@ -42,7 +42,7 @@ public final class FactorBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
         var answers = new ArrayList<Timed>();
@@ -76,7 +76,7 @@ public final class FactorBenchmark implements Callable<Integer> {
     }
     Siting siting = kind.equals("drops") ? Siting.AT_DROPS : Siting.ANYWHERE;
     return bench.ask(
-        Question.of(setting.k, seconds)
+        Question.of(options.k, seconds)
             .withSiting(siting)
             .withFresh(!kind.equals("warm"))
             .withThreads(kind.equals("two") ? 2 : threads));
@@ -88,7 +88,7 @@ public final class FactorBenchmark implements Callable<Integer> {
     System.out.printf(
         Locale.ROOT,
         "%s %s: %.2f s, %.5g / %.5g = %.4f%s, verified in %.0f s%s%n",
-        setting.workload,
+        options.workload,
         asked,
         timed.seconds(),
         plan.radius(),

@@ -31,7 +31,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
   private static final double WARMING_SECONDS = 10;
 
   /// The node stays dead for at least this long, and writes due in that time are counted.
-  private static final Duration AFTERMATH = Duration.ofSeconds(6);
+  private static final Duration MIN_DOWNTIME = Duration.ofSeconds(6);
 
   /// @param partitions those of which the node held a replica
   private record Death(String node, Set<Integer> partitions, long atNanos, Timed plan) {
@@ -39,41 +39,44 @@ public final class FailoverBenchmark implements Callable<Integer> {
       return writes.stream()
           .filter(write -> partitions.contains(write.partition()))
           .filter(write -> write.savedNanos() >= atNanos)
-          .filter(write -> write.dueNanos() <= atNanos + AFTERMATH.toNanos())
+          .filter(write -> write.dueNanos() <= atNanos + MIN_DOWNTIME.toNanos())
           .mapToDouble(Write::seconds);
     }
   }
 
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(10_000_000, 8, 24, 100_000);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(10_000_000, 8, 24, 100_000);
 
   @Option(names = "--kills")
   private int kills = 16;
 
-  @Option(names = "--pause", description = "Freezes instead: like a power cut, it tells nobody.")
+  @Option(
+      names = "--pause",
+      description = "Pauses the node instead: as in a power cut, no connection is closed.")
   private boolean pause;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
         traffic.rampUp(RAMP_SECONDS);
         bench.planThroughClient(WARMING_SECONDS);
-        long calmNanos = System.nanoTime();
-        Timed calm = bench.planThroughClient(setting.seconds);
-        long stormNanos = System.nanoTime();
+        long baselineNanos = System.nanoTime();
+        Timed baseline = bench.planThroughClient(options.seconds);
+        long firstKillNanos = System.nanoTime();
         List<Death> deaths = killInTurn(bench);
         List<Write> writes = traffic.finish();
         for (Death death : deaths) {
           bench.verify(death.plan.plan(), traffic);
         }
-        System.out.printf("%s; no write failed, and every plan was verified%n", setting);
+        System.out.printf("%s; no write failed, and every plan was verified%n", options);
         System.out.printf(
-            "plan lateness with no death: %.3f s%n", calm.seconds() - setting.seconds);
+            "plan lateness with no death: %.3f s%n", baseline.seconds() - options.seconds);
         MeasurementPrinter.spread(
             "writes with no death",
             writes.stream()
-                .filter(write -> write.dueNanos() >= calmNanos && write.savedNanos() < stormNanos)
+                .filter(write ->
+                    write.dueNanos() >= baselineNanos && write.savedNanos() < firstKillNanos)
                 .mapToDouble(Write::seconds));
         report(deaths, writes);
       }
@@ -82,21 +85,21 @@ public final class FailoverBenchmark implements Callable<Integer> {
   }
 
   private List<Death> killInTurn(BenchmarkCluster bench) throws IOException, InterruptedException {
-    var random = new SplittableRandom(setting.seed);
+    var random = new SplittableRandom(options.seed);
     var deaths = new ArrayList<Death>();
     for (int kill = 0; kill < kills; kill++) {
       ClusterStatus status = bench.status();
       String node = status.nodes().get(kill % status.nodes().size()).id();
       var killing =
-          bench.signalAfter(random.nextDouble() * setting.seconds, pause ? "STOP" : "KILL", node);
-      Timed plan = bench.planThroughClient(setting.seconds);
+          bench.signalAfter(random.nextDouble() * options.seconds, pause ? "STOP" : "KILL", node);
+      Timed plan = bench.planThroughClient(options.seconds);
       long atNanos = killing.join();
       deaths.add(new Death(node, partitionsOf(node, status), atNanos, plan));
-      Thread.sleep(AFTERMATH.minusNanos(System.nanoTime() - atNanos));
+      Thread.sleep(MIN_DOWNTIME.minusNanos(System.nanoTime() - atNanos));
       if (pause) {
         bench.signalAfter(0, "CONT", node).join();
       }
-      bench.revive();
+      bench.startStoppedNodes();
     }
     return deaths;
   }
@@ -107,14 +110,14 @@ public final class FailoverBenchmark implements Callable<Integer> {
           "  %s: longest write %.3f s, plan %.3f s late%n",
           death.node,
           death.writeSeconds(writes).max().orElse(0),
-          death.plan.seconds() - setting.seconds);
+          death.plan.seconds() - options.seconds);
     }
     MeasurementPrinter.spread(
         "writes to its partitions", deaths.stream().flatMapToDouble(it -> it.writeSeconds(writes)));
     MeasurementPrinter.spread(
         "write stall", deaths.stream().mapToDouble(it -> it.writeSeconds(writes).max().orElse(0)));
     MeasurementPrinter.spread(
-        "plan lateness", deaths.stream().mapToDouble(it -> it.plan.seconds() - setting.seconds));
+        "plan lateness", deaths.stream().mapToDouble(it -> it.plan.seconds() - options.seconds));
   }
 
   private static Set<Integer> partitionsOf(String node, ClusterStatus status) {

@@ -29,36 +29,36 @@ public final class FirstPlanBenchmark implements Callable<Integer> {
       "workload,axes,drops,partitions,nodes,seed,drops_a_second,first_seconds,first_radius,"
           + "first_factor,again_seconds,searched_factor,restarted_seconds,disk_bytes_a_drop";
 
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, 463);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(100_000_000, 16, 96, 463);
 
   private final List<Timed> unverified = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
-      print("%s", setting);
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
+      print("%s", options);
       double dropsPerSecond = bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
         Timed cold = take("straight after the backfill", bench.plan(0));
-        // The very same sites would let nodes recall their tallies.
-        setting.k++;
+        // The very same sites would let nodes answer from their result caches.
+        options.k++;
         Timed again = take("again", bench.plan(0));
-        setting.k--;
+        options.k--;
         OptionalDouble factor = compareBytes(bench, cold);
         verify(bench, traffic);
-        double diskBytes = bench.diskBytesADrop();
+        double diskBytes = bench.diskBytesPerDrop();
         print("seconds to restart every node: %.1f", bench.restart());
         Timed restarted = take("after the restart", bench.plan(0));
         verify(bench, traffic);
         print("every plan verified%n%s", COLUMNS);
         print(
             "%s,%d,%d,%d,%d,%d,%.0f,%.3f,%.6g,%.4f,%.3f,%s,%.3f,%.2f",
-            setting.workload,
+            options.workload,
             cold.plan().space().axes(),
-            setting.drops,
-            setting.partitions,
-            setting.nodes,
-            setting.seed,
+            options.drops,
+            options.partitions,
+            options.nodes,
+            options.seed,
             dropsPerSecond,
             cold.seconds(),
             cold.plan().radius(),
@@ -78,7 +78,7 @@ public final class FirstPlanBenchmark implements Callable<Integer> {
     bench.ingestOneMoreDay();
     List<Timed> nextDay = List.of(take("after one more day", bench.plan(0)));
     List<Timed> nextSearch = search(bench);
-    double rawBytes = (double) setting.drops * cold.plan().space().axes() * Double.BYTES;
+    double rawBytes = (double) options.drops * cold.plan().space().axes() * Double.BYTES;
     double coldBytes = bytes(List.of(cold), "");
     print(
         "a cold plan's bytes: %.4f%% of the raw drops; with any search %.4f%%",
@@ -94,9 +94,9 @@ public final class FirstPlanBenchmark implements Callable<Integer> {
   }
 
   private List<Timed> search(BenchmarkCluster bench) throws IOException {
-    return setting.seconds == 0
+    return options.seconds == 0
         ? List.of()
-        : List.of(take("with time to search", bench.plan(setting.seconds)));
+        : List.of(take("with time to search", bench.plan(options.seconds)));
   }
 
   private Timed take(String when, Timed timed) {
@@ -113,7 +113,7 @@ public final class FirstPlanBenchmark implements Callable<Integer> {
     }
   }
 
-  /// Of the steps whose names start so.
+  /// The bytes moved by the steps whose names have this prefix.
   private static double bytes(List<Timed> plans, String steps) {
     return plans.stream()
         .flatMap(timed -> timed.plan().steps().stream())

@@ -23,29 +23,30 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class IdleBenchmark implements Callable<Integer> {
-  private static final Duration WATCH = Duration.ofSeconds(10);
+  private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(10);
 
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, 463);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(100_000_000, 16, 96, 463);
 
   @Option(names = "--rest", description = "Seconds in which merges may finish.")
   private int restSeconds = 50;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
-      print("%s", setting);
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
+      print("%s", options);
       print("drops ingested a second: %.0f", bench.ingest());
-      print("disk bytes a drop on each replica, at once: %.2f", bench.diskBytesADrop());
+      print("disk bytes a drop on each replica, at once: %.2f", bench.diskBytesPerDrop());
       Thread.sleep(Duration.ofSeconds(restSeconds));
       Duration before = processorTime(bench);
-      Thread.sleep(WATCH);
-      double cores = processorTime(bench).minus(before).toNanos() / (double) WATCH.toNanos();
-      print("disk bytes a drop on each replica, at rest: %.2f", bench.diskBytesADrop());
-      print("share of a core for each node: %.1f%%", 100 * cores / setting.nodes);
+      Thread.sleep(MEASUREMENT_TIME);
+      double cores =
+          processorTime(bench).minus(before).toNanos() / (double) MEASUREMENT_TIME.toNanos();
+      print("disk bytes a drop on each replica, at rest: %.2f", bench.diskBytesPerDrop());
+      print("share of a core for each node: %.1f%%", 100 * cores / options.nodes);
       print(
-          "MiB resident in each node, files apart: %.0f", residentMebibytes(bench) / setting.nodes);
+          "MiB resident in each node, files apart: %.0f", residentMebibytes(bench) / options.nodes);
       try (LiveTraffic traffic = bench.startTraffic()) {
-        for (Timed timed : List.of(bench.plan(0), bench.plan(0), bench.plan(setting.seconds))) {
+        for (Timed timed : List.of(bench.plan(0), bench.plan(0), bench.plan(options.seconds))) {
           describe(timed);
           bench.verify(timed.plan(), traffic);
         }

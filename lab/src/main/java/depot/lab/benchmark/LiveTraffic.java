@@ -12,7 +12,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/// Small batches through depot's own client, each sent when it is due, whatever became of the last.
+/// Small batches through depot's own client, each sent when it is due, without waiting for earlier
+/// replies.
 final class LiveTraffic implements AutoCloseable {
   /// Beyond this the schedule waits. That wait is counted, since times run from when a batch is
   /// due.
@@ -48,7 +49,7 @@ final class LiveTraffic implements AutoCloseable {
     schedule.join();
     senders.close();
     if (!failures.isEmpty()) {
-      throw new IOException(failures.size() + " writes failed for good", failures.peek());
+      throw new IOException(failures.size() + " writes failed permanently", failures.peek());
     }
     return List.copyOf(writes);
   }
@@ -58,7 +59,8 @@ final class LiveTraffic implements AutoCloseable {
     return List.copyOf(writes);
   }
 
-  /// Runs the schedule so many times as fast, from now. What is overdue is put off, not left out.
+  /// Runs the schedule this many times as fast, from now. Overdue batches are postponed, not
+  /// dropped.
   void setPace(double times) {
     pace = times;
   }
@@ -83,7 +85,7 @@ final class LiveTraffic implements AutoCloseable {
   }
 
   private void keepSchedule() {
-    var room = new Semaphore(MAX_IN_FLIGHT);
+    var permits = new Semaphore(MAX_IN_FLIGHT);
     double paceSoFar = pace;
     long originNanos = System.nanoTime();
     try {
@@ -96,10 +98,10 @@ final class LiveTraffic implements AutoCloseable {
         }
         long dueNanos = originNanos + (long) (batch.dueNanos() / paceSoFar);
         TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
-        room.acquire();
+        permits.acquire();
         senders.execute(() -> {
           send(number, batch, dueNanos);
-          room.release();
+          permits.release();
         });
       }
     } catch (InterruptedException | RejectedExecutionException abandoned) {

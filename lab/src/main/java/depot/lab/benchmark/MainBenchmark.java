@@ -33,7 +33,7 @@ public final class MainBenchmark implements Callable<Integer> {
   private record Run(double dropsPerSecond, Timed first, Timed best) {}
 
   @Mixin
-  private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, FORTY_MILLION_A_DAY);
+  private BenchmarkOptions options = new BenchmarkOptions(100_000_000, 16, 96, FORTY_MILLION_A_DAY);
 
   @Option(names = "--repeats", description = "Runs, each with its own cluster and seed.")
   private int repeats = 1;
@@ -45,10 +45,10 @@ public final class MainBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var runs = new ArrayList<Run>();
     for (int number = 1; number <= repeats; number++) {
-      runs.add(run(setting.seed + number - 1, kill && number == repeats));
+      runs.add(run(options.seed + number - 1, kill && number == repeats));
     }
-    String seconds = BigDecimal.valueOf(setting.seconds).stripTrailingZeros().toPlainString();
-    print("%s; every plan verified", setting);
+    String seconds = BigDecimal.valueOf(options.seconds).stripTrailingZeros().toPlainString();
+    print("%s; every plan verified", options);
     print("wait for the %s s plan: %.3f s", seconds, most(runs, run -> run.best.seconds()));
     print("factor at %s s: %.4f", seconds, most(runs, run -> run.best.plan().factor()));
     print("wait for the first plan: %.3f s", most(runs, run -> run.first.seconds()));
@@ -57,7 +57,7 @@ public final class MainBenchmark implements Callable<Integer> {
   }
 
   private Run run(long seed, boolean withKill) throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, seed)) {
+    try (var bench = new BenchmarkCluster(options, seed)) {
       double dropsPerSecond = bench.ingest();
       print("seed %d: %.0f drops ingested a second", seed, dropsPerSecond);
       try (LiveTraffic traffic = bench.startTraffic()) {
@@ -65,9 +65,9 @@ public final class MainBenchmark implements Callable<Integer> {
         if (withKill) {
           String victim = busiestDataNode(bench.status());
           print("killing %s in mid-plan", victim);
-          var _ = bench.signalAfter(setting.seconds / 2, "KILL", victim);
+          var _ = bench.signalAfter(options.seconds / 2, "KILL", victim);
         }
-        Timed best = bench.plan(setting.seconds);
+        Timed best = bench.plan(options.seconds);
         for (Timed timed : List.of(first, best)) {
           describe(timed);
           bench.verify(timed.plan(), traffic);

@@ -25,34 +25,38 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 public final class PeakTrafficBenchmark implements Callable<Integer> {
-  private static final Duration SPELL = Duration.ofSeconds(10);
+  private static final Duration INTERVAL = Duration.ofSeconds(10);
 
-  private record Spell(String name, long startNanos, long endNanos, Optional<Timed> plan) {
+  private record Interval(String name, long startNanos, long endNanos, Optional<Timed> plan) {
     boolean includes(long nanos) {
       return startNanos <= nanos && nanos < endNanos;
     }
   }
 
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(100_000_000, 16, 96, 100_000);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(100_000_000, 16, 96, 100_000);
 
   @Option(names = "--ramp", description = "Seconds in which the traffic grows to its rate.")
   private int rampSeconds = 30;
 
-  @Option(names = "--quiet-spells", description = "Of ten seconds each, before the first plan.")
+  @Option(
+      names = "--quiet-spells",
+      description = "Intervals of ten seconds without a plan, before the first.")
   private int quietSpells = 2;
 
   @Option(names = "--plans")
   private int plans = 3;
 
-  @Option(names = "--flood", description = "Times the traffic; 0 for no flood.")
+  @Option(
+      names = "--flood",
+      description = "The overload, as a multiple of the traffic; 0 for none.")
   private double flood = 10;
 
-  private final List<Spell> spells = new ArrayList<>();
+  private final List<Interval> intervals = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
-      print("%s", setting);
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
+      print("%s", options);
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic()) {
         traffic.rampUp(rampSeconds);
@@ -71,9 +75,10 @@ public final class PeakTrafficBenchmark implements Callable<Integer> {
           rest("later");
         }
         List<Write> writes = traffic.finish();
-        spells.forEach(spell -> report(spell, writes));
+        intervals.forEach(interval -> report(interval, writes));
         print("answered 429: %d; 503: %d", bench.answered(429), bench.answered(503));
-        for (Timed timed : spells.stream().flatMap(spell -> spell.plan.stream()).toList()) {
+        for (Timed timed :
+            intervals.stream().flatMap(interval -> interval.plan.stream()).toList()) {
           bench.verify(timed.plan(), traffic);
         }
         print("no write failed, and every plan verified");
@@ -84,28 +89,28 @@ public final class PeakTrafficBenchmark implements Callable<Integer> {
 
   private void rest(String name) throws InterruptedException {
     long startNanos = System.nanoTime();
-    Thread.sleep(SPELL);
-    spells.add(new Spell(name, startNanos, System.nanoTime(), Optional.empty()));
+    Thread.sleep(INTERVAL);
+    intervals.add(new Interval(name, startNanos, System.nanoTime(), Optional.empty()));
   }
 
   private void plan(String name, BenchmarkCluster bench) {
     long startNanos = System.nanoTime();
     Optional<Timed> plan = Optional.empty();
     try {
-      plan = Optional.of(bench.plan(setting.seconds));
+      plan = Optional.of(bench.plan(options.seconds));
     } catch (IOException refused) {
       print("%s: %s", name, refused);
     }
-    spells.add(new Spell(name, startNanos, System.nanoTime(), plan));
+    intervals.add(new Interval(name, startNanos, System.nanoTime(), plan));
   }
 
-  private static void report(Spell spell, List<Write> writes) {
-    long saved = writes.stream().filter(write -> spell.includes(write.savedNanos())).count();
+  private static void report(Interval interval, List<Write> writes) {
+    long saved = writes.stream().filter(write -> interval.includes(write.savedNanos())).count();
     MeasurementPrinter.spread(
         "%s, %.0f batches a second"
-            .formatted(spell.name, saved * 1e9 / (spell.endNanos - spell.startNanos)),
-        writes.stream().filter(it -> spell.includes(it.dueNanos())).mapToDouble(Write::seconds));
-    spell.plan.ifPresent(
+            .formatted(interval.name, saved * 1e9 / (interval.endNanos - interval.startNanos)),
+        writes.stream().filter(it -> interval.includes(it.dueNanos())).mapToDouble(Write::seconds));
+    interval.plan.ifPresent(
         timed -> print("  the plan: %.2f s, factor %.4f", timed.seconds(), timed.plan().factor()));
   }
 }

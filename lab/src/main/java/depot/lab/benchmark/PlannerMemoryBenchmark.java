@@ -27,23 +27,23 @@ public final class PlannerMemoryBenchmark implements Callable<Integer> {
   /// Questions go to the first idle planner by name.
   private static final String NAME = "a-planner";
 
-  private static final Duration TO_JOIN_AND_WARM_UP = Duration.ofSeconds(15);
+  private static final Duration JOIN_AND_WARM_UP_TIME = Duration.ofSeconds(15);
 
-  @Mixin private BenchmarkOptions setting = new BenchmarkOptions(30_000_000, 16, 96, 463);
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions(30_000_000, 16, 96, 463);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var bench = new BenchmarkCluster(setting, setting.seed)) {
-      print("%s", setting);
+    try (var bench = new BenchmarkCluster(options, options.seed)) {
+      print("%s", options);
       bench.ingest();
-      ClusterFile.Entry model = bench.roster().nodes().getLast();
+      ClusterFile.Entry model = bench.clusterFile().nodes().getLast();
       Path log = Path.of(model.log()).resolveSibling(NAME + ".log");
       Process planner = start(model, log);
       try (LiveTraffic traffic = bench.startTraffic()) {
-        Thread.sleep(TO_JOIN_AND_WARM_UP);
+        Thread.sleep(JOIN_AND_WARM_UP_TIME);
         print("MiB at most, before any question: %d", peakMebibytes(planner));
         var plans = new ArrayList<Timed>();
-        for (double seconds : List.of(0.0, setting.seconds)) {
+        for (double seconds : List.of(0.0, options.seconds)) {
           plans.add(bench.plan(seconds));
           print("and after a plan of %.0f s: %d", seconds, peakMebibytes(planner));
         }

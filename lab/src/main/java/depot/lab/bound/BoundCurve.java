@@ -29,25 +29,25 @@ import picocli.CommandLine.Option;
     description = "Prints the lower bound against time, for standard workloads or terrains.",
     mixinStandardHelpOptions = true)
 public final class BoundCurve implements Runnable {
-  @Mixin private SearchBenchmarkOptions course;
+  @Mixin private SearchBenchmarkOptions options;
 
   @Option(names = "--warm", description = "Starts each search from the one before.")
   private boolean warm;
 
   @Override
   public void run() {
-    for (String workload : course.workloads) {
-      DropSource drops = course.dropsOf(workload);
+    for (String workload : options.workloads) {
+      DropSource drops = options.dropsOf(workload);
       Deadline clock = Deadline.after(600, System::nanoTime);
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
-      for (int k : course.ks) {
+      for (int k : options.ks) {
         var problem = new Problem(drops.space(), k, Siting.ANYWHERE);
         Points net = new NetFetcher(cut).fetch(0, NetSizes.coarse(k)).points();
         Points picks = FarthestFirst.traverse(net, k + 1);
         Points sites = picks.select(IntStream.range(0, Math.min(k, picks.size())).toArray());
         double radius = cut.audit(sites, 0).radius();
         Certificate start = Witnesses.of(picks, k);
-        for (double seconds : course.waits) {
+        for (double seconds : options.timeLimits) {
           System.out.printf("%s, k %s, %s s: %.6g", workload, k, seconds, start.lowerBound());
           Certificate best = search(problem, start, radius, cut, seconds);
           start = warm ? best : start;
@@ -66,7 +66,7 @@ public final class BoundCurve implements Runnable {
         start,
         () -> radius,
         new WorkingSet(problem.space(), new NetFetcher(cut)),
-        new Scheduler(course.threads, deadline, course.seed++),
+        new Scheduler(options.threads, deadline, options.seed++),
         better -> {
           found.set(0, better);
           if (deadline.secondsElapsed() > 1.5 * shown[0]) {
@@ -77,7 +77,7 @@ public final class BoundCurve implements Runnable {
     double took = deadline.secondsElapsed();
     Certificate best = found.getFirst();
     String verdict =
-        CertificateCheck.objection(best, problem.k(), course.threads).orElse("confirmed");
+        CertificateCheck.objection(best, problem.k(), options.threads).orElse("confirmed");
     System.out.printf(
         "; ends with %.6g at %.2f, %s rows, %s in %.1f s%n",
         best.lowerBound(), took, best.rows().size(), verdict, deadline.secondsElapsed() - took);

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 /// `lab/run check-history`.
 @Command(
     name = "check-history",
-    description = "Holds a saved history against every promise.",
+    description = "Checks a saved history against every promise.",
     mixinStandardHelpOptions = true)
 public final class CheckHistoryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE")
@@ -21,10 +21,10 @@ public final class CheckHistoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var findings =
+    var results =
         TrialResults.of(
             HistoryChecker.check(HistoryFile.read(file)), new TreeMap<>(), List.of(), List.of());
-    System.out.println(findings);
-    return findings.exitCode();
+    System.out.println(results);
+    return results.exitCode();
   }
 }

@@ -32,7 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/// One life of one fresh cluster: load, rounds of faults, and the check of what clients saw.
+/// One trial on a fresh cluster: client traffic, rounds of faults, and a check of what clients saw.
 ///
 /// The seed fixes the batches and the faults, but not how real processes interleave.
 record FaultTrial(
@@ -41,7 +41,7 @@ record FaultTrial(
     int partitions,
     Space space,
     ProgramVariant variant,
-    TrafficRates pace,
+    TrafficRates rates,
     List<FaultSchedule> rounds) {
 
   private static final int FORMER_BATCHES_PER_PARTITION = 20;
@@ -59,45 +59,45 @@ record FaultTrial(
     LocalCluster.down(home);
     var violations = new ArrayList<Violation>();
     Nemesis nemesis;
-    FaultLog tally;
+    FaultLog faultLog;
     History history;
     try (var log = new PrintWriter(Files.newBufferedWriter(home.resolve("faults.log")), true);
         var rig = new FaultyCluster(home, command -> variant.command(command, classes), seed);
         var clients = new RecordingClient(rig::urls, Optional.empty());
-        var load = new ClientTraffic(clients, space, partitions, pace, seed)) {
+        var traffic = new ClientTraffic(clients, space, partitions, rates, seed)) {
       log.println(this);
-      tally = new FaultLog(remark -> note(log, clients, remark));
-      nemesis = new Nemesis(rig, load, tally, seed);
-      load.start();
+      faultLog = new FaultLog(remark -> note(log, clients, remark));
+      nemesis = new Nemesis(rig, traffic, faultLog, seed);
+      traffic.start();
       violations.addAll(nemesis.play(rounds));
       violations.addAll(
-          load.finish(nemesis.recovered() ? RecoveryCheck.LIMIT : Duration.ofSeconds(5)));
-      history = load.history();
+          traffic.finish(nemesis.recovered() ? RecoveryCheck.LIMIT : Duration.ofSeconds(5)));
+      history = traffic.history();
     }
     HistoryFile.write(history, home.resolve("history.json.gz"));
     return TrialResults.of(
-        HistoryChecker.check(history), tally.byKind(), nemesis.recoveries(), violations);
+        HistoryChecker.check(history), faultLog.byKind(), nemesis.recoveries(), violations);
   }
 
-  /// Makes the running cluster a former one, whose disks are kept and whose logs are longer at
-  /// first than those of its successor.
+  /// Fills the running cluster, moves its disks aside and founds a new one. The old disks later
+  /// serve as foreign disks, whose logs are at first longer than the new cluster's.
   private void fillAndFoundAgain(Path home) throws IOException, InterruptedException {
-    ClusterFile roster = ClusterFile.read(home);
-    try (ClusterConnection connection = roster.connect(RecoveryCheck.LIMIT)) {
+    ClusterFile clusterFile = ClusterFile.read(home);
+    try (ClusterConnection connection = clusterFile.connect(RecoveryCheck.LIMIT)) {
       var client = new PartitionClient(connection);
       for (int batch = 0; batch < FORMER_BATCHES_PER_PARTITION * partitions; batch++) {
         client.save(batch % partitions, "former-" + batch, FuzzSeeds.drops(space, 5));
       }
     }
     LocalCluster.down(home);
-    for (ClusterFile.Entry node : roster.nodes()) {
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
       Path disk = Path.of(node.dir());
       Files.move(disk, NodeDisk.formerDisk(disk));
     }
     DepotProcess.run("up", "--dir", home);
   }
 
-  /// With the time of the nodes' logs, and that of the history.
+  /// Logs a remark with two timestamps: that of the nodes' logs, and that of the history.
   private static void note(PrintWriter log, RecordingClient clients, String remark) {
     log.printf(
         "%tT.%<tL %8.3f %s%n", LocalTime.now(ZoneOffset.UTC), clients.nowMicros() / 1e6, remark);

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "faults",
     description = {
-      "Breaks clusters under load, and holds what clients saw against every promise.",
+      "Injects faults into clusters under traffic, and checks what clients saw against every promise.",
       "A trial's seed picks its size, space and faults. The files of a failed trial are kept."
     },
     mixinStandardHelpOptions = true,
@@ -39,34 +39,36 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final int CORES_PER_CLUSTER = 8;
 
   @Option(names = "--faults", description = "Starts trials until so many faults were injected...")
-  private int leastFaults = 1_000;
+  private int minFaults = 1_000;
 
   @Option(names = "--plans", description = "...and so many plans checked.")
-  private int leastPlans = 1_000;
+  private int minPlans = 1_000;
 
   @Option(names = "--one", description = "Runs just the trial of the given seed.")
   private boolean one;
 
-  @Option(names = "--seed", description = "Of the first trial; the others count up from it.")
+  @Option(
+      names = "--seed",
+      description = "The seed of the first trial; the others count up from it.")
   private long seed = System.currentTimeMillis() / 1_000;
 
-  @Option(names = "--clusters", description = "Trials side by side.")
+  @Option(names = "--clusters", description = "How many trials run at once.")
   private int clusters =
       Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CLUSTER);
 
   @Option(
       names = "--rounds",
       split = ",",
-      description = "Plays these and no others: ${COMPLETION-CANDIDATES}.")
+      description = "Runs only these schedules: ${COMPLETION-CANDIDATES}.")
   private @Nullable List<FaultSchedule> rounds;
 
   @Option(names = "--sabotage", description = "Plants a bug: ${COMPLETION-CANDIDATES}.")
   private @Nullable PlantedBug sabotage;
 
-  @Option(names = "--dir", description = "For the clusters' files.")
+  @Option(names = "--dir", description = "The directory for the clusters' files.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-faults");
 
-  private TrialResults findings = TrialResults.NONE;
+  private TrialResults results = TrialResults.NONE;
   private int started;
 
   @Override
@@ -77,8 +79,8 @@ public final class FaultsCommand implements Callable<Integer> {
         lane.get();
       }
     }
-    System.out.printf("%nIn all, over %d trials from seed %d:%n%s%n", started, seed, findings);
-    return findings.exitCode();
+    System.out.printf("%nIn all, over %d trials from seed %d:%n%s%n", started, seed, results);
+    return results.exitCode();
   }
 
   private boolean runTrials() throws IOException, InterruptedException {
@@ -98,27 +100,28 @@ public final class FaultsCommand implements Callable<Integer> {
         System.out.println("Its logs, disks and history are in " + home);
       }
       synchronized (this) {
-        findings = findings.plus(found);
+        results = results.plus(found);
       }
     }
     return true;
   }
 
   private synchronized Optional<FaultTrial> nextTrial() {
-    boolean enough = findings.faultCount() >= leastFaults && findings.plans() >= leastPlans;
+    boolean enough = results.faultCount() >= minFaults && results.plans() >= minPlans;
     return started > 0 && (one || enough) ? Optional.empty() : Optional.of(trial(seed + started++));
   }
 
-  /// Three nodes leave no spare for repair, four have a catalog of three, and more one of five.
+  /// Three nodes leave no spare for repair, four have a catalog of three, and five or more have a
+  /// catalog of five.
   private FaultTrial trial(long own) {
     var random = new SplittableRandom(own);
     int nodes = List.of(3, 4, 4, 5, 6).get(random.nextInt(5));
     Space space = random.nextBoolean() ? Space.GEO : Space.euclidean(2 + random.nextInt(3));
     var variant = new ProgramVariant(random.nextInt(4) > 0, Optional.ofNullable(sabotage));
-    TrafficRates pace =
+    TrafficRates rates =
         TrafficRates.forCores(Runtime.getRuntime().availableProcessors() / (one ? 1 : clusters));
     return new FaultTrial(
-        own, nodes, nodes + 1, space, variant, pace, rounds == null ? mix(own, random) : rounds);
+        own, nodes, nodes + 1, space, variant, rates, rounds == null ? mix(own, random) : rounds);
   }
 
   /// Successive seeds take the named schedules in turn, so that none is left out.

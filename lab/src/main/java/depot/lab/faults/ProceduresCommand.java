@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "procedures",
     description =
-        "Follows every procedure of docs/operations.md under load, and checks that nothing is lost.",
+        "Follows every procedure of docs/operations.md under traffic, and checks that nothing is lost.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class ProceduresCommand implements Callable<Integer> {
@@ -33,7 +33,9 @@ public final class ProceduresCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Fixes the batches and the choice of machines.")
   private long seed = 1;
 
-  @Option(names = "--dir", description = "For the clusters' files, which are kept after a failure.")
+  @Option(
+      names = "--dir",
+      description = "The directory for the clusters' files, which are kept after a failure.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-procedures");
 
   @Override
@@ -55,16 +57,16 @@ public final class ProceduresCommand implements Callable<Integer> {
     return exitCode;
   }
 
-  /// On nodes as they are shipped.
+  /// A trial on the unmodified program.
   static FaultTrial trial(long seed, int nodes, List<FaultSchedule> rounds) {
-    TrafficRates pace = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
+    TrafficRates rates = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
     return new FaultTrial(
         seed,
         nodes,
         nodes + 1,
         Space.GEO,
         new ProgramVariant(false, Optional.empty()),
-        pace,
+        rates,
         rounds);
   }
 }

@@ -32,7 +32,7 @@ public final class SabotageCommand implements Callable<Integer> {
   @Option(names = "--seed")
   private long seed = 1;
 
-  @Option(names = "--dir", description = "For the clusters' files.")
+  @Option(names = "--dir", description = "The directory for the clusters' files.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-sabotage");
 
   @Override
@@ -48,20 +48,20 @@ public final class SabotageCommand implements Callable<Integer> {
   private boolean isFound(PlantedBug bug) throws IOException, InterruptedException {
     Path home = directory.resolve(bug.toString());
     DurableFiles.deleteTree(home);
-    TrafficRates pace = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
+    TrafficRates rates = TrafficRates.forCores(Runtime.getRuntime().availableProcessors());
     var variant = new ProgramVariant(true, Optional.of(bug));
     TrialResults found =
         new FaultTrial(
-                seed, 3, 4, Space.GEO, variant, pace, Collections.nCopies(rounds, bug.exposure()))
+                seed, 3, 4, Space.GEO, variant, rates, Collections.nCopies(rounds, bug.exposure()))
             .run(home);
-    List<Violation> telling =
+    List<Violation> expected =
         found.violations().stream().filter(violation -> bug.explains(violation.promise())).toList();
-    if (telling.isEmpty()) {
+    if (expected.isEmpty()) {
       System.out.printf("%s: MISSED; see %s%n%s%n", bug, home, found);
       return false;
     }
     System.out.printf(
-        "%s: found, %d times, as in%n  %s%n", bug, telling.size(), telling.getFirst());
+        "%s: found, %d times, as in%n  %s%n", bug, expected.size(), expected.getFirst());
     DurableFiles.deleteTree(home);
     return true;
   }

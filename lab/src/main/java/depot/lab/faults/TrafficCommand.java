@@ -25,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `lab/run load`: the suite's clients and checker, for a cluster that someone else breaks.
+/// `lab/run load`: the suite's clients and checker, for a cluster that is given faults by another
+/// tool.
 @Command(
     name = "load",
     description = {
-      "Loads a running, empty cluster, and holds what clients saw against every promise.",
+      "Sends traffic to a running, empty cluster, and checks what clients saw against every promise.",
       "End your faults before the time is up: from then on the cluster has 60 s to recover.",
       "A node that is gone for good must by then have been removed or declared lost."
     },
@@ -68,25 +69,26 @@ public final class TrafficCommand implements Callable<Integer> {
     History history;
     try (var operator = new ClusterConnection(urls, secret, Duration.ofSeconds(5));
         var clients = new RecordingClient(() -> urls, secret);
-        var load = loadFor(ClusterStatus.fetch(operator), clients);
+        var traffic = trafficFor(ClusterStatus.fetch(operator), clients);
         var _ = wrongClocks ? clients.distrustClocks() : null) {
-      load.start();
-      System.err.printf("Loading for %d s, with seed %d%n", seconds, seed);
+      traffic.start();
+      System.err.printf("Sending traffic for %d s, with seed %d%n", seconds, seed);
       Thread.sleep(Duration.ofSeconds(seconds));
       long endMicros = clients.nowMicros();
-      new RecoveryCheck(operator, load).await().ifPresent(violations::add);
+      new RecoveryCheck(operator, traffic).await().ifPresent(violations::add);
       System.err.printf("Waited %.1f s for recovery%n", (clients.nowMicros() - endMicros) / 1e6);
-      violations.addAll(load.finish(RecoveryCheck.LIMIT));
-      history = load.history();
+      violations.addAll(traffic.finish(RecoveryCheck.LIMIT));
+      history = traffic.history();
     }
     HistoryFile.write(history, historyFile);
-    var findings =
+    var results =
         TrialResults.of(HistoryChecker.check(history), new TreeMap<>(), List.of(), violations);
-    System.out.println(findings);
-    return findings.exitCode();
+    System.out.println(results);
+    return results.exitCode();
   }
 
-  private ClientTraffic loadFor(ClusterStatus status, RecordingClient clients) throws IOException {
+  private ClientTraffic trafficFor(ClusterStatus status, RecordingClient clients)
+      throws IOException {
     if (status.drops() > 0) {
       throw new IOException(
           "the checker must know every drop, but the cluster already holds " + status.drops());

@@ -22,9 +22,9 @@ record TrialResults(
   static final TrialResults NONE =
       new TrialResults(List.of(), new TreeMap<>(), List.of(), List.of());
 
-  private static final int SHOWN_OF_A_KIND = 5;
+  private static final int MAX_SHOWN_PER_PROMISE = 5;
 
-  /// @param more those seen while the cluster ran
+  /// @param more the violations that were seen while the cluster ran
   static TrialResults of(
       Verdict verdict,
       SortedMap<String, Integer> faults,
@@ -63,8 +63,8 @@ record TrialResults(
     violations.stream()
         .collect(groupingBy(Violation::promise, TreeMap::new, toList()))
         .values()
-        .forEach(
-            kind -> kind.stream().limit(SHOWN_OF_A_KIND).forEach(it -> lines.add(it.toString())));
+        .forEach(kind ->
+            kind.stream().limit(MAX_SHOWN_PER_PROMISE).forEach(it -> lines.add(it.toString())));
     if (!recoveries.isEmpty()) {
       List<Long> millis = recoveries.stream().map(Duration::toMillis).sorted().toList();
       lines.add("faults injected: %d %s".formatted(faultCount(), faults));

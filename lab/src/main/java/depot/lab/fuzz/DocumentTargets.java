@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /// Documents that people write, or can edit.
 final class DocumentTargets {
-  private static final String ROSTER =
+  private static final String CLUSTER_FILE =
       """
       {"space":"geo","partitions":4,"shared":["--seeds","127.0.0.1:7400"],"nodes":[{"id":"n0",
       "url":"http://127.0.0.1:7400","raftPort":7401,"pid":17,"dir":"n0","log":"n0.log",
@@ -62,8 +62,8 @@ final class DocumentTargets {
         new FuzzTarget(
             "roster",
             IllegalArgumentException.class,
-            DocumentTargets::roster,
-            () -> FuzzSeeds.texts(ROSTER)));
+            DocumentTargets::clusterFile,
+            () -> FuzzSeeds.texts(CLUSTER_FILE)));
   }
 
   private static void question(byte[] json) {
@@ -104,12 +104,12 @@ final class DocumentTargets {
         "clipping keeps the drops of the area");
   }
 
-  private static void roster(byte[] json) throws IOException, ReflectiveOperationException {
+  private static void clusterFile(byte[] json) throws IOException, ReflectiveOperationException {
     try (var scratch = ScratchDirectory.open()) {
       Files.write(ClusterFile.file(scratch.root()), json);
-      ClusterFile roster = ClusterFile.read(scratch.root());
-      NullnessCheck.require(roster);
-      roster
+      ClusterFile clusterFile = ClusterFile.read(scratch.root());
+      NullnessCheck.require(clusterFile);
+      clusterFile
           .nodes()
           .forEach(node -> FuzzTarget.require(!node.command().isEmpty(), "a node can be run"));
     }

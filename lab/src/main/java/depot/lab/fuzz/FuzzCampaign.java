@@ -19,7 +19,8 @@ record FuzzCampaign(FuzzTarget target, Path directory) {
   private static final int HANG_SECONDS = 20;
   private static final int MAX_FINDINGS = 8;
 
-  /// They look for injections into what depot does not have, and take long to set up.
+  /// These sanitizers look for injections into things that depot does not have, and take long to
+  /// set up.
   private static final String SANITIZERS =
       Stream.of(
               "ClojureLangHooks",
@@ -44,8 +45,8 @@ record FuzzCampaign(FuzzTarget target, Path directory) {
       Pattern.compile("^#(\\d+)\\s+(?:INITED|NEW|REDUCE|DONE)\\s+cov: (\\d+) .*corp: (\\d+)");
   private static final Pattern WORD = Pattern.compile("\"[\\w ]{1,30}\":?");
 
-  /// What a change of single bytes is unlikely to come upon.
-  private static final List<String> TROUBLE =
+  /// Tokens that mutating single bytes is unlikely to produce.
+  private static final List<String> SPECIAL_TOKENS =
       List.of(
           "null",
           "null,",
@@ -99,7 +100,7 @@ record FuzzCampaign(FuzzTarget target, Path directory) {
             .flatMap(seed -> WORD.matcher(new String(seed, ISO_8859_1)).results())
             .map(match -> match.group());
     HexFormat escapes = HexFormat.of().withPrefix("\\x");
-    return Stream.concat(TROUBLE.stream(), words)
+    return Stream.concat(SPECIAL_TOKENS.stream(), words)
         .distinct()
         .map(word -> '"' + escapes.formatHex(word.getBytes(ISO_8859_1)) + '"')
         .toList();

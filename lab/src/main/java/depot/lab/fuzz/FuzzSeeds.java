@@ -59,7 +59,7 @@ public final class FuzzSeeds {
         .toList();
   }
 
-  /// It takes in some of the [#drops].
+  /// An area that contains some of the [#drops].
   public static Area area(Space space) {
     var within = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 2, 0, 0, 2, 0, 0)));
     var exclude = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 0.5, 0, 0, 0.5, 0, 0)));
@@ -130,7 +130,7 @@ public final class FuzzSeeds {
     return Arrays.copyOfRange(input, Math.min(1, input.length), input.length);
   }
 
-  /// Several texts in one input are parted by zero bytes.
+  /// Several texts in one input are separated by zero bytes.
   public static List<byte[]> parts(byte[] input) {
     return Arrays.stream(new String(input, ISO_8859_1).split("\0", MAX_PARTS))
         .map(part -> part.getBytes(ISO_8859_1))

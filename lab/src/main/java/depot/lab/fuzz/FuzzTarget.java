@@ -65,7 +65,7 @@ public record FuzzTarget(
     }
   }
 
-  /// Holds the parser to its whole contract.
+  /// Checks the parser's whole contract, including its allocation.
   void check(byte[] input) throws Exception {
     // A first try also pays for the classes that it loads.
     if (allocatedFor(input) > MAX_ALLOCATED_BYTES) {

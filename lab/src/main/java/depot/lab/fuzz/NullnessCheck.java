@@ -5,7 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/// Holds a decoded value to its type: the static checks trust that nothing is null unless marked.
+/// Checks a decoded value's nullness annotations: the static checks trust that nothing is null
+/// unless marked.
 public final class NullnessCheck {
   private NullnessCheck() {}
 

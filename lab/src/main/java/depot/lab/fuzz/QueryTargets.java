@@ -26,14 +26,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/// Surveys, which a data node answers, and their results, which the tree merges.
+/// Queries, which a data node answers, and their results, which the tree merges.
 public final class QueryTargets {
   /// What comes before the segment in a net's bytes.
   private static final int NET_PREFIX_BYTES = 5;
 
   private static final List<PartitionSnapshot> HOLDINGS =
       Arrays.stream(Space.values()).map(FuzzSeeds::holding).toList();
-  private static final List<PartitionQuery<?>> SURVEYS = surveys();
+  private static final List<PartitionQuery<?>> QUERIES = queries();
 
   private QueryTargets() {}
 
@@ -43,66 +43,66 @@ public final class QueryTargets {
             "survey",
             IllegalArgumentException.class,
             QueryTargets::answer,
-            () -> SURVEYS.stream().map(PartitionQuery::encode).toList()),
+            () -> QUERIES.stream().map(PartitionQuery::encode).toList()),
         new FuzzTarget(
             "survey-result",
             IllegalArgumentException.class,
-            input -> merge(FuzzSeeds.choice(input, SURVEYS), FuzzSeeds.rest(input)),
+            input -> merge(FuzzSeeds.choice(input, QUERIES), FuzzSeeds.rest(input)),
             () ->
-                IntStream.range(0, SURVEYS.size())
-                    .mapToObj(i -> FuzzSeeds.choosing(i, result(SURVEYS.get(i))))
+                IntStream.range(0, QUERIES.size())
+                    .mapToObj(i -> FuzzSeeds.choosing(i, result(QUERIES.get(i))))
                     .toList()));
   }
 
   /// Every kind, in every space.
-  public static List<PartitionQuery<?>> surveys() {
-    var surveys = new ArrayList<PartitionQuery<?>>();
+  public static List<PartitionQuery<?>> queries() {
+    var queries = new ArrayList<PartitionQuery<?>>();
     for (Space space : Space.values()) {
       Points points = FuzzSeeds.drops(space, 3);
       var known = Coverage.of(new Coverage.Entry(3, 1, 7));
-      surveys.add(new NetQuery(space, 62 * space.axes(), NetQuery.MAX_CELLS));
-      surveys.add(
+      queries.add(new NetQuery(space, 62 * space.axes(), NetQuery.MAX_CELLS));
+      queries.add(
           new NetQuery(
               space,
               NestedGrid.FINEST,
               9,
               known,
               new ZOrderRange(points.select(0), points.select(1))));
-      surveys.add(new AncestryQuery(space, List.of(known, Coverage.NONE)));
-      surveys.add(new AuditQuery(AuditRequest.tally(points)));
-      surveys.add(new AuditQuery(AuditRequest.beyond(points, 0.5)));
-      surveys.add(new NearestDropsQuery(points, 0.5));
-      surveys.add(new DropLookupQuery(points.concat(FuzzSeeds.extremes(space))));
+      queries.add(new AncestryQuery(space, List.of(known, Coverage.NONE)));
+      queries.add(new AuditQuery(AuditRequest.tally(points)));
+      queries.add(new AuditQuery(AuditRequest.beyond(points, 0.5)));
+      queries.add(new NearestDropsQuery(points, 0.5));
+      queries.add(new DropLookupQuery(points.concat(FuzzSeeds.extremes(space))));
       var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
       var area = new Area(space, List.of(), List.of(triangle));
-      surveys.add(new AreaQuery<>(area, new CountQuery(space)));
-      surveys.add(new AreaQuery<>(area, new AuditQuery(AuditRequest.tally(points))));
+      queries.add(new AreaQuery<>(area, new CountQuery(space)));
+      queries.add(new AreaQuery<>(area, new AuditQuery(AuditRequest.tally(points))));
     }
     for (Space space : Space.values()) {
-      surveys.add(new DensityQuery(space, 0.25, 16));
-      surveys.addAll(InternalQuerySeeds.of(space, FuzzSeeds.area(space)));
+      queries.add(new DensityQuery(space, 0.25, 16));
+      queries.addAll(InternalQuerySeeds.of(space, FuzzSeeds.area(space)));
     }
-    return surveys;
+    return queries;
   }
 
-  /// Drops in the space of a survey, which its third byte names.
-  public static PartitionSnapshot holdingFor(PartitionQuery<?> survey) {
-    return HOLDINGS.get(survey.encode()[2]);
+  /// Drops in the space of a query, which its third byte names.
+  public static PartitionSnapshot holdingFor(PartitionQuery<?> query) {
+    return HOLDINGS.get(query.encode()[2]);
   }
 
   private static void answer(byte[] input) {
     result(PartitionQuery.decode(ByteBuffer.wrap(input)));
   }
 
-  private static <R> byte[] result(PartitionQuery<R> survey) {
-    return survey.encodeResult(survey.answer(holdingFor(survey)));
+  private static <R> byte[] result(PartitionQuery<R> query) {
+    return query.encodeResult(query.answer(holdingFor(query)));
   }
 
-  private static <R> void merge(PartitionQuery<R> survey, byte[] bytes) {
-    if (survey instanceof NetQuery && bytes.length > NET_PREFIX_BYTES) {
+  private static <R> void merge(PartitionQuery<R> query, byte[] bytes) {
+    if (query instanceof NetQuery && bytes.length > NET_PREFIX_BYTES) {
       SegmentTargets.reseal(bytes, NET_PREFIX_BYTES, bytes.length);
     }
-    R result = survey.decodeResult(ByteBuffer.wrap(bytes));
-    survey.encodeResult(survey.combine(result, survey.answer(holdingFor(survey))));
+    R result = query.decodeResult(ByteBuffer.wrap(bytes));
+    query.encodeResult(query.combine(result, query.answer(holdingFor(query))));
   }
 }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/// Plans in one process, to show what the planner reaches when no network is in the way.
+/// Plans in one process, to show what the planner achieves without a network.
 @Command(
     name = "curve",
     description = "Prints the factor against time for a workload, planned in one process.",

@@ -30,7 +30,7 @@ public final class BenchNode {
 
   private final List<Replica> replicas = new ArrayList<>();
 
-  private static final class Forgetful implements StateMachine {
+  private static final class NoOpStateMachine implements StateMachine {
     @Override
     public void restore(Path checkpoint) {}
 
@@ -54,7 +54,7 @@ public final class BenchNode {
         Replication.start(
             new Replication.Settings(peers.get(self), bind, directory, Optional.empty()));
     for (int group = 0; group < groups; group++) {
-      replicas.add(replication.host("group-" + group, peers, new Forgetful()));
+      replicas.add(replication.host("group-" + group, peers, new NoOpStateMachine()));
     }
   }
 

@@ -160,7 +160,7 @@ public final class ReplicationBench implements Callable<Integer> {
 
   private void idle() throws IOException, InterruptedException {
     Child child = children.getFirst();
-    // The compilers must calm down first.
+    // Wait for the JIT compilers to finish first.
     Thread.sleep(Duration.ofSeconds(2L * seconds));
     long before = child.cpuMillis();
     Thread.sleep(Duration.ofSeconds(seconds));

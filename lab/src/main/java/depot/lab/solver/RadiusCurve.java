@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     description = "Prints the true radius at 0, 10, 30, 50, 70, 90 and 100%% of the time allowed.",
     mixinStandardHelpOptions = true)
 public final class RadiusCurve implements Runnable {
-  @Mixin private SearchBenchmarkOptions course;
+  @Mixin private SearchBenchmarkOptions options;
 
   @Option(names = "--at-drops")
   private boolean atDrops;
@@ -28,11 +28,11 @@ public final class RadiusCurve implements Runnable {
 
   @Override
   public void run() {
-    for (String workload : course.workloads) {
-      DropSource drops = course.dropsOf(workload);
-      for (int k : course.ks) {
+    for (String workload : options.workloads) {
+      DropSource drops = options.dropsOf(workload);
+      for (int k : options.ks) {
         var problem = new Problem(drops.space(), k, atDrops ? Siting.AT_DROPS : Siting.ANYWHERE);
-        for (double seconds : course.waits) {
+        for (double seconds : options.timeLimits) {
           String curve = curve(new SolverHarness(drops, problem, lagMillis), seconds);
           System.out.printf("%s, k %s, %s s: %s%n", workload, k, seconds, curve);
         }
@@ -40,12 +40,12 @@ public final class RadiusCurve implements Runnable {
     }
   }
 
-  private String curve(SolverHarness arena, double seconds) {
+  private String curve(SolverHarness harness, double seconds) {
     var radiusByShare = new TreeMap<Double, Double>();
-    radiusByShare.put(0.0, arena.start().radius());
+    radiusByShare.put(0.0, harness.start().radius());
     Deadline deadline = Deadline.after(seconds, System::nanoTime);
-    arena.search(
-        new Scheduler(course.threads, deadline, course.seed++),
+    harness.search(
+        new Scheduler(options.threads, deadline, options.seed++),
         layout -> radiusByShare.put(deadline.fraction(), layout.radius()));
     String radii =
         DoubleStream.of(0, 0.1, 0.3, 0.5, 0.7, 0.9, 1)

@@ -9,7 +9,8 @@ import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/// What one search is run over by itself: every workload, with every k, for every wait.
+/// The options of a benchmark of one search alone. It runs every workload, with every k, for every
+/// time limit.
 public final class SearchBenchmarkOptions {
   @Parameters(defaultValue = "courier", description = "Workloads, or terrains such as heavy-tail.")
   public List<String> workloads;
@@ -21,7 +22,7 @@ public final class SearchBenchmarkOptions {
   public List<Integer> ks;
 
   @Option(names = "--seconds", split = ",", defaultValue = "1,10")
-  public List<Double> waits;
+  public List<Double> timeLimits;
 
   @Option(names = "--threads", defaultValue = "8")
   public int threads;

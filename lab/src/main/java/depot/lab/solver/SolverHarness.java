@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /// The search for sites by itself, on drops in this process, set up as a planner sets it up.
 final class SolverHarness {
   /// On a cluster, a fine net takes about as long as this many audits.
-  private static final int AUDITS_FOR_A_NET = 4;
+  private static final int AUDITS_PER_NET = 4;
 
   private final Problem problem;
   private final NetSource sampler;
@@ -41,23 +41,23 @@ final class SolverHarness {
     start = new Solution(sites, cut.audit(sites, 0).radius());
     sampler =
         (error, budget) -> {
-          LockSupport.parkNanos(budget > coarse ? AUDITS_FOR_A_NET * 1_000_000L * lagMillis : 0);
+          LockSupport.parkNanos(budget > coarse ? AUDITS_PER_NET * 1_000_000L * lagMillis : 0);
           return nets.fetch(error, budget);
         };
     auditor = new Lagging(cut, lagMillis);
   }
 
-  private record Lagging(Auditor prompt, int lagMillis) implements Auditor {
+  private record Lagging(Auditor delegate, int lagMillis) implements Auditor {
     @Override
     public AuditFindings audit(Points sites, double beyond) {
       LockSupport.parkNanos(1_000_000L * lagMillis);
-      return prompt.audit(sites, beyond);
+      return delegate.audit(sites, beyond);
     }
 
     @Override
     public Points nearest(Points points, double within) {
       LockSupport.parkNanos(1_000_000L * lagMillis);
-      return prompt.nearest(points, within);
+      return delegate.nearest(points, within);
     }
   }
 

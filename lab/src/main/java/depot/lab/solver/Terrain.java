@@ -13,8 +13,8 @@ import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
-/// Made-up shapes of data, unlike the standard workloads, on which a search that was tuned to those
-/// would show it.
+/// Synthetic distributions that differ from the standard workloads, to expose a search that is
+/// tuned to those.
 public enum Terrain {
   /// A slanted line, whose optimum is its length over 2k.
   LINE(Space.EUCLIDEAN_2),

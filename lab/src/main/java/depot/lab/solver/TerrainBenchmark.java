@@ -24,13 +24,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/// Whole plans on drops that nothing was tuned to.
+/// Whole plans on distributions that the search was not tuned to.
 @Command(
     name = "shapes",
     description = "Plans and verifies on terrains ('all' names every one), a line for each plan.",
     mixinStandardHelpOptions = true)
 public final class TerrainBenchmark implements Runnable {
-  @Mixin private SearchBenchmarkOptions course;
+  @Mixin private SearchBenchmarkOptions options;
 
   @Option(names = "--at-drops", description = "Also plans with sites at drops.")
   private boolean atDrops;
@@ -41,9 +41,9 @@ public final class TerrainBenchmark implements Runnable {
   @Override
   public void run() {
     for (String name : names()) {
-      List<PartitionSnapshot> holdings = course.holdingsOf(name);
-      for (int k : course.ks) {
-        for (double seconds : course.waits) {
+      List<PartitionSnapshot> holdings = options.holdingsOf(name);
+      for (int k : options.ks) {
+        for (double seconds : options.timeLimits) {
           String label = "%s, k %s, %s s".formatted(name, k, seconds);
           double radius = plan(label, holdings, k, 0, seconds, Siting.ANYWHERE).radius();
           if (atDrops) {
@@ -58,11 +58,11 @@ public final class TerrainBenchmark implements Runnable {
   }
 
   private List<String> names() {
-    return course.workloads.equals(List.of("all"))
+    return options.workloads.equals(List.of("all"))
         ? Arrays.stream(Terrain.values())
             .map(terrain -> terrain.name().toLowerCase(Locale.ROOT).replace('_', '-'))
             .toList()
-        : course.workloads;
+        : options.workloads;
   }
 
   private Plan plan(
@@ -82,7 +82,7 @@ public final class TerrainBenchmark implements Runnable {
             false,
             true,
             false,
-            course.threads,
+            options.threads,
             null,
             null,
             radius,
@@ -90,7 +90,7 @@ public final class TerrainBenchmark implements Runnable {
     DropSource drops = SearchBenchmarkOptions.dropsOf(holdings);
     var deadline = Deadline.after(seconds, System::nanoTime);
     PlanOutcome outcome =
-        new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), course.seed++)
+        new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), options.seed++)
             .answer(question, deadline, null, _ -> {});
     double took = deadline.secondsElapsed();
     if (!(outcome instanceof PlanOutcome.Issued(Plan plan))) {
@@ -117,7 +117,7 @@ public final class TerrainBenchmark implements Runnable {
     var verifier = new Verifier(plan);
     holdings.parallelStream()
         .forEach(holding -> holding.segments().forEach(part -> show(verifier, holding, part)));
-    return verifier.finish(drops.partitions(), course.threads);
+    return verifier.finish(drops.partitions(), options.threads);
   }
 
   private static void show(Verifier verifier, PartitionSnapshot holding, Segment segment) {

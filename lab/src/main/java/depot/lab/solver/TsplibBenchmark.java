@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// Holds the search for sites at drops against the radii in the literature.
+/// Compares the search for sites at drops with the radii in the literature.
 @Command(
     name = "tsplib",
     description = "Searches each row of data/tsplib/radii.csv until its radius is matched.",
@@ -29,7 +29,7 @@ public final class TsplibBenchmark implements Callable<Integer> {
   /// The published radii have two decimals.
   private static final double ROUNDING = 0.01;
 
-  private static final double PROMISED = 1.005;
+  private static final double MAX_RATIO = 1.005;
 
   @Option(names = "--seconds", defaultValue = "10")
   private double seconds;
@@ -45,7 +45,7 @@ public final class TsplibBenchmark implements Callable<Integer> {
     boolean kept = true;
     for (String[] row : rows("radii")) {
       double published = Double.parseDouble(row[3]);
-      kept &= search(row[0], Integer.parseInt(row[2]), published) <= PROMISED * published;
+      kept &= search(row[0], Integer.parseInt(row[2]), published) <= MAX_RATIO * published;
     }
     return kept ? 0 : 1;
   }
@@ -56,11 +56,11 @@ public final class TsplibBenchmark implements Callable<Integer> {
     var points = new Points(Space.EUCLIDEAN_2, coordinates);
     var holding = PartitionSnapshot.of(0, 1, List.of(Segment.of(points)));
     var drops = new LocalDropSource(points.space(), List.of(holding), ForkJoinPool.commonPool());
-    var arena = new SolverHarness(drops, new Problem(points.space(), k, Siting.AT_DROPS), 0);
-    var best = new DoubleAccumulator(Math::min, arena.start().radius());
+    var harness = new SolverHarness(drops, new Problem(points.space(), k, Siting.AT_DROPS), 0);
+    var best = new DoubleAccumulator(Math::min, harness.start().radius());
     Deadline deadline =
         Deadline.after(seconds, System::nanoTime).orWhen(() -> best.get() <= published + ROUNDING);
-    arena.search(
+    harness.search(
         new Scheduler(threads, deadline, seed), layout -> best.accumulate(layout.radius()));
     double radius = best.get();
     System.out.printf(

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// What compaction buys a reader.
+/// Measures how much compaction speeds up queries.
 @Command(
     name = "run-count",
     description = "Times a first plan over partitions that are each split into equal runs.",
@@ -44,7 +44,7 @@ public final class RunCountBench implements Runnable {
                 .mapToObj(p -> hold(workload, p, runs))
                 .toList();
         var drops = new LocalDropSource(workload.space(), holdings, pool);
-        System.out.printf("%3d runs, seconds with surveys on one thread:", runs);
+        System.out.printf("%3d runs, seconds with queries on one thread:", runs);
         for (int seed = 0; seed < REPEATS; seed++) {
           var deadline = Deadline.after(0, System::nanoTime);
           new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), seed)

@@ -47,7 +47,7 @@ public final class StoreBench implements Callable<Integer> {
   @Option(names = "--pin-every", defaultValue = "0", description = "Batches between reads.")
   int pinEvery;
 
-  @Option(names = "--ratio", defaultValue = "7", description = "See Tuning.busyMergeRatio.")
+  @Option(names = "--ratio", defaultValue = "7", description = "See StoreSettings.busyMergeRatio.")
   int ratio;
 
   @Option(names = "--seed", defaultValue = "1")
@@ -58,14 +58,14 @@ public final class StoreBench implements Callable<Integer> {
   private long saveNanos;
   private long mergeNanos;
   private long readNanos;
-  private int mostSegments;
+  private int maxSegments;
 
   @Override
   public Integer call() throws IOException {
     var workload = Workload.named(workloadName, points, partitions, seed);
     Path empty = Files.createTempDirectory("depot-store");
     try (var store =
-        new PartitionStore(partition, workload.space(), empty, empty, tuning(), () -> now)) {
+        new PartitionStore(partition, workload.space(), empty, empty, settings(), () -> now)) {
       for (int chunk = 0; chunk < workload.chunkCount(partition); chunk++) {
         feed(store, workload.chunk(partition, chunk));
       }
@@ -79,7 +79,7 @@ public final class StoreBench implements Callable<Integer> {
     return 0;
   }
 
-  private StoreSettings tuning() {
+  private StoreSettings settings() {
     StoreSettings usual = StoreSettings.DEFAULT;
     return new StoreSettings(
         usual.memtableDrops(),
@@ -117,7 +117,7 @@ public final class StoreBench implements Callable<Integer> {
   private void read(PartitionStore store) {
     long start = System.nanoTime();
     try (SnapshotLease lease = store.read(store.pin().version()).orElseThrow()) {
-      mostSegments = Math.max(mostSegments, lease.snapshot().segments().size());
+      maxSegments = Math.max(maxSegments, lease.snapshot().segments().size());
     }
     readNanos += System.nanoTime() - start;
   }
@@ -138,7 +138,7 @@ public final class StoreBench implements Callable<Integer> {
     if (pinEvery > 0) {
       System.out.printf(
           "  at most %d segments in a read, which takes %.2f ms%n",
-          mostSegments, readNanos / 1e6 * pinEvery / batches);
+          maxSegments, readNanos / 1e6 * pinEvery / batches);
     }
   }
 }

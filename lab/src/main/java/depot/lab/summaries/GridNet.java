@@ -7,7 +7,7 @@ import depot.index.Segment;
 import depot.search.NetSource.Coreset;
 import depot.spatial.NestedGrid;
 
-/// The shipped summary, entered in the race with the cost of building its index.
+/// The shipped summary. Its time in the comparison includes building its index.
 record GridNet(int budget) implements Summary<Net> {
   @Override
   public Net of(Points drops) {

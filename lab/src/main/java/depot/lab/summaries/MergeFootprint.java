@@ -37,11 +37,11 @@ public final class MergeFootprint implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var workload = Workload.named(name, points, partitions, 1);
-    var survey = new NetQuery(workload.space(), NestedGrid.FINEST, budget);
-    CoveredResult<Net> merged = survey.none();
+    var query = new NetQuery(workload.space(), NestedGrid.FINEST, budget);
+    CoveredResult<Net> merged = query.none();
     int mostCells = 0;
     for (int partition = 0; partition < partitions; partition++) {
-      merged = survey.merge(merged, survey.run(GeneratedDrops.holding(workload, partition)));
+      merged = query.merge(merged, query.run(GeneratedDrops.holding(workload, partition)));
       mostCells = Math.max(mostCells, merged.result().size());
     }
     System.out.printf(

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /// Prints the table of `journal/summaries.md`.
 @Command(
     name = "summaries",
-    description = "Races the three summaries: size, time, and error against tree depth.",
+    description = "Compares the three summaries: size, time, and error against tree depth.",
     mixinStandardHelpOptions = true)
 public final class SummaryComparison implements Runnable {
   @Option(
@@ -47,13 +47,14 @@ public final class SummaryComparison implements Runnable {
         for (Summary<?> summary : Summary.all(budget)) {
           System.out.printf(
               "| %s | %s | %s | %s |%n",
-              name, count, summary.getClass().getSimpleName(), race(summary, partitions, index));
+              name, count, summary.getClass().getSimpleName(), measure(summary, partitions, index));
         }
       }
     }
   }
 
-  private static <S> String race(Summary<S> summary, List<Points> partitions, List<Segment> index) {
+  private static <S> String measure(
+      Summary<S> summary, List<Points> partitions, List<Segment> index) {
     long start = System.nanoTime();
     Coreset merged =
         summary.sample(summary.inBinaryTree(partitions, 0, partitions.size()).result());

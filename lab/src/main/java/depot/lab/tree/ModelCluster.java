@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /// The real tree in one process: a node for each partition and one more for the planner, joined by
-/// [ModelLinks]. Leaves recall their answers, so what is timed is the tree's own work.
+/// [ModelLinks]. Leaves cache their answers, so what is timed is the tree's own work.
 final class ModelCluster implements ClusterMap, PartitionAccess {
   private final Space space;
   private final List<PartitionSnapshot> holdings;
@@ -29,7 +29,8 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   private final int replicas;
   private final List<Member> members;
 
-  /// @param answers each partition's answer to the one survey that will be put; filled on first use
+  /// @param answers each partition's answer to the one query that will be asked; filled on first
+  ///   use
   ModelCluster(
       Space space, List<PartitionSnapshot> holdings, Map<Integer, Object> answers, int replicas) {
     this.space = space;

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 /// A network in which each node sends and receives 33 MB a second, half a millisecond from any
 /// other.
 final class ModelLinks {
-  private static final double NANOS_FOR_A_BYTE = 1e9 / 33e6;
+  private static final double NANOS_PER_BYTE = 1e9 / 33e6;
   private static final long ONE_WAY_NANOS = 500_000;
 
   /// TCP would not make a single packet wait behind whole transfers.
@@ -65,7 +65,7 @@ final class ModelLinks {
 
   private long reserve(String link, int bytes) {
     long now = System.nanoTime();
-    long nanos = (long) (bytes * NANOS_FOR_A_BYTE);
+    long nanos = (long) (bytes * NANOS_PER_BYTE);
     return busyUntilNanos.merge(link, now + nanos, (busy, _) -> Math.max(busy, now) + nanos);
   }
 

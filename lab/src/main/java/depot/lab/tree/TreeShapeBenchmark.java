@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 /// A flat merge against trees, and hedged reads against plain ones.
 @Command(
     name = "tree",
-    description = "Times surveys through trees of several shapes.",
+    description = "Times queries through trees of several shapes.",
     mixinStandardHelpOptions = true)
 public final class TreeShapeBenchmark implements Runnable {
   private static final int REPEATS = 5;
@@ -60,13 +60,13 @@ public final class TreeShapeBenchmark implements Runnable {
   }
 
   private void compareFanIns(
-      String label, Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> survey) {
+      String label, Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> query) {
     Map<Integer, Object> answers = new ConcurrentHashMap<>();
     for (int fanIn : new int[] {4, 8, 16, 32, 64, partitions}) {
       var links = new ModelLinks();
       DropSource drops = new ModelCluster(space, holdings, answers, 3).start(links, fanIn);
       double[] millis =
-          DoubleStream.generate(() -> time(drops, holdings, survey)).limit(REPEATS + 1).toArray();
+          DoubleStream.generate(() -> time(drops, holdings, query)).limit(REPEATS + 1).toArray();
       millis = DoubleStream.of(millis).skip(1).sorted().toArray();
       System.out.printf(
           "%s, fan-in %d: median %.0f ms, worst %.0f ms; %.1f MB moved, at most %.1f MB to a node%n",
@@ -79,9 +79,10 @@ public final class TreeShapeBenchmark implements Runnable {
     }
   }
 
-  /// With one replica to choose from there is nobody to hedge with, and the read is a plain one.
+  /// With one replica to choose from there is no second replica to hedge with, and the read is a
+  /// plain one.
   private void compareHedging(
-      Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> survey) {
+      Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> query) {
     Map<Integer, Object> answers = new ConcurrentHashMap<>();
     for (int replicas : new int[] {1, 3}) {
       // The least name heads its group at every level, and the greatest is a leaf.
@@ -90,11 +91,11 @@ public final class TreeShapeBenchmark implements Runnable {
         DropSource drops =
             new ModelCluster(space, holdings, answers, replicas)
                 .start(links, AggregationTree.FAN_IN);
-        time(drops, holdings, survey);
+        time(drops, holdings, query);
         links.pause(node, PAUSE);
         System.out.printf("%s, node %s paused:", replicas == 1 ? "plain" : "hedged", node);
         for (int repeat = 0; repeat < 3; repeat++) {
-          System.out.printf(" %.0f ms", time(drops, holdings, survey));
+          System.out.printf(" %.0f ms", time(drops, holdings, query));
         }
         System.out.println();
       }
@@ -102,16 +103,16 @@ public final class TreeShapeBenchmark implements Runnable {
   }
 
   private static double time(
-      DropSource drops, List<PartitionSnapshot> holdings, PartitionQuery<?> survey) {
+      DropSource drops, List<PartitionSnapshot> holdings, PartitionQuery<?> query) {
     var cut = new Coverage(holdings.stream().map(PartitionSnapshot::entry).toList());
-    Deadline patience = Deadline.after(120, System::nanoTime);
-    if (!drops.ask(cut, survey, patience).coverage().equals(cut)) {
-      throw new IllegalStateException("the survey did not cover its cut");
+    Deadline deadline = Deadline.after(120, System::nanoTime);
+    if (!drops.ask(cut, query, deadline).coverage().equals(cut)) {
+      throw new IllegalStateException("the query did not cover its cut");
     }
-    return 1e3 * patience.secondsElapsed();
+    return 1e3 * deadline.secondsElapsed();
   }
 
-  private static <R> R answer(List<PartitionSnapshot> holdings, PartitionQuery<R> survey) {
-    return holdings.parallelStream().map(survey::answer).reduce(survey::combine).orElseThrow();
+  private static <R> R answer(List<PartitionSnapshot> holdings, PartitionQuery<R> query) {
+    return holdings.parallelStream().map(query::answer).reduce(query::combine).orElseThrow();
   }
 }

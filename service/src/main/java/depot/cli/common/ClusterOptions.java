@@ -23,7 +23,7 @@ public final class ClusterOptions {
       required = true,
       split = ",",
       paramLabel = "URL",
-      description = "Any node; or several, to fall back on.")
+      description = "The URL of any node, or of several for failover.")
   private List<URI> urls;
 
   @Option(
@@ -42,9 +42,9 @@ public final class ClusterOptions {
     return connect(ClusterConnection.USUAL_TIMEOUT);
   }
 
-  public ClusterConnection connect(Duration patience) throws IOException {
+  public ClusterConnection connect(Duration timeout) throws IOException {
     Optional<String> token = secret(tokenFile, "DEPOT_TOKEN");
-    var connection = new ClusterConnection(urls, token, trust(), patience);
+    var connection = new ClusterConnection(urls, token, trust(), timeout);
     if (token.isPresent()) {
       urls.stream()
           .filter(url -> url.getScheme().equals("http") && !isLoopback(url.getHost()))
@@ -66,7 +66,7 @@ public final class ClusterOptions {
 
   private Optional<SSLContext> trust() throws IOException {
     if (caFile != null) {
-      // Before the token has gone out in the clear.
+      // Refuse before the token is sent unencrypted.
       if (!urls.stream().allMatch(url -> "https".equals(url.getScheme()))) {
         throw new IllegalArgumentException("--ca-file needs https:// in each of " + urls);
       }
@@ -76,7 +76,8 @@ public final class ClusterOptions {
     return file.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.in(Path.of(file)));
   }
 
-  /// Never from the command line, which every user of the machine can read.
+  /// Reads a secret from a file or an environment variable: never from the command line, which
+  /// every user of the machine can read.
   public static Optional<String> secret(@Nullable Path file, String variable) throws IOException {
     if (file != null && Files.isDirectory(file)) {
       throw new IllegalArgumentException(file + " is a directory, not a file with a token");

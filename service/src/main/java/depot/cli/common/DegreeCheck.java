@@ -29,7 +29,7 @@ final class DegreeCheck {
     merge(x, y, fractions);
   }
 
-  /// Whole numbers and the unit square are taken for a plane.
+  /// Whole numbers and the unit square are assumed to be planar coordinates.
   synchronized Optional<String> warning() {
     return Optional.of(
             "the columns x,y look like degrees, but were read as points on a plane. If they are longitude and latitude, give --columns "

@@ -69,7 +69,7 @@ public final class FileOptions {
     }
   }
 
-  /// Reads every drop, with a meter, and says how many rows were set aside.
+  /// Reads every drop, shows progress, and reports how many rows were set aside.
   public Space read(
       DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
       throws IOException {
@@ -91,12 +91,12 @@ public final class FileOptions {
                 .formatted(PlanSummaryText.count(aside.count(), "bad row"), rejects));
       }
     }
-    // Columns that were named as x and y are meant so.
+    // No warning if the user chose the columns explicitly.
     degrees.warning().filter(_ -> coordinates.isEmpty()).ifPresent(terminal::warn);
     return space;
   }
 
-  /// Reads the same drops again, without a word.
+  /// Reads the same drops again, without progress or warnings.
   public void readAgain(DropFiles files, int threads, Consumer<DropFiles.Chunk> sink) {
     if (rejects == null) {
       files.read(threads, sink, _ -> {});

@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.OptionSpec;
 public final class InputPaths {
   private static final Set<String> OUTPUT_OPTIONS = Set.of("--out", "--rejects");
 
-  /// Takes a word or a file.
+  /// Its value is a keyword or a file.
   private static final String SITES_OPTION = "--sites";
 
   private InputPaths() {}

@@ -11,7 +11,7 @@ public final class PartitionRanges {
 
   private PartitionRanges() {}
 
-  /// @param partitions none is numbered this high
+  /// @param partitions an exclusive upper limit on the partitions' numbers
   public static List<Integer> parse(String option, List<String> ranges, int partitions) {
     return ranges.stream()
         .flatMapToInt(text -> range(option, text, partitions))

@@ -16,7 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/// Plans in words. Shortening a figure never flatters it: radii and factors round up, bounds down.
+/// Describes plans as text. Rounding never makes a plan look better: radii and factors round up,
+/// bounds down.
 public final class PlanSummaryText {
   private static final int DIGITS = 5;
   private static final int MAX_LOADS_SHOWN = 5;
@@ -91,7 +92,7 @@ public final class PlanSummaryText {
     return lines;
   }
 
-  /// A number of sites such as the question may add.
+  /// Formats a number of the sites that the question adds, such as "3 new sites".
   public static String added(Plan plan, int sites) {
     String kind = plan.question().siting() instanceof Siting.Among ? "candidate site" : "site";
     return count(sites, plan.fixedSites() > 0 ? "new " + kind : kind);

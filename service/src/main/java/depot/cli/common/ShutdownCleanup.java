@@ -2,7 +2,7 @@ package depot.cli.common;
 
 import java.io.IOException;
 
-/// Tidies up if the process is told to end, as by Ctrl-C, before this is closed.
+/// Runs a cleanup if the process is terminated, as by Ctrl-C, before this is closed.
 public final class ShutdownCleanup implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 20_000;
 
@@ -22,7 +22,7 @@ public final class ShutdownCleanup implements AutoCloseable {
     try {
       Runtime.getRuntime().removeShutdownHook(hook);
     } catch (IllegalStateException alreadyEnding) {
-      // The work failed because of the cleanup, and has nothing more to say.
+      // The cleanup caused the work to fail, so wait for it instead of reporting that failure.
       await(hook);
     }
   }
@@ -31,7 +31,7 @@ public final class ShutdownCleanup implements AutoCloseable {
     try {
       cleanup.run();
     } catch (IOException | InterruptedException e) {
-      System.err.println("depot: could not tidy up: " + e.getMessage());
+      System.err.println("depot: could not clean up: " + e.getMessage());
     }
   }
 

@@ -9,8 +9,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import picocli.CommandLine.Model.CommandSpec;
 
-/// Where a command speaks: results on stdout, and progress on stderr. Safe for any number of
-/// threads.
+/// A command's output: results on stdout, and progress on stderr. Safe for any number of threads.
 ///
 /// Progress starts only once the work has lasted a second. A person sees one line that changes; a
 /// log gets a new one each second.
@@ -35,7 +34,7 @@ public final class Terminal implements AutoCloseable {
     nextProgressNanos = nanoClock.getAsLong() + SECOND_NANOS;
   }
 
-  /// The launcher sets `depot.terminal` if stderr is one, which Java cannot ask.
+  /// The launcher sets `depot.terminal` if stderr is a terminal, which Java cannot detect.
   public static Terminal of(CommandSpec command) {
     return new Terminal(
         command.commandLine().getOut(),
@@ -44,7 +43,7 @@ public final class Terminal implements AutoCloseable {
         System::nanoTime);
   }
 
-  /// Holds a warning back until there is a result, so that an error stands alone.
+  /// Defers a warning until there is a result, so that an error is printed without warnings.
   public synchronized void warn(String warning) {
     warnings.add(warning);
   }
@@ -60,7 +59,7 @@ public final class Terminal implements AutoCloseable {
     out.flush();
   }
 
-  /// A line on stderr that stays.
+  /// Prints a line on stderr that progress does not overwrite.
   public synchronized void note(String line) {
     close();
     err.println(line);
@@ -77,7 +76,7 @@ public final class Terminal implements AutoCloseable {
     }
   }
 
-  /// Shows the progress of some work, whose steps are told to the returned consumer.
+  /// Shows the progress of some work, whose steps are passed to the returned consumer.
   ///
   /// @param total of all the steps; 0 if it is not known
   public LongConsumer meter(String work, long total, String unit) {
@@ -93,7 +92,7 @@ public final class Terminal implements AutoCloseable {
     };
   }
 
-  /// Takes away the line of progress.
+  /// Erases the progress line.
   @Override
   public synchronized void close() {
     if (lineIsOpen) {

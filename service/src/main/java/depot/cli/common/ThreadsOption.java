@@ -6,10 +6,13 @@ import picocli.CommandLine.Option;
 
 /// The option `--threads`.
 public final class ThreadsOption {
-  @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "How many threads to use (default: one for each core).")
   private @Nullable Integer asked;
 
-  /// 0 if none were asked for, which leaves the number to whoever does the work.
+  /// The number given, or 0 if none was, which leaves the choice to the node that does the work.
   public int asked() {
     if (asked != null && (asked < 1 || asked > Question.MAX_THREADS)) {
       throw new IllegalArgumentException(

@@ -1,2 +1,2 @@
-/// What the commands share: options, the terminal, wording and exit codes.
+/// What the commands share: options, the terminal, plan summaries and exit codes.
 package depot.cli.common;

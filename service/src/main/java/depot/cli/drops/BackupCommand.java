@@ -46,7 +46,11 @@ public final class BackupCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
 
-  @Option(names = "--out", required = true, paramLabel = "DIR", description = "New, or empty.")
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory for the backup; it must be new or empty.")
   private Path directory;
 
   @Override
@@ -144,7 +148,7 @@ public final class BackupCommand implements Callable<Integer> {
     return Files.write(BackupManifest.loadsOf(directory, partition), lines);
   }
 
-  /// With as many digits as give back the very same doubles.
+  /// Writes enough digits for the same doubles to be read back.
   private static void write(Segment page, Writer rows) {
     var row = new StringBuilder();
     try {

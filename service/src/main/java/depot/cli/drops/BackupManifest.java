@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
 /// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. It is
-/// written last, so a directory that has it is whole.
+/// written last, so a directory that has it is complete.
 record BackupManifest(String space, List<Part> partitions) {
   static final String NAME = "backup.json";
 

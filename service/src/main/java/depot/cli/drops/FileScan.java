@@ -42,8 +42,8 @@ final class FileScan {
 
   /// The file's load in each partition. Call it once, after the last chunk.
   ///
-  /// @param givenId by default a hash of the whole file's rows, so that two files are not taken for
-  ///   one because they bring some partition the same few rows
+  /// @param givenId by default a hash of the whole file's rows, so that two files are not mistaken
+  ///   for one load because they have the same few rows in some partition
   SortedMap<Integer, LoadManifest> finish(Optional<String> givenId) {
     var hashes = new TreeMap<Integer, String>();
     hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finish()));

@@ -39,14 +39,14 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--points",
       paramLabel = "N",
-      description = "Drops in all (default: ${DEFAULT-VALUE}).")
+      description = "The total number of drops (default: ${DEFAULT-VALUE}).")
   private long points = 1_000_000;
 
   @Option(
       names = "--partitions",
       required = true,
       paramLabel = "P",
-      description = "Numbered from 0.")
+      description = "How many partitions; they are numbered from 0.")
   private int partitions;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
@@ -66,7 +66,10 @@ public final class GenerateCommand implements Callable<Integer> {
           "Makes just these partitions, such as 3,10-19, so that machines can share the work.")
   private List<String> only = List.of();
 
-  @Option(names = "--out", paramLabel = "DIR", description = "Gets 0.csv, 1.csv and so on.")
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Writes 0.csv, 1.csv and so on to this directory.")
   private @Nullable Path out;
 
   @ArgGroup(exclusive = false)

@@ -43,12 +43,12 @@ final class Ingestion {
   record Result(int files, long rows, long newRows, int repeatedFiles, List<String> refusals) {}
 
   /// One file's rows in one partition.
-  private record Share(DropFile file, int partition) {}
+  private record FilePart(DropFile file, int partition) {}
 
   private record LoadKey(int partition, String id) {}
 
-  private interface ShareSink {
-    void accept(Share share, Points rows) throws IOException;
+  private interface PartSink {
+    void accept(FilePart part, Points rows) throws IOException;
   }
 
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -61,7 +61,7 @@ final class Ingestion {
   private final LoadClient client;
   private final Terminal terminal;
   private final Map<DropFile, FileScan> scans = new ConcurrentHashMap<>();
-  private final Map<Share, LoadManifest> manifests = new HashMap<>();
+  private final Map<FilePart, LoadManifest> manifests = new HashMap<>();
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
   /// For each file that has the same rows and partitions as an earlier one of this run, that one.
@@ -85,9 +85,9 @@ final class Ingestion {
   }
 
   Result run(int batchesInFlight) throws IOException {
-    List<Share> distinct = scan();
+    List<FilePart> distinct = scan();
     check(distinct);
-    Map<Share, Load> unfinished = open(distinct);
+    Map<FilePart, Load> unfinished = open(distinct);
     copies.forEach((copy, original) -> {
       if (refusals.containsKey(original)) {
         refusals.put(copy, "%s has the same rows as %s".formatted(copy, original));
@@ -96,8 +96,8 @@ final class Ingestion {
     long newRows = send(unfinished, batchesInFlight);
     long rows =
         manifests.entrySet().stream()
-            .filter(share -> !refusals.containsKey(share.getKey().file()))
-            .mapToLong(share -> share.getValue().rows())
+            .filter(part -> !refusals.containsKey(part.getKey().file()))
+            .mapToLong(part -> part.getValue().rows())
             .sum();
     Set<DropFile> sent = filesOf(unfinished.keySet());
     long repeated =
@@ -112,8 +112,8 @@ final class Ingestion {
         files.byPartition().values().stream().map(refusals::get).filter(Objects::nonNull).toList());
   }
 
-  /// Makes the manifests, and returns one share for each load.
-  private List<Share> scan() throws IOException {
+  /// Makes the manifests, and returns one part for each load.
+  private List<FilePart> scan() throws IOException {
     reading.read(
         files,
         THREADS,
@@ -123,19 +123,19 @@ final class Ingestion {
             scans
                 .computeIfAbsent(chunk.file(), FileScan::new)
                 .add(chunk.number(), router.apply(chunk)));
-    var byLoad = new HashMap<LoadKey, Share>();
-    var distinct = new ArrayList<Share>();
+    var byLoad = new HashMap<LoadKey, FilePart>();
+    var distinct = new ArrayList<FilePart>();
     for (DropFile file : files.byPartition().values()) {
       Map<Integer, LoadManifest> ofFile =
           Optional.ofNullable(scans.get(file))
               .map(it -> it.finish(givenId))
               .orElseGet(TreeMap::new);
       ofFile.forEach((partition, manifest) -> {
-        var share = new Share(file, partition);
-        manifests.put(share, manifest);
-        Share earlier = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), share);
+        var part = new FilePart(file, partition);
+        manifests.put(part, manifest);
+        FilePart earlier = byLoad.putIfAbsent(new LoadKey(partition, manifest.id()), part);
         if (earlier == null) {
-          distinct.add(share);
+          distinct.add(part);
         } else if (givenId.isPresent()) {
           throw new IllegalArgumentException(
               "%s and %s both have rows for partition %s, and a load is one file's rows; ingest them one at a time, each with its own --load"
@@ -149,24 +149,24 @@ final class Ingestion {
   }
 
   /// Refuses the files whose id is taken, or that would repeat the rows of an unfinished load.
-  private void check(List<Share> shares) throws IOException {
-    var checks = new ConcurrentHashMap<Share, LoadCheck>();
+  private void check(List<FilePart> parts) throws IOException {
+    var checks = new ConcurrentHashMap<FilePart, LoadCheck>();
     ParallelTasks.forEach(
-        shares,
+        parts,
         CALLS_AT_ONCE,
-        share ->
+        part ->
             checks.put(
-                share, LoadCheck.of(share.file(), share.partition(), manifestOf(share), client)));
-    Map<Share, Load> prefixes = findPrefixes(checks);
+                part, LoadCheck.of(part.file(), part.partition(), manifestOf(part), client)));
+    Map<FilePart, Load> prefixes = findPrefixes(checks);
     Set<DropFile> unfinished =
         checks.values().stream()
             .filter(LoadCheck::isUnfinished)
             .map(LoadCheck::file)
             .collect(Collectors.toSet());
-    for (Share share : shares) {
-      Objects.requireNonNull(checks.get(share))
-          .refusal(Optional.ofNullable(prefixes.get(share)), unfinished.contains(share.file()))
-          .ifPresent(reason -> refusals.putIfAbsent(share.file(), reason));
+    for (FilePart part : parts) {
+      Objects.requireNonNull(checks.get(part))
+          .refusal(Optional.ofNullable(prefixes.get(part)), unfinished.contains(part.file()))
+          .ifPresent(reason -> refusals.putIfAbsent(part.file(), reason));
     }
     checks.values().stream()
         .filter(check -> !refusals.containsKey(check.file()))
@@ -191,73 +191,73 @@ final class Ingestion {
     }
   }
 
-  /// For each share that begins with all the rows of an earlier load, the longest such load. This
-  /// takes another reading, but only of files that meet an open load or a used id.
-  private Map<Share, Load> findPrefixes(Map<Share, LoadCheck> checks) {
-    var candidates = new HashMap<Share, Map<Load, RowHasher>>();
-    checks.forEach((share, check) -> {
+  /// For each part that begins with all the rows of an earlier load, the longest such load. This
+  /// takes another reading, but only of files that may overlap an open load or a used id.
+  private Map<FilePart, Load> findPrefixes(Map<FilePart, LoadCheck> checks) {
+    var candidates = new HashMap<FilePart, Map<Load, RowHasher>>();
+    checks.forEach((part, check) -> {
       for (Load load : check.possiblePrefixes(givenId.isPresent())) {
-        candidates.computeIfAbsent(share, _ -> new HashMap<>()).put(load, new RowHasher());
+        candidates.computeIfAbsent(part, _ -> new HashMap<>()).put(load, new RowHasher());
       }
     });
     readAgain(
         candidates.keySet(),
-        (share, rows) ->
+        (part, rows) ->
             candidates
-                .getOrDefault(share, Map.of())
+                .getOrDefault(part, Map.of())
                 .forEach((load, hasher) ->
                     hasher.add(
                         rows, Math.clamp(load.manifest().rows() - hasher.rows(), 0, rows.size()))));
-    var prefixes = new HashMap<Share, Load>();
-    candidates.forEach((share, hashers) ->
+    var prefixes = new HashMap<FilePart, Load>();
+    candidates.forEach((part, hashers) ->
         hashers.entrySet().stream()
             .filter(it -> it.getValue().finish().equals(it.getKey().manifest().sha256()))
             .map(Map.Entry::getKey)
             .max(Comparator.comparingLong(load -> load.manifest().rows()))
-            .ifPresent(load -> prefixes.put(share, load)));
+            .ifPresent(load -> prefixes.put(part, load)));
     return prefixes;
   }
 
   /// Returns the loads that still lack rows.
-  private Map<Share, Load> open(List<Share> shares) throws IOException {
-    var unfinished = new ConcurrentHashMap<Share, Load>();
+  private Map<FilePart, Load> open(List<FilePart> parts) throws IOException {
+    var unfinished = new ConcurrentHashMap<FilePart, Load>();
     ParallelTasks.forEach(
-        shares,
+        parts,
         CALLS_AT_ONCE,
-        share -> {
-          if (refusals.containsKey(share.file())) {
+        part -> {
+          if (refusals.containsKey(part.file())) {
             return;
           }
           try {
-            Load load = client.open(share.partition(), manifestOf(share));
+            Load load = client.open(part.partition(), manifestOf(part));
             if (!load.hasAllRows()) {
-              unfinished.put(share, load);
+              unfinished.put(part, load);
             }
           } catch (ClusterException problem) {
             if (problem.status() != 409) {
               throw problem;
             }
-            refusals.putIfAbsent(share.file(), share.file() + ": " + problem.getMessage());
+            refusals.putIfAbsent(part.file(), part.file() + ": " + problem.getMessage());
           }
         });
-    unfinished.keySet().removeIf(share -> refusals.containsKey(share.file()));
+    unfinished.keySet().removeIf(part -> refusals.containsKey(part.file()));
     return unfinished;
   }
 
   /// Returns how many rows were new.
-  private long send(Map<Share, Load> loads, int batchesInFlight) throws IOException {
+  private long send(Map<FilePart, Load> loads, int batchesInFlight) throws IOException {
     long rows = loads.values().stream().mapToLong(load -> load.manifest().rows()).sum();
     LongConsumer meter = terminal.meter("Ingesting", rows, "drops");
-    var uploads = new HashMap<Share, LoadUpload>();
-    try (var backfill = new BatchUploader(batchesInFlight, saved -> meter.accept(saved.drops()))) {
-      loads.forEach((share, load) -> uploads.put(share, new LoadUpload(load, client, backfill)));
+    var uploads = new HashMap<FilePart, LoadUpload>();
+    try (var uploader = new BatchUploader(batchesInFlight, saved -> meter.accept(saved.drops()))) {
+      loads.forEach((part, load) -> uploads.put(part, new LoadUpload(load, client, uploader)));
       readAgain(
-          uploads.keySet(), (share, more) -> Objects.requireNonNull(uploads.get(share)).add(more));
-      backfill.finish();
+          uploads.keySet(), (part, more) -> Objects.requireNonNull(uploads.get(part)).add(more));
+      uploader.finish();
     }
-    uploads.forEach((share, upload) -> {
+    uploads.forEach((part, upload) -> {
       if (!upload.isFinished()) {
-        throw FileScan.changed(share.file());
+        throw FileScan.changed(part.file());
       }
     });
     var newRows = new LongAdder();
@@ -268,10 +268,10 @@ final class Ingestion {
     return newRows.sum();
   }
 
-  /// Hands over the rows of some shares, each in order.
-  private void readAgain(Set<Share> shares, ShareSink sink) {
+  /// Reads the files again, and passes each of these parts' rows to the sink in order.
+  private void readAgain(Set<FilePart> parts, PartSink sink) {
     var wanted = new TreeMap<>(files.byPartition());
-    wanted.values().retainAll(filesOf(shares));
+    wanted.values().retainAll(filesOf(parts));
     if (wanted.isEmpty()) {
       return;
     }
@@ -284,9 +284,9 @@ final class Ingestion {
               .requireUnchanged(chunk.number(), byPartition);
           try {
             for (Map.Entry<Integer, Points> rows : byPartition.entrySet()) {
-              var share = new Share(chunk.file(), rows.getKey());
-              if (shares.contains(share)) {
-                sink.accept(share, rows.getValue());
+              var part = new FilePart(chunk.file(), rows.getKey());
+              if (parts.contains(part)) {
+                sink.accept(part, rows.getValue());
               }
             }
           } catch (IOException failure) {
@@ -295,11 +295,11 @@ final class Ingestion {
         });
   }
 
-  private LoadManifest manifestOf(Share share) {
-    return Objects.requireNonNull(manifests.get(share));
+  private LoadManifest manifestOf(FilePart part) {
+    return Objects.requireNonNull(manifests.get(part));
   }
 
-  private static Set<DropFile> filesOf(Set<Share> shares) {
-    return shares.stream().map(Share::file).collect(Collectors.toSet());
+  private static Set<DropFile> filesOf(Set<FilePart> parts) {
+    return parts.stream().map(FilePart::file).collect(Collectors.toSet());
   }
 }

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 
-/// One file's load in one partition, beside the loads that the partition has already. Loads are
-/// compared by their ids and full hashes, never by a sample of their rows.
+/// One file's load in one partition, compared with the loads that the partition has already. Loads
+/// are compared by their ids and full hashes, never by a sample of their rows.
 ///
 /// @param sameId the partition's load with this id
 /// @param sameRows its loads that have these very rows under other ids

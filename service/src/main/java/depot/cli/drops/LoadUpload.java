@@ -11,15 +11,15 @@ import java.io.IOException;
 final class LoadUpload {
   private final Load load;
   private final LoadClient client;
-  private final BatchUploader backfill;
+  private final BatchUploader uploader;
   private double[] batch = new double[0];
   private int filled;
   private int index;
 
-  LoadUpload(Load load, LoadClient client, BatchUploader backfill) {
+  LoadUpload(Load load, LoadClient client, BatchUploader uploader) {
     this.load = load;
     this.client = client;
-    this.backfill = backfill;
+    this.uploader = uploader;
   }
 
   /// Waits while too many batches are in flight.
@@ -42,7 +42,7 @@ final class LoadUpload {
     }
   }
 
-  /// Whether every batch has been handed to the backfill.
+  /// Whether every batch has been passed to the uploader.
   boolean isFinished() {
     return index == load.manifest().batches();
   }
@@ -51,6 +51,6 @@ final class LoadUpload {
     int number = index++;
     batch = new double[0];
     filled = 0;
-    backfill.add(() -> client.save(load.partition(), load.id(), number, full));
+    uploader.add(() -> client.save(load.partition(), load.id(), number, full));
   }
 }

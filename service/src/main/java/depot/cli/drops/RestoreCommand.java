@@ -55,7 +55,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private ClusterOptions cluster;
 
-  @Parameters(paramLabel = "DIR", description = "As 'depot backup' wrote it.")
+  @Parameters(paramLabel = "DIR", description = "The directory that 'depot backup' wrote.")
   private Path directory;
 
   @Option(names = "--resume", description = "Go on with an interrupted restore of this backup.")
@@ -68,7 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Terminal terminal = Terminal.of(command)) {
       var client = new LoadClient(connection);
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
-      requireRoom(shape, backup);
+      requireCompatible(shape, backup);
       ParallelTasks.forEach(backup.partitions(), PARTITIONS_AT_ONCE, this::requireIntact);
       ParallelTasks.forEach(
           ClusterStatus.fetch(connection).partitions(),
@@ -93,7 +93,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCode.DONE;
   }
 
-  private static void requireRoom(PartitionClient.Shape shape, BackupManifest backup) {
+  private static void requireCompatible(PartitionClient.Shape shape, BackupManifest backup) {
     int partitions = backup.partitions().size();
     if (shape.space() != Space.named(backup.space()) || shape.partitions() < partitions) {
       throw new IllegalArgumentException(
@@ -114,8 +114,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /// Drops that came any other way may be the very ones that the backup holds. The partition checks
-  /// this too, but only this check stops the whole restore before it begins.
+  /// Drops that were ingested in any other way may duplicate those of the backup. The partition
+  /// checks this too, but only this check stops the whole restore before it begins.
   private void requireNoOtherDrops(
       LoadClient client, ClusterStatus.Group group, BackupManifest backup) throws IOException {
     int partition = group.partition().orElseThrow();

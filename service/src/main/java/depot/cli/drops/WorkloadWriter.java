@@ -38,30 +38,30 @@ public record WorkloadWriter(
         workload, IntStream.range(0, workload.partitions()).boxed().toList(), threads, terminal);
   }
 
-  /// A file gets its name only when it is whole.
+  /// A file gets its name only when it is complete.
   void writeTo(Path directory) throws IOException {
     Files.createDirectories(directory);
     requireNoLeftovers(directory);
     LongConsumer meter = terminal.meter("Generating", drops(), "drops");
-    try (ExecutorService makers = Executors.newFixedThreadPool(threads)) {
+    try (ExecutorService generators = Executors.newFixedThreadPool(threads)) {
       ParallelTasks.forEach(
           largestFirst(),
           threads,
           partition -> {
-            Path draft = directory.resolve(".%s.draft".formatted(partition));
+            Path temporary = directory.resolve(".%s.draft".formatted(partition));
             try {
-              write(partition, draft, makers, meter);
-              Files.move(draft, directory.resolve(partition + ".csv"), ATOMIC_MOVE);
+              write(partition, temporary, generators, meter);
+              Files.move(temporary, directory.resolve(partition + ".csv"), ATOMIC_MOVE);
             } finally {
-              Files.deleteIfExists(draft);
+              Files.deleteIfExists(temporary);
             }
           });
     }
     report("Wrote", directory.toString());
   }
 
-  /// A batch's id is made of all that decides its drops, so running this again adds nothing twice,
-  /// and finishes what an earlier run left undone.
+  /// A batch's id contains every parameter that determines its drops, so running this again adds
+  /// nothing twice, and finishes what an earlier run left undone.
   public void sendTo(ClusterConnection connection) throws IOException {
     var client = new PartitionClient(connection);
     PartitionClient.Shape shape = client.shape();
@@ -73,24 +73,24 @@ public record WorkloadWriter(
     }
     LongConsumer meter = terminal.meter("Ingesting", drops(), "drops");
     int inFlight = Math.min(2 * threads, MAX_BATCHES_IN_FLIGHT);
-    try (var backfill = new BatchUploader(inFlight, saved -> meter.accept(saved.drops()))) {
-      for (Turn turn : (Iterable<Turn>) turns()::iterator) {
-        backfill.add(() ->
+    try (var uploader = new BatchUploader(inFlight, saved -> meter.accept(saved.drops()))) {
+      for (ChunkId next : (Iterable<ChunkId>) interleavedChunks()::iterator) {
+        uploader.add(() ->
             client.save(
-                turn.partition,
-                workload + "-" + turn.chunk,
-                workload.chunk(turn.partition, turn.chunk)));
+                next.partition,
+                workload + "-" + next.chunk,
+                workload.chunk(next.partition, next.chunk)));
       }
-      backfill.finish();
+      uploader.finish();
     }
     report("Saved", "the cluster");
   }
 
-  private record Turn(int partition, int chunk) {}
+  private record ChunkId(int partition, int chunk) {}
 
   /// Spreads each partition's chunks over the whole run, so that all finish together and the
-  /// largest is not left to take its batches alone.
-  private Stream<Turn> turns() {
+  /// largest is not left to receive its batches alone at the end.
+  private Stream<ChunkId> interleavedChunks() {
     int rounds = workload.chunkCount(largestFirst().getFirst());
     return IntStream.range(0, rounds)
         .boxed()
@@ -101,24 +101,25 @@ public record WorkloadWriter(
                   return IntStream.range(
                           (int) Math.ceilDiv(chunks * round, rounds),
                           (int) Math.ceilDiv(chunks * (round + 1), rounds))
-                      .mapToObj(chunk -> new Turn(partition, chunk));
+                      .mapToObj(chunk -> new ChunkId(partition, chunk));
                 }));
   }
 
   /// Chunks are made ahead by other threads, so that even one huge file keeps them all busy.
-  private void write(int partition, Path file, ExecutorService makers, LongConsumer meter)
+  private void write(int partition, Path file, ExecutorService generators, LongConsumer meter)
       throws IOException {
     int ahead = 1 + threads / Math.min(threads, partitions.size());
     int chunks = workload.chunkCount(partition);
-    var coming = new ArrayDeque<CompletableFuture<byte[]>>();
+    var pending = new ArrayDeque<CompletableFuture<byte[]>>();
     try (OutputStream out = Files.newOutputStream(file)) {
       out.write(DropCsv.header(workload.space()));
-      for (int next = 0; next < chunks || !coming.isEmpty(); ) {
-        if (next < chunks && coming.size() < ahead) {
+      for (int next = 0; next < chunks || !pending.isEmpty(); ) {
+        if (next < chunks && pending.size() < ahead) {
           int chunk = next++;
-          coming.add(CompletableFuture.supplyAsync(() -> rows(partition, chunk, meter), makers));
+          pending.add(
+              CompletableFuture.supplyAsync(() -> rows(partition, chunk, meter), generators));
         } else {
-          out.write(coming.remove().join());
+          out.write(pending.remove().join());
         }
       }
     }

@@ -57,14 +57,14 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
   }
 
   /// A client of all the nodes, with their own secret and CA if they have any.
-  public ClusterConnection connect(Duration patience) throws IOException {
+  public ClusterConnection connect(Duration timeout) throws IOException {
     Optional<Path> secret = sharedFile("--secret-file");
     Optional<Path> authorities = sharedFile("--tls-ca-file");
     return new ClusterConnection(
         nodes.stream().map(node -> URI.create(node.url())).toList(),
         secret.isEmpty() ? Optional.empty() : Optional.of(Files.readString(secret.get()).strip()),
         authorities.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.in(authorities.get())),
-        patience);
+        timeout);
   }
 
   private Optional<Path> sharedFile(String option) {

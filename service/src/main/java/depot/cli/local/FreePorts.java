@@ -11,18 +11,19 @@ import java.util.stream.IntStream;
 public final class FreePorts {
   /// Below the range from which the system takes the ports of outgoing connections, or one of those
   /// could take a node's port while the node is down. That range may begin at 16,384.
-  private static final int LOWEST = 3_000;
+  private static final int MIN_PORT = 3_000;
 
-  private static final int HIGHEST = 16_000;
+  private static final int MAX_PORT = 16_000;
   private static final int ATTEMPTS = 200;
 
   private FreePorts() {}
 
-  /// The first of `count` free ports in a row: `preferred` if that will do and is not 0.
+  /// The first of `count` consecutive free ports. It is `preferred` if that is not 0 and its range
+  /// is free.
   public static int freeRun(int preferred, int count, Set<Integer> reserved, RandomGenerator random)
       throws IOException {
     for (int attempt = preferred == 0 ? 1 : 0; attempt < ATTEMPTS; attempt++) {
-      int first = attempt == 0 ? preferred : random.nextInt(LOWEST, HIGHEST - count);
+      int first = attempt == 0 ? preferred : random.nextInt(MIN_PORT, MAX_PORT - count);
       if (IntStream.range(first, first + count)
           .allMatch(port -> !reserved.contains(port) && isFree(port))) {
         return first;

@@ -19,10 +19,10 @@ import java.util.function.Consumer;
 /// Starts and stops a cluster of processes on this machine.
 public final class LocalCluster {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration BETWEEN_NOTES = Duration.ofSeconds(5);
-  private static final int ATTEMPTS_AT_PORTS = 3;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_PORT_ATTEMPTS = 3;
 
-  /// A node ended while the cluster was starting.
+  /// A node exited while the cluster was starting.
   private static final class EarlyExit extends IOException {
     EarlyExit(String message) {
       super(message);
@@ -43,17 +43,18 @@ public final class LocalCluster {
       return start(home, stopped ? LocalClusterSpec.onFreePorts(grown, random) : grown, progress);
     }
     for (int attempt = 1; ; attempt++) {
-      ClusterFile roster = (attempt == 1 ? shape : shape.onAnyPorts()).roster(home, random);
-      requireUnused(roster);
+      ClusterFile clusterFile =
+          (attempt == 1 ? shape : shape.onAnyPorts()).clusterFile(home, random);
+      requireUnused(clusterFile);
       try {
-        return start(home, roster, progress);
+        return start(home, clusterFile, progress);
       } catch (EarlyExit exit) {
         // Another program may take a port between the search and the node's start.
-        if (attempt == ATTEMPTS_AT_PORTS
+        if (attempt == MAX_PORT_ATTEMPTS
             || !String.valueOf(exit.getMessage()).matches("(?s).*(already in use|bind).*")) {
           throw exit;
         }
-        erase(home, roster);
+        erase(home, clusterFile);
       }
     }
   }
@@ -65,14 +66,14 @@ public final class LocalCluster {
     return running.size();
   }
 
-  private static ClusterFile start(Path home, ClusterFile roster, Consumer<String> progress)
+  private static ClusterFile start(Path home, ClusterFile clusterFile, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Map<String, ProcessHandle> running = NodeProcesses.running(roster);
+    Map<String, ProcessHandle> running = NodeProcesses.running(clusterFile);
     var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
     var entries = new ArrayList<ClusterFile.Entry>();
-    roster.write(home);
+    clusterFile.write(home);
     try {
-      for (ClusterFile.Entry node : roster.nodes()) {
+      for (ClusterFile.Entry node : clusterFile.nodes()) {
         ProcessHandle process = running.get(node.id());
         if (process == null) {
           process = NodeProcesses.start(node).toHandle();
@@ -80,10 +81,10 @@ public final class LocalCluster {
         }
         entries.add(node.withPid(process.pid()));
       }
-      roster.withNodes(entries).write(home);
+      clusterFile.withNodes(entries).write(home);
       progress.accept("Started %s of %s nodes".formatted(started.size(), entries.size()));
-      awaitService(roster, started, progress);
-      return roster.withNodes(entries);
+      awaitService(clusterFile, started, progress);
+      return clusterFile.withNodes(entries);
     } catch (IOException | InterruptedException | IllegalArgumentException failure) {
       NodeProcesses.kill(started.values());
       throw failure;
@@ -91,36 +92,39 @@ public final class LocalCluster {
   }
 
   private static void awaitService(
-      ClusterFile roster, Map<ClusterFile.Entry, ProcessHandle> started, Consumer<String> progress)
+      ClusterFile clusterFile,
+      Map<ClusterFile.Entry, ProcessHandle> started,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     long notes = 0;
-    try (ClusterConnection connection = roster.connect(Duration.ZERO)) {
-      for (Optional<String> lack = lack(connection, roster);
-          lack.isPresent();
-          lack = lack(connection, roster)) {
+    try (ClusterConnection connection = clusterFile.connect(Duration.ZERO)) {
+      for (Optional<String> obstacle = obstacle(connection, clusterFile);
+          obstacle.isPresent();
+          obstacle = obstacle(connection, clusterFile)) {
         for (var node : started.entrySet()) {
           if (!node.getValue().isAlive()) {
             throw new EarlyExit(
-                "%s stopped: %s".formatted(node.getKey().id(), lastWords(node.getKey())));
+                "%s stopped: %s".formatted(node.getKey().id(), logTail(node.getKey())));
           }
         }
         Duration waited = Duration.ofNanos(System.nanoTime() - start);
         if (waited.compareTo(TIMEOUT) > 0) {
           throw new IOException(
-              "the cluster did not come up in %s s: %s".formatted(TIMEOUT.toSeconds(), lack.get()));
+              "the cluster did not come up in %s s: %s"
+                  .formatted(TIMEOUT.toSeconds(), obstacle.get()));
         }
-        if (waited.dividedBy(BETWEEN_NOTES) > notes) {
+        if (waited.dividedBy(PROGRESS_INTERVAL) > notes) {
           notes++;
-          progress.accept("Waiting: " + lack.get());
+          progress.accept("Waiting: " + obstacle.get());
         }
-        Thread.sleep(100 + 20L * roster.nodes().size());
+        Thread.sleep(100 + 20L * clusterFile.nodes().size());
       }
     }
   }
 
   /// What keeps the cluster from serving, if anything does.
-  private static Optional<String> lack(ClusterConnection connection, ClusterFile roster) {
+  private static Optional<String> obstacle(ClusterConnection connection, ClusterFile clusterFile) {
     ClusterStatus status;
     try {
       status = ClusterStatus.fetch(connection);
@@ -130,19 +134,19 @@ public final class LocalCluster {
     int joined = status.nodes().size() + status.removed().size();
     long ready = status.nodes().stream().filter(node -> node.state().equals("ready")).count();
     long led = status.partitions().stream().filter(group -> group.leader().isPresent()).count();
-    return status.state().equals("healthy") && joined >= roster.nodes().size()
+    return status.state().equals("healthy") && joined >= clusterFile.nodes().size()
         ? Optional.empty()
         : Optional.of(
             "%s of %s nodes are ready, and %s of %s partitions have a leader%s"
                 .formatted(
                     ready,
-                    roster.nodes().size(),
+                    clusterFile.nodes().size(),
                     led,
-                    roster.partitions(),
+                    clusterFile.partitions(),
                     status.problems().stream().findFirst().map(it -> "; " + it).orElse("")));
   }
 
-  private static String lastWords(ClusterFile.Entry node) throws IOException {
+  private static String logTail(ClusterFile.Entry node) throws IOException {
     List<String> lines = Files.readAllLines(Path.of(node.log()), StandardCharsets.ISO_8859_1);
     return "%s ends with%n%s"
         .formatted(
@@ -151,8 +155,8 @@ public final class LocalCluster {
   }
 
   /// So that [#erase] can only ever delete what this very call created.
-  private static void requireUnused(ClusterFile roster) {
-    for (ClusterFile.Entry node : roster.nodes()) {
+  private static void requireUnused(ClusterFile clusterFile) {
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
       if (Files.exists(Path.of(node.dir()))) {
         throw new IllegalArgumentException(
             "%s exists, but there is no cluster.json beside it".formatted(node.dir()));
@@ -160,8 +164,8 @@ public final class LocalCluster {
     }
   }
 
-  private static void erase(Path home, ClusterFile roster) throws IOException {
-    for (ClusterFile.Entry node : roster.nodes()) {
+  private static void erase(Path home, ClusterFile clusterFile) throws IOException {
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
       DurableFiles.deleteTree(Path.of(node.dir()));
     }
     Files.delete(ClusterFile.file(home));

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/// What a local cluster should be, and from that each node's command.
+/// The specification of a local cluster, from which each node's command is built.
 ///
 /// @param firstPort preferred; 0 for any
 /// @param nodeOptions more arguments for every `depot node`
@@ -55,8 +55,9 @@ public record LocalClusterSpec(
     return new LocalClusterSpec(nodes, partitions, space, singleCopy, 0, nodeOptions);
   }
 
-  /// The last nodes plan and the first hold the catalog. From five nodes on, both outlast any two.
-  ClusterFile roster(Path directory, RandomGenerator random) throws IOException {
+  /// The last nodes are planners, and the first hold the catalog. With five or more nodes, both
+  /// survive the loss of any two.
+  ClusterFile clusterFile(Path directory, RandomGenerator random) throws IOException {
     int port = FreePorts.freeRun(firstPort, 2 * nodes, new HashSet<>(), random);
     int seeds = nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
     int planners = nodes >= 5 ? 3 : 2;
@@ -84,17 +85,18 @@ public record LocalClusterSpec(
   }
 
   /// A stopped cluster, on other ports if any of its own has been taken.
-  static ClusterFile onFreePorts(ClusterFile roster, RandomGenerator random) throws IOException {
-    if (roster.nodes().stream()
+  static ClusterFile onFreePorts(ClusterFile clusterFile, RandomGenerator random)
+      throws IOException {
+    if (clusterFile.nodes().stream()
         .flatMap(node -> node.ports().stream())
         .allMatch(FreePorts::isFree)) {
-      return roster;
+      return clusterFile;
     }
-    int port = FreePorts.freeRun(0, 2 * roster.nodes().size(), Set.of(), random);
-    String oldSeeds = roster.shared().get(roster.shared().indexOf("--seeds") + 1);
+    int port = FreePorts.freeRun(0, 2 * clusterFile.nodes().size(), Set.of(), random);
+    String oldSeeds = clusterFile.shared().get(clusterFile.shared().indexOf("--seeds") + 1);
     String seeds = seeds(port, oldSeeds.split(",", -1).length);
     var entries = new ArrayList<ClusterFile.Entry>();
-    for (ClusterFile.Entry node : roster.nodes()) {
+    for (ClusterFile.Entry node : clusterFile.nodes()) {
       List<String> command =
           with(
               with(with(node.command(), "--seeds", seeds), "--port", "" + port),
@@ -106,7 +108,10 @@ public record LocalClusterSpec(
       port += 2;
     }
     return new ClusterFile(
-        roster.space(), roster.partitions(), with(roster.shared(), "--seeds", seeds), entries);
+        clusterFile.space(),
+        clusterFile.partitions(),
+        with(clusterFile.shared(), "--seeds", seeds),
+        entries);
   }
 
   private static List<String> with(List<String> arguments, String option, String value) {
@@ -119,19 +124,20 @@ public record LocalClusterSpec(
     return "%s://%s:%s".formatted(ClusterFile.hasTls(command) ? "https" : "http", HOST, port);
   }
 
-  /// An existing cluster, with data nodes added if this shape has more.
-  ClusterFile grow(ClusterFile roster, Path directory, RandomGenerator random) throws IOException {
-    var entries = new ArrayList<>(roster.nodes());
-    if (!roster.space().equals(space.toString())
-        || roster.partitions() != partitions
+  /// An existing cluster, with data nodes added if this specification has more.
+  ClusterFile grow(ClusterFile clusterFile, Path directory, RandomGenerator random)
+      throws IOException {
+    var entries = new ArrayList<>(clusterFile.nodes());
+    if (!clusterFile.space().equals(space.toString())
+        || clusterFile.partitions() != partitions
         || nodes < entries.size()) {
       throw new IllegalArgumentException(
           "%s holds a cluster of %s nodes and %s partitions in %s, not of %s and %s in %s"
               .formatted(
                   directory,
                   entries.size(),
-                  roster.partitions(),
-                  roster.space(),
+                  clusterFile.partitions(),
+                  clusterFile.space(),
                   nodes,
                   partitions,
                   space));
@@ -142,9 +148,9 @@ public record LocalClusterSpec(
         FreePorts.freeRun(
             entries.getLast().raftPort() + 1, 2 * (nodes - entries.size()), reserved, random);
     for (int i = entries.size(); i < nodes; i++, port += 2) {
-      entries.add(entry(directory, i, port, false, roster.shared()));
+      entries.add(entry(directory, i, port, false, clusterFile.shared()));
     }
-    return roster.withNodes(entries);
+    return clusterFile.withNodes(entries);
   }
 
   private ClusterFile.Entry entry(

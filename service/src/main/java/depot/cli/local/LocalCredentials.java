@@ -28,7 +28,7 @@ public final class LocalCredentials {
     return cluster.toAbsolutePath().normalize().resolve("secrets");
   }
 
-  /// Makes whatever is missing, and returns the options that give it to a node.
+  /// Creates any missing credentials, and returns the options that pass them to a node.
   public static List<String> provide(Path cluster) throws IOException {
     Path directory = directory(cluster);
     TlsFiles tls = CertificateAuthority.filesOf(directory, LOOPBACK);

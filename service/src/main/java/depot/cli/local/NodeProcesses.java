@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /// The processes of a local cluster's nodes.
 public final class NodeProcesses {
-  private static final Duration TIME_TO_STOP = Duration.ofSeconds(4);
-  private static final Duration TIME_TO_DIE = Duration.ofSeconds(60);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
   private NodeProcesses() {}
 
@@ -39,11 +39,12 @@ public final class NodeProcesses {
     return process;
   }
 
-  /// The running process of each node, by its id. They are known by their arguments and not by a
-  /// recorded pid, which misses a node restarted by hand, and may since have gone to a stranger.
-  public static Map<String, ProcessHandle> running(ClusterFile roster) {
+  /// The running process of each node, by its id. They are identified by their arguments and not by
+  /// a recorded pid, which misses a node restarted by hand, and may since have been reused by
+  /// another process.
+  public static Map<String, ProcessHandle> running(ClusterFile clusterFile) {
     var idByDirectory = new HashMap<String, String>();
-    roster.nodes().forEach(node -> idByDirectory.put(node.dir(), node.id()));
+    clusterFile.nodes().forEach(node -> idByDirectory.put(node.dir(), node.id()));
     var found = new HashMap<String, ProcessHandle>();
     ProcessHandle.allProcesses()
         .forEach(process ->
@@ -64,10 +65,10 @@ public final class NodeProcesses {
     return node ? Optional.of(arguments.get(at + 1)) : Optional.empty();
   }
 
-  /// Asks, then kills: a paused process does not hear the request.
+  /// Sends SIGTERM, then SIGKILL: a paused process does not handle the first.
   static void stop(Collection<ProcessHandle> processes) throws IOException, InterruptedException {
     processes.forEach(ProcessHandle::destroy);
-    if (!awaitEnd(processes, TIME_TO_STOP)) {
+    if (!awaitEnd(processes, STOP_TIMEOUT)) {
       kill(processes);
     }
   }
@@ -76,15 +77,16 @@ public final class NodeProcesses {
   public static void kill(Collection<ProcessHandle> processes)
       throws IOException, InterruptedException {
     processes.forEach(ProcessHandle::destroyForcibly);
-    if (!awaitEnd(processes, TIME_TO_DIE)) {
-      throw new IOException("of the processes %s, some outlived being killed".formatted(processes));
+    if (!awaitEnd(processes, KILL_TIMEOUT)) {
+      throw new IOException(
+          "of the processes %s, some are still running after SIGKILL".formatted(processes));
     }
   }
 
-  private static boolean awaitEnd(Collection<ProcessHandle> processes, Duration patience)
+  private static boolean awaitEnd(Collection<ProcessHandle> processes, Duration timeout)
       throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
-    while (processes.stream().anyMatch(NodeProcesses::lingers)) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (processes.stream().anyMatch(NodeProcesses::isRunning)) {
       if (System.nanoTime() - deadline > 0) {
         return false;
       }
@@ -93,9 +95,9 @@ public final class NodeProcesses {
     return true;
   }
 
-  /// An orphan that nobody reaps stays "alive", but has let go of its ports once its threads are
+  /// An orphan that nobody reaps stays "alive", but has released its ports once its threads are
   /// gone.
-  private static boolean lingers(ProcessHandle process) {
+  private static boolean isRunning(ProcessHandle process) {
     String[] threads = new File("/proc/%s/task".formatted(process.pid())).list();
     return process.isAlive()
         && (threads == null || threads.length > 1 || process.info().command().isPresent());

@@ -98,9 +98,10 @@ public final class AdminCommand implements Callable<Integer> {
     return NodeAdministration.obstacleToRemoving(node, ClusterStatus.fetch(connection));
   }
 
-  private void post(ClusterConnection connection, String ruling) throws IOException {
+  private void post(ClusterConnection connection, String pathSuffix) throws IOException {
     String path =
-        "/v1/admin/nodes/%s/%s".formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), ruling);
+        "/v1/admin/nodes/%s/%s"
+            .formatted(URLEncoder.encode(node, StandardCharsets.UTF_8), pathSuffix);
     byte[] reply =
         connection.send(ApiRequest.of("POST", path, "application/json", new byte[0])).body();
     String standing = JsonMapper.shared().readTree(reply).path("standing").asString();

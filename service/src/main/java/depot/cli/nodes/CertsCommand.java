@@ -41,10 +41,12 @@ public final class CertsCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "HOST[,ALIAS...]",
       description =
-          "A machine's advertised name, and any other names or addresses that are dialled.")
+          "A machine's advertised name, and any other names or addresses by which it is reached.")
   private List<String> arguments;
 
-  @Option(names = "--days", description = "How long they last (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--days",
+      description = "How many days they are valid (default: ${DEFAULT-VALUE}).")
   private int days = 365;
 
   @Option(names = "--renew", description = "Replaces the keys and certificates of these hosts.")
@@ -76,7 +78,7 @@ public final class CertsCommand implements Callable<Integer> {
     return ExitCode.DONE;
   }
 
-  /// Every mistake shows before anything is written.
+  /// Validates all arguments before anything is written.
   private List<HostNames> hosts() {
     if (days < 1) {
       throw new IllegalArgumentException("--days must be positive, not " + days);

@@ -19,8 +19,8 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 
 /// Takes a command's defaults from the file that its `--config` names, in lines of `option =
-/// value`. Unlike picocli's own reader, it refuses a misspelt or repeated option. A complaint never
-/// quotes a line, which might be a secret.
+/// value`. Unlike picocli's own reader, it refuses a misspelt or repeated option. An error message
+/// never quotes a line, which might be a secret.
 final class ConfigFile implements IDefaultValueProvider {
   static final String OPTION = "--config";
 

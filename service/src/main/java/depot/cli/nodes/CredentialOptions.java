@@ -50,16 +50,17 @@ final class CredentialOptions {
 
   Credentials read() throws IOException {
     var tokens = new EnumMap<Permission, String>(Permission.class);
-    for (Permission duty : Permission.values()) {
+    for (Permission permission : Permission.values()) {
       Path file =
-          switch (duty) {
+          switch (permission) {
             case INGEST -> ingestFile;
             case READ -> readFile;
             case PLAN -> planFile;
             case EXPORT -> exportFile;
             case ADMIN -> adminFile;
           };
-      ClusterOptions.secret(file, duty.variable()).ifPresent(token -> tokens.put(duty, token));
+      ClusterOptions.secret(file, permission.variable())
+          .ifPresent(token -> tokens.put(permission, token));
     }
     return new Credentials(ClusterOptions.secret(secretFile, "DEPOT_SECRET"), tokens);
   }

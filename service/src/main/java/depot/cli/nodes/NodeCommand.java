@@ -39,8 +39,8 @@ import picocli.CommandLine.Option;
     defaultValueProvider = ConfigFile.class,
     sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
-  static final int USUAL_PORT = 7400;
-  private static final Duration TIME_TO_STOP = Duration.ofSeconds(2);
+  static final int DEFAULT_PORT = 7400;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
   @Option(
       names = ConfigFile.OPTION,
@@ -78,25 +78,28 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Further domain names under which clients reach this node, such as a proxy's.")
   private List<String> allowedHosts = List.of();
 
-  @Option(names = "--port", description = "For the API (default: ${DEFAULT-VALUE}).")
-  private int port = USUAL_PORT;
+  @Option(names = "--port", description = "The port of the HTTP API (default: ${DEFAULT-VALUE}).")
+  private int port = DEFAULT_PORT;
 
-  @Option(names = "--raft-port", description = "For replication (default: the next port).")
+  @Option(
+      names = "--raft-port",
+      description = "The port for Raft replication (default: the next after --port).")
   private @Nullable Integer replicationPort;
 
-  @Option(names = "--id", description = "This node's lasting name (default: HOST-PORT).")
+  @Option(names = "--id", description = "This node's permanent name (default: HOST-PORT).")
   private @Nullable String id;
 
   @Option(
       names = "--machine",
-      description = "Nodes with one label never share a group (default: the advertised name).")
+      description =
+          "This machine's label; nodes with the same label never share a group (default: the advertised name).")
   private @Nullable String machine;
 
   @Option(
       names = "--roles",
       split = ",",
       paramLabel = "ROLE",
-      description = "Of data, planner and catalog (default: all).")
+      description = "Any of data, planner and catalog (default: all).")
   private List<String> roles = List.of("data", "planner", "catalog");
 
   @Option(
@@ -109,7 +112,8 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--cluster",
       paramLabel = "NAME",
-      description = "Tells clusters apart (default: ${DEFAULT-VALUE}).")
+      description =
+          "The cluster's name; nodes with different names ignore each other (default: ${DEFAULT-VALUE}).")
   private String cluster = "depot";
 
   @Option(
@@ -120,7 +124,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--partitions",
-      description = "To found a cluster: how many partitions it has, for good.")
+      description = "To found a cluster: how many partitions it has; this cannot be changed.")
   private @Nullable Integer partitions;
 
   @Option(
@@ -152,7 +156,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--max-seconds",
       paramLabel = "SECONDS",
       description =
-          "The most 'seconds' that a question to this node may ask for; the nightly question is exempt (default: ${DEFAULT-VALUE}).")
+          "The longest time limit that a question to this node may ask for; the nightly question is exempt (default: ${DEFAULT-VALUE}).")
   private int maxSeconds = 3_600;
 
   @Mixin private NightlyOptions nightly;
@@ -171,7 +175,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static void stop(Node node) {
     try {
-      Thread.ofPlatform().daemon().start(node::close).join(TIME_TO_STOP.toMillis());
+      Thread.ofPlatform().daemon().start(node::close).join(STOP_TIMEOUT.toMillis());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -244,6 +248,6 @@ public final class NodeCommand implements Callable<Integer> {
     }
     String name = uri.getHost().replaceAll("[\\[\\]]", "");
     return new RpcEndpoint(
-        RpcEndpoint.ANY_NODE, name, uri.getPort() < 0 ? USUAL_PORT : uri.getPort());
+        RpcEndpoint.ANY_NODE, name, uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort());
   }
 }

@@ -31,14 +31,15 @@ final class TlsOptions {
       arity = "0..1",
       fallbackValue = "true",
       paramLabel = "true|false",
-      description = "Gives up TLS beyond loopback: the secret, tokens and drops go unencrypted.")
-  private boolean givenUp;
+      description =
+          "Allows running without TLS beyond loopback: the secret, tokens and drops go unencrypted.")
+  private boolean disabled;
 
   /// @param secretHosts the hosts to which, or at which, the cluster secret will be sent
   Optional<TlsFiles> read(List<String> secretHosts) {
     if (certificate == null && key == null && authorities == null) {
       for (String host : secretHosts) {
-        if (!givenUp && !ClusterOptions.isLoopback(host)) {
+        if (!disabled && !ClusterOptions.isLoopback(host)) {
           throw new IllegalArgumentException(
               ("%s is beyond loopback, where the cluster secret needs TLS: make certificates with"
                       + " 'depot certs' and give --tls-cert-file, --tls-key-file and --tls-ca-file,"
@@ -48,7 +49,7 @@ final class TlsOptions {
       }
       return Optional.empty();
     }
-    if (givenUp) {
+    if (disabled) {
       throw new IllegalArgumentException("give either --no-tls or the TLS files, not both");
     }
     if (certificate == null || key == null || authorities == null) {

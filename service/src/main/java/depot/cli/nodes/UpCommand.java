@@ -60,7 +60,7 @@ public final class UpCommand implements Callable<Integer> {
       names = "--port",
       description =
           "The first port, if it and the next are free; 0 for any (default: ${DEFAULT-VALUE}).")
-  private int port = NodeCommand.USUAL_PORT;
+  private int port = NodeCommand.DEFAULT_PORT;
 
   @Parameters(
       paramLabel = "NODE_OPTION",
@@ -70,10 +70,9 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterSpec shape =
-        Files.exists(ClusterFile.file(directory))
-            ? shapeOf(ClusterFile.read(directory))
-            : newShape();
-    ClusterFile roster = LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
+        Files.exists(ClusterFile.file(directory)) ? specOf(ClusterFile.read(directory)) : newSpec();
+    ClusterFile clusterFile =
+        LocalCluster.up(directory, shape, spec.commandLine().getErr()::println);
     if (secure) {
       spec.commandLine()
           .getErr()
@@ -81,17 +80,17 @@ public final class UpCommand implements Callable<Integer> {
               "Clients need --ca-file %1$s/ca.crt and --token-file %1$s/plan-token, or another%n",
               LocalCredentials.directory(directory));
     }
-    spec.commandLine().getOut().println(roster.nodes().getFirst().url());
+    spec.commandLine().getOut().println(clusterFile.nodes().getFirst().url());
     return ExitCode.DONE;
   }
 
-  private LocalClusterSpec newShape() throws IOException {
+  private LocalClusterSpec newSpec() throws IOException {
     int count = Objects.requireNonNullElse(nodes, 3);
     LocalClusterSpec shape = shape(count, count, "geo", singleCopy);
     return secure ? shape.withNodeOptions(LocalCredentials.provide(directory)) : shape;
   }
 
-  private LocalClusterSpec shapeOf(ClusterFile existing) {
+  private LocalClusterSpec specOf(ClusterFile existing) {
     if (secure && !existing.hasTls()) {
       throw new IllegalArgumentException(
           "the cluster in %s has no TLS, and --secure is only for a new one".formatted(directory));
@@ -102,11 +101,11 @@ public final class UpCommand implements Callable<Integer> {
 
   /// The options that were given, and these for the rest.
   private LocalClusterSpec shape(
-      int usualNodes, int usualPartitions, String usualSpace, boolean single) {
+      int defaultNodes, int defaultPartitions, String defaultSpace, boolean single) {
     return new LocalClusterSpec(
-        Objects.requireNonNullElse(nodes, usualNodes),
-        Objects.requireNonNullElse(partitions, usualPartitions),
-        Space.named(Objects.requireNonNullElse(space, usualSpace)),
+        Objects.requireNonNullElse(nodes, defaultNodes),
+        Objects.requireNonNullElse(partitions, defaultPartitions),
+        Space.named(Objects.requireNonNullElse(space, defaultSpace)),
         single,
         port,
         nodeOptions);

@@ -23,8 +23,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import tools.jackson.databind.JsonNode;
 
-/// Holds a plan against a cluster's archive and its partitions' histories. The drops alone cannot
-/// expose a plan that names old versions, since it is true of those.
+/// Checks a plan against a cluster's archive and its partitions' histories. The drops alone cannot
+/// expose a plan that names old versions, since it is correct for those versions.
 ///
 /// @param faults each is a reason to reject the plan
 /// @param notes how far its versions lag, and anything that could not be checked

@@ -32,8 +32,8 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     implements PlanSource {
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
-  public Answer answer(Question question, Consumer<Space> vet) throws IOException {
-    PlanOutcome outcome = ask(question, vet);
+  public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
+    PlanOutcome outcome = ask(question, checkSpace);
     try {
       return new Answer(
           outcome,
@@ -46,9 +46,9 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     }
   }
 
-  private PlanOutcome ask(Question question, Consumer<Space> vet) throws IOException {
+  private PlanOutcome ask(Question question, Consumer<Space> checkSpace) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
-    vet.accept(space);
+    checkSpace.accept(space);
     PlanClient.Pending pending = new PlanClient(connection).ask(question);
     try (var _ = new ShutdownCleanup(pending::withdraw)) {
       return new PlanOutcome.Issued(

@@ -29,38 +29,38 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/// Drops in files: each is a partition, or else a column deals their rows into partitions.
+/// Drops in files: each is a partition, or else a column assigns their rows to partitions.
 record FilePlanSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
     implements PlanSource {
   @Override
-  public Answer answer(Question question, Consumer<Space> vet) throws IOException {
+  public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
     Scope scope = question.scope();
     var asked = Set.copyOf(scope.only());
-    var piles = new ConcurrentSkipListMap<Integer, SegmentAccumulator>();
-    if (!isDealt()) {
+    var accumulators = new ConcurrentSkipListMap<Integer, SegmentAccumulator>();
+    if (!hasPartitionColumn()) {
       scope.requireAmong(files.byPartition().keySet());
       within(scope)
           .byPartition()
           .keySet()
-          .forEach(partition -> piles.put(partition, new SegmentAccumulator()));
+          .forEach(partition -> accumulators.put(partition, new SegmentAccumulator()));
     }
-    Set<Integer> expected = isDealt() ? asked : files.byPartition().keySet();
+    Set<Integer> expected = hasPartitionColumn() ? asked : files.byPartition().keySet();
     Space space =
         read(
             "Reading",
             scope,
             (partition, drops) -> {
-              vet.accept(drops.space());
+              checkSpace.accept(drops.space());
               question.requireSuits(drops.space(), expected);
               if (asked.isEmpty() || asked.contains(partition)) {
-                piles.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
+                accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
               }
             });
-    scope.requireAmong(piles.keySet());
-    return plan(question, space, piles);
+    scope.requireAmong(accumulators.keySet());
+    return plan(question, space, accumulators);
   }
 
-  private boolean isDealt() {
+  private boolean hasPartitionColumn() {
     return files.columns().partition().isPresent();
   }
 
@@ -68,25 +68,28 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   private DropFiles within(Scope scope) {
     var wanted = new TreeMap<>(files.byPartition());
     wanted.keySet().retainAll(Set.copyOf(scope.only()));
-    return wanted.isEmpty() || isDealt() ? files : new DropFiles(wanted, files.columns());
+    return wanted.isEmpty() || hasPartitionColumn()
+        ? files
+        : new DropFiles(wanted, files.columns());
   }
 
-  private Answer plan(Question question, Space space, Map<Integer, SegmentAccumulator> piles) {
+  private Answer plan(
+      Question question, Space space, Map<Integer, SegmentAccumulator> accumulators) {
     try (var pool = new ForkJoinPool(threads)) {
-      List<PartitionSnapshot> holdings =
+      List<PartitionSnapshot> snapshots =
           pool.submit(() ->
-                  List.copyOf(piles.entrySet()).parallelStream()
-                      .map(pile -> pile.getValue().finish(pile.getKey()))
+                  List.copyOf(accumulators.entrySet()).parallelStream()
+                      .map(accumulator -> accumulator.getValue().finish(accumulator.getKey()))
                       .toList())
               .join();
-      requireDrops(holdings);
+      requireDrops(snapshots);
       PlanOutcome outcome =
-          new LocalPlanner(space, holdings)
+          new LocalPlanner(space, snapshots)
               .answer(
                   question,
                   null,
                   progress -> terminal.progress(PlanSummaryText.of(space, progress)));
-      var drops = new LocalDropSource(space, holdings, pool);
+      var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
           outcome,
           MapPage.toJson(DensityQuery.picture(drops, Deadline.after(0, System::nanoTime))));
@@ -107,15 +110,15 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
             verifier.accept(partition, drops);
           }
         });
-    return isDealt() ? seen : files.byPartition().keySet();
+    return hasPartitionColumn() ? seen : files.byPartition().keySet();
   }
 
   @Override
   public void close() {}
 
-  private void requireDrops(List<PartitionSnapshot> holdings) {
-    if (holdings.stream().allMatch(holding -> holding.entry().drops() == 0)) {
-      int others = (isDealt() ? files.byPartition().size() : holdings.size()) - 1;
+  private void requireDrops(List<PartitionSnapshot> snapshots) {
+    if (snapshots.stream().allMatch(snapshot -> snapshot.entry().drops() == 0)) {
+      int others = (hasPartitionColumn() ? files.byPartition().size() : snapshots.size()) - 1;
       throw new BadInputException(
           files.byPartition().firstEntry().getValue() + ":2",
           "there are no drops after the header"

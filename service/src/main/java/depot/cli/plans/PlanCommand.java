@@ -62,13 +62,13 @@ public final class PlanCommand implements Callable<Integer> {
       required = true,
       paramLabel = "DIR",
       description =
-          "Gets plan.json, certificate.csv, sites.csv, map.html and, for geo, sites.geojson.")
+          "The directory for plan.json, certificate.csv, sites.csv, map.html and, for geo, sites.geojson.")
   private Path out;
 
   @Option(
       names = "--seconds",
       description =
-          "The wait, once any files are read; 0 for the first plan that keeps 2+epsilon (default: 10).")
+          "The time limit, after any files are read; 0 for the first plan within a factor of 2+epsilon (default: 10).")
   private double seconds = Question.DEFAULT_SECONDS;
 
   @Option(names = "--factor", description = "Stop as soon as this factor is proved.")
@@ -76,7 +76,8 @@ public final class PlanCommand implements Callable<Integer> {
 
   @Option(
       names = "--epsilon",
-      description = "Every plan keeps a factor of 2+epsilon (default: ${DEFAULT-VALUE}).")
+      description =
+          "Every plan is within a factor of 2+epsilon of the best (default: ${DEFAULT-VALUE}).")
   private double epsilon = Question.DEFAULT_EPSILON;
 
   @Option(
@@ -84,7 +85,7 @@ public final class PlanCommand implements Callable<Integer> {
       paramLabel = "anywhere|drops|FILE",
       description = {
         "Where a site may stand (default: anywhere).",
-        "A file lists up to a million candidates; the factor kept is then 3+epsilon."
+        "A file lists up to a million candidates; the guaranteed factor is then 3+epsilon."
       })
   private String sites = "anywhere";
 
@@ -95,12 +96,13 @@ public final class PlanCommand implements Callable<Integer> {
       description = "Accept a plan that lists the partitions it could not reach; exit code 3.")
   private boolean allowPartial;
 
-  @Option(names = "--fresh", description = "Start from none of the cluster's earlier plans.")
+  @Option(names = "--fresh", description = "Do not start from any of the cluster's earlier plans.")
   private boolean fresh;
 
   @Option(
       names = "--one-round",
-      description = "Use the merged summary alone; the radius is then only an upper bound.")
+      description =
+          "Use only the merged coreset, with no audit; the radius is then only an upper bound.")
   private boolean oneRound;
 
   @Option(
@@ -138,7 +140,7 @@ public final class PlanCommand implements Callable<Integer> {
             .withName(name)
             .withFixed(fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES))
             .withScope(scope.scope());
-    PlanOutput.requireRoom(spec, out);
+    PlanOutput.requireWritable(spec, out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       return PlanOutput.deliver(

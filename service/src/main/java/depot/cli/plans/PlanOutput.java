@@ -18,7 +18,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 
-/// How every command that gets a plan hands it over.
+/// Prints a plan and writes its files, for every command that gets one.
 public final class PlanOutput {
   private PlanOutput() {}
 
@@ -44,9 +44,9 @@ public final class PlanOutput {
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
 
-  /// Finds out before the wait, and without making it, whether the directory can be written, and
-  /// that doing so would harm none of the command's inputs.
-  public static void requireRoom(CommandSpec command, Path directory) throws IOException {
+  /// Checks before planning, and without creating the directory, that it can be written and that
+  /// doing so would overwrite none of the command's inputs.
+  public static void requireWritable(CommandSpec command, Path directory) throws IOException {
     InputPaths.requireNotAnInput(command, "--out", directory);
     for (String name : PlanFiles.NAMES) {
       InputPaths.requireNotAnInput(command, "--out", directory.resolve(name));

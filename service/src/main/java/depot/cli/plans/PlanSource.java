@@ -36,13 +36,13 @@ sealed interface PlanSource extends AutoCloseable permits FilePlanSource, Cluste
     return new ClusterPlanSource(cluster.connect(), threads, terminal);
   }
 
-  /// @param density the drops as the map draws them, or a null node if that could not be had
+  /// @param density the drops as the map draws them, or a null node if that is unavailable
   record Answer(PlanOutcome outcome, JsonNode density) {}
 
-  /// @param vet sees the drops' space as soon as it is known, and may throw
-  Answer answer(Question question, Consumer<Space> vet) throws IOException;
+  /// @param checkSpace receives the drops' space as soon as it is known, and may throw
+  Answer answer(Question question, Consumer<Space> checkSpace) throws IOException;
 
-  /// Shows the verifier every drop that a plan should cover, and returns all the partitions.
+  /// Gives the verifier every drop that a plan should cover, and returns all the partitions.
   Set<Integer> feed(Plan plan, Verifier verifier) throws IOException;
 
   @Override

@@ -48,7 +48,7 @@ final class QuestionFiles {
   }
 
   /// Sites in any format of drops, in the file's order. A plan's directory stands for its sites.
-  static Points sites(Path given, int most) {
+  static Points sites(Path given, int limit) {
     Path ofPlan = given.resolve(PlanFiles.SITES);
     Path file = Files.exists(ofPlan) ? ofPlan : given;
     if (Files.isDirectory(file)) {
@@ -62,16 +62,16 @@ final class QuestionFiles {
                 1,
                 chunk -> {
                   // Those past the limit are only counted.
-                  if (count.getAndAdd(chunk.drops().size()) <= most) {
+                  if (count.getAndAdd(chunk.drops().size()) <= limit) {
                     chunks.add(chunk.drops());
                   }
                 },
                 _ -> {});
-    if (count.get() == 0 || count.get() > most) {
+    if (count.get() == 0 || count.get() > limit) {
       throw new BadInputException(
           file.toString(),
           "it has %s, but must have from 1 to %s"
-              .formatted(PlanSummaryText.count(count.get(), "site"), most));
+              .formatted(PlanSummaryText.count(count.get(), "site"), limit));
     }
     return chunks.stream().reduce(Points.of(space), Points::concat);
   }

@@ -23,13 +23,13 @@ final class ScopeOptions {
   @Option(
       names = "--within",
       paramLabel = "GEOJSON",
-      description = "Just the drops in these polygons. The plan counts the others.")
+      description = "Only the drops in these polygons. The plan says how many it left out.")
   private List<Path> within = List.of();
 
   @Option(
       names = "--exclude",
       paramLabel = "GEOJSON",
-      description = "None of the drops in these polygons. The plan counts them.")
+      description = "Leaves out the drops in these polygons. The plan says how many.")
   private List<Path> exclude = List.of();
 
   boolean isEmpty() {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 /// `depot score`.
 @Command(
     name = "score",
-    description = "Measures the exact radius of some given sites, and the load on each.",
+    description = "Measures the exact radius of some given sites, and the demand on each.",
     mixinStandardHelpOptions = true,
     sortOptions = false,
     sortSynopsis = false)
@@ -44,7 +44,8 @@ public final class ScoreCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "Gets the same files as from 'depot plan', for 'depot verify' among others.")
+      description =
+          "The directory for the same files as 'depot plan' writes, which 'depot verify' can check.")
   private @Nullable Path out;
 
   @Mixin private ScopeOptions scope;
@@ -54,7 +55,7 @@ public final class ScoreCommand implements Callable<Integer> {
       description = "Accept a score that lists the partitions it could not reach; exit code 3.")
   private boolean allowPartial;
 
-  @Option(names = "--name", description = "A cluster keeps named scores for good.")
+  @Option(names = "--name", description = "A cluster keeps named scores until they are deleted.")
   private @Nullable String name;
 
   @Mixin private FileOptions reading;
@@ -70,7 +71,7 @@ public final class ScoreCommand implements Callable<Integer> {
             .withName(name)
             .withScope(scope.scope());
     if (out != null) {
-      PlanOutput.requireRoom(spec, out);
+      PlanOutput.requireWritable(spec, out);
     }
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {

@@ -9,11 +9,11 @@ import java.util.List;
 /// The drops of one file, as they are read. Safe for any number of threads.
 ///
 /// Each chunk is sorted and packed at once, so raw drops never pile up. The chunks of an unsorted
-/// file all span the same ground, and an audit would have to search every one; so they are merged,
-/// a few dozen at a time, which bounds the memory that a merge takes.
+/// file all cover the same area, and an audit would have to search every one; so they are merged, a
+/// few dozen at a time, which bounds the memory that a merge takes.
 final class SegmentAccumulator {
-  private static final int CHUNKS_IN_A_MERGE = 32;
-  private static final int FEWEST_WORTH_MERGING = 4;
+  private static final int CHUNKS_PER_MERGE = 32;
+  private static final int MIN_CHUNKS_TO_MERGE = 4;
 
   private final List<Segment> chunks = new ArrayList<>();
   private final List<Segment> merged = new ArrayList<>();
@@ -24,7 +24,7 @@ final class SegmentAccumulator {
 
   /// A file is one batch, so its version is 1, or 0 if it has no drops. Call this once, at the end.
   PartitionSnapshot finish(int partition) {
-    if (chunks.size() >= FEWEST_WORTH_MERGING) {
+    if (chunks.size() >= MIN_CHUNKS_TO_MERGE) {
       mergeAll(take());
     }
     merged.addAll(take());
@@ -33,7 +33,7 @@ final class SegmentAccumulator {
 
   private synchronized List<Segment> addAndTakeIfFull(Segment chunk) {
     chunks.add(chunk);
-    return chunks.size() < CHUNKS_IN_A_MERGE ? List.of() : take();
+    return chunks.size() < CHUNKS_PER_MERGE ? List.of() : take();
   }
 
   private List<Segment> take() {

@@ -41,8 +41,8 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class VerifyCommand implements Callable<Integer> {
-  /// A certificate with fewer rows is checked in the blink of an eye.
-  private static final int ROWS_WORTH_MENTION = 10_000;
+  /// A certificate with fewer rows is checked too quickly to need a progress message.
+  private static final int MIN_ROWS_TO_ANNOUNCE = 10_000;
 
   @Spec private CommandSpec spec;
 
@@ -93,14 +93,14 @@ public final class VerifyCommand implements Callable<Integer> {
       faults.addAll(check.faults());
       notes.addAll(check.notes());
     }
-    // These take a moment, and reading the drops may take hours.
+    // These checks are quick, and reading the drops may take hours.
     if (!faults.isEmpty()) {
       return reject(faults, terminal);
     }
     var verifier = new Verifier(plan);
     Set<Integer> partitions = source.feed(plan, verifier);
     int rows = plan.certificate().rows().size();
-    if (rows >= ROWS_WORTH_MENTION) {
+    if (rows >= MIN_ROWS_TO_ANNOUNCE) {
       terminal.note("Checking a certificate of " + PlanSummaryText.count(rows, "row"));
     }
     VerificationResult verdict = verifier.finish(partitions, threads);

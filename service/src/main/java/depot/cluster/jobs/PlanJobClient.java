@@ -30,25 +30,26 @@ final class PlanJobClient {
   private final String request;
   private final PlanJob question;
   private final Deadline deadline;
-  private final @Nullable BooleanSupplier clientHasLeft;
+  private final @Nullable BooleanSupplier clientDisconnected;
 
   /// Of the seconds elapsed, how many a planner that starts now is not told of.
   private double forgivenSeconds;
 
   private boolean joined;
 
-  /// @param clientHasLeft absent for a request that goes on whether or not anybody waits for it
+  /// @param clientDisconnected absent for a request that goes on whether or not anybody waits for
+  ///   it
   PlanJobClient(
       PlannerClient planners,
       String request,
       PlanJob question,
       Deadline deadline,
-      @Nullable BooleanSupplier clientHasLeft) {
+      @Nullable BooleanSupplier clientDisconnected) {
     this.planners = planners;
     this.request = request;
     this.question = question;
     this.deadline = deadline;
-    this.clientHasLeft = clientHasLeft;
+    this.clientDisconnected = clientDisconnected;
   }
 
   String request() {
@@ -120,7 +121,7 @@ final class PlanJobClient {
   }
 
   private boolean isUnwanted() {
-    return clientHasLeft != null && clientHasLeft.getAsBoolean();
+    return clientDisconnected != null && clientDisconnected.getAsBoolean();
   }
 
   private Optional<RequestState> placeAmong(List<String> busy) {
@@ -144,6 +145,6 @@ final class PlanJobClient {
 
   private PlanJobServer.Enquiry enquiry(PlanJobServer.Wish wish, PlanJob told) {
     double elapsed = Math.max(0, deadline.secondsElapsed() - forgivenSeconds);
-    return new PlanJobServer.Enquiry(request, told, elapsed, wish, id, clientHasLeft == null);
+    return new PlanJobServer.Enquiry(request, told, elapsed, wish, id, clientDisconnected == null);
   }
 }

@@ -106,7 +106,7 @@ public final class PlanRequests {
   /// Waits for a final state, or until the client leaves.
   ///
   /// @throws NotPermittedException if the caller may not use the question's name
-  public SubmissionResult answer(Submission submission, BooleanSupplier clientHasLeft)
+  public SubmissionResult answer(Submission submission, BooleanSupplier clientDisconnected)
       throws InterruptedException, ArchiveUnavailableException {
     Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
     Admission admission = admit(submission);
@@ -117,7 +117,8 @@ public final class PlanRequests {
       archive.reopen(submission.id());
     }
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
-    var follower = new PlanJobClient(planners, submission.id(), asked, deadline, clientHasLeft);
+    var follower =
+        new PlanJobClient(planners, submission.id(), asked, deadline, clientDisconnected);
     if (!room.tryAcquire(shareOf(follower))) {
       return new SubmissionResult(FULL, false);
     }

@@ -5,7 +5,7 @@ import depot.server.http.Router;
 import java.io.InputStream;
 import java.util.Objects;
 
-/// `/openapi.json`. It is written by hand; `ApiIT` holds the routes and their replies against it.
+/// `/openapi.json`. It is written by hand; `ApiIT` checks the routes and their replies against it.
 public final class ApiDescription {
   private ApiDescription() {}
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Turns the body of a request into a batch, or refuses the whole of it.
 final class BatchBodyParser {
-  static final int LARGEST_BYTES = 32 << 20;
+  static final int MAX_BYTES = 32 << 20;
   static final int MAX_DROPS = 1_000_000;
 
   private static final String CSV = "text/csv";
@@ -58,7 +58,7 @@ final class BatchBodyParser {
     return batch.build(id);
   }
 
-  /// Tools such as curl send no type, or one that says nothing; the first bytes then decide.
+  /// Tools such as curl send no type, or a generic one; the first bytes then decide.
   private static String mediaType(String contentType, byte[] body) {
     String type = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
     return switch (type) {
@@ -79,7 +79,7 @@ final class BatchBodyParser {
     }
   }
 
-  /// Rows count from the one after the header, as they do in the other forms.
+  /// Rows count from the one after the header, as they do in the other formats.
   private static ProblemException refusalOfCsv(BadInputException bad) {
     long line = bad.line();
     return line < 2

@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /// The cluster's status, and its administration.
 public final class ClusterRoutes {
-  record Ruling(String node, String standing) {}
+  record NodeStateReply(String node, String standing) {}
 
   private final Topology topology;
   private final MembershipService membership;
@@ -28,13 +28,13 @@ public final class ClusterRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/status", _ -> HttpReply.json(200, membership.reports().cluster()))
-        .post("/v1/admin/nodes/{id}/drain", call -> rule(call, NodeState.DRAINING))
-        .post("/v1/admin/nodes/{id}/activate", call -> rule(call, NodeState.ACTIVE))
-        .post("/v1/admin/nodes/{id}/remove", call -> rule(call, NodeState.REMOVED))
-        .post("/v1/admin/nodes/{id}/lost", call -> rule(call, NodeState.LOST));
+        .post("/v1/admin/nodes/{id}/drain", call -> setState(call, NodeState.DRAINING))
+        .post("/v1/admin/nodes/{id}/activate", call -> setState(call, NodeState.ACTIVE))
+        .post("/v1/admin/nodes/{id}/remove", call -> setState(call, NodeState.REMOVED))
+        .post("/v1/admin/nodes/{id}/lost", call -> setState(call, NodeState.LOST));
   }
 
-  private HttpReply rule(HttpCall call, NodeState standing) {
+  private HttpReply setState(HttpCall call, NodeState standing) {
     String id = call.path("id");
     Member node =
         topology
@@ -57,7 +57,7 @@ public final class ClusterRoutes {
       }
     }
     return switch (membership.administration().setState(node, standing)) {
-      case Outcome.Accepted _ -> HttpReply.json(200, new Ruling(id, standing.toString()));
+      case Outcome.Accepted _ -> HttpReply.json(200, new NodeStateReply(id, standing.toString()));
       case Outcome.Refused refused -> throw new ProblemException(409, refused.reason());
       case Outcome.Unknown _ ->
           throw new ProblemException(503, "the catalog did not answer; it is safe to ask again");

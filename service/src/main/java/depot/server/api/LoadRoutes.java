@@ -35,7 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// `/v1/loads`, and the loads of one partition: opening, filling, closing and restoring them.
 public final class LoadRoutes {
-  /// Outlasts an election.
+  /// Longer than an election.
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final int MAX_MANIFEST_BYTES = 4 << 10;

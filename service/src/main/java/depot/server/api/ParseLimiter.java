@@ -24,7 +24,8 @@ final class ParseLimiter {
       return parser.apply(body);
     }
     if (!turn.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-      throw new ProblemException(429, "this node is busy reading other large questions");
+      throw new ProblemException(
+          429, "this node is busy reading other large questions; ask again later");
     }
     try {
       return parser.apply(body);

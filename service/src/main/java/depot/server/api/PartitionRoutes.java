@@ -27,32 +27,32 @@ import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
-  /// Outlasts an election, so that a client sees a dead leader as a delay and not as an error.
+  /// Longer than an election, so that a client sees a dead leader as a delay and not as an error.
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
-  private static final int MAX_ID = 256;
+  private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   /// A page is up to 7 MB, and is held until its client has read it, however slowly.
-  private static final int MAX_PAGES = 16;
+  private static final int MAX_PAGES_IN_FLIGHT = 16;
 
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES, true);
+  private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionHost host;
-  private final DropExporter exports;
+  private final DropExporter exporter;
   private final Function<RpcEndpoint, String> urls;
 
   public PartitionRoutes(
       Topology topology,
       PartitionHost host,
-      DropExporter exports,
+      DropExporter exporter,
       Function<RpcEndpoint, String> urls) {
     this.urls = urls;
     this.topology = topology;
     this.host = host;
-    this.exports = exports;
+    this.exporter = exporter;
   }
 
   public void addTo(Router router) {
@@ -74,12 +74,12 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = call.path("id");
-    if (id.length() > MAX_ID) {
+    if (id.length() > MAX_ID_CHARS) {
       throw new ProblemException(
-          400, "a batch id has at most %s characters, not %s".formatted(MAX_ID, id.length()));
+          400, "a batch id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
     }
-    PartitionReply answer = host.save(partition, batch(call, id), TIMEOUT);
-    return replyToBatch(partition, "batch '%s'".formatted(id), answer);
+    PartitionReply outcome = host.save(partition, batch(call, id), TIMEOUT);
+    return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 
   Batch batch(HttpCall call, String id) {
@@ -87,25 +87,25 @@ public final class PartitionRoutes {
         topology.map().space(),
         id,
         call.header("Content-Type").orElse(""),
-        call.body(BatchBodyParser.LARGEST_BYTES));
+        call.body(BatchBodyParser.MAX_BYTES));
   }
 
   /// @param name what to call the batch in an error
-  HttpReply replyToBatch(int partition, String name, PartitionReply answer) {
-    return switch (answer.kind()) {
+  HttpReply replyToBatch(int partition, String name, PartitionReply outcome) {
+    return switch (outcome.kind()) {
       case DONE ->
-          answer.replayed()
-              ? acknowledge(partition, answer).withHeader("Idempotent-Replayed", "true")
-              : acknowledge(partition, answer);
+          outcome.replayed()
+              ? acknowledge(partition, outcome).withHeader("Idempotent-Replayed", "true")
+              : acknowledge(partition, outcome);
       case CONFLICT ->
           throw new ProblemException(
                   409,
                   "%s of partition %s was saved with other drops, as version %s"
-                      .formatted(name, partition, answer.version()))
-              .with("version", answer.version());
-      case REJECTED -> throw new ProblemException(409, answer.text());
-      case BUSY, INCOMPLETE -> throw tryAgain(429, partition, answer);
-      case REFUSED, UNKNOWN, ELSEWHERE -> throw tryAgain(503, partition, answer);
+                      .formatted(name, partition, outcome.version()))
+              .with("version", outcome.version());
+      case REJECTED -> throw new ProblemException(409, outcome.text());
+      case BUSY, INCOMPLETE -> throw tryAgain(429, partition, outcome);
+      case REFUSED, UNKNOWN, ELSEWHERE -> throw tryAgain(503, partition, outcome);
     };
   }
 
@@ -117,7 +117,7 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "after is the last id of the page before: 32 hexadecimal digits");
     }
-    return exports
+    return exporter
         .receipts(
             partition,
             version,
@@ -130,10 +130,10 @@ public final class PartitionRoutes {
                     .formatted(partition, version)));
   }
 
-  private HttpReply acknowledge(int partition, PartitionReply answer) {
+  private HttpReply acknowledge(int partition, PartitionReply outcome) {
     HttpReply reply =
-        HttpReply.json(200, new BatchAcknowledgment(partition, answer.version(), answer.drops()));
-    return answer
+        HttpReply.json(200, new BatchAcknowledgment(partition, outcome.version(), outcome.drops()));
+    return outcome
         .leader()
         .flatMap(topology.map()::member)
         .map(leader ->
@@ -141,16 +141,17 @@ public final class PartitionRoutes {
         .orElse(reply);
   }
 
-  private static ProblemException tryAgain(int status, int partition, PartitionReply answer) {
+  private static ProblemException tryAgain(int status, int partition, PartitionReply outcome) {
     return new ProblemException(
         status,
         "partition %s has not confirmed the batch: %s. Send it again under the same id"
-            .formatted(partition, answer.text()));
+            .formatted(partition, outcome.text()));
   }
 
   private HttpReply export(HttpCall call) throws InterruptedException {
     if (!pagesInFlight.tryAcquire(PAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-      throw new ProblemException(429, "this node is sending %s pages already".formatted(MAX_PAGES));
+      throw new ProblemException(
+          429, "this node is sending %s pages already".formatted(MAX_PAGES_IN_FLIGHT));
     }
     try {
       return page(call).whenSent(pagesInFlight::release);
@@ -171,7 +172,7 @@ public final class PartitionRoutes {
               .formatted(partition, current, version));
     }
     long digest =
-        exports
+        exporter
             .digest(partition, current, version)
             .orElseThrow(() ->
                 new ProblemException(
@@ -191,13 +192,13 @@ public final class PartitionRoutes {
             .orElse(new double[0]);
     long version =
         call.query("version").map(PartitionRoutes::version).orElseGet(() -> pin(partition));
-    return switch (exports.page(partition, version, after)) {
+    return switch (exporter.page(partition, version, after)) {
       case DropExporter.Outcome.Page(Segment page) ->
           DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
       case DropExporter.Outcome.Gone() ->
           throw new ProblemException(
               410,
-              "partition %s no longer keeps version %s apart from later ones; only recent plans can be checked"
+              "partition %s has merged version %s into later ones; only recent plans can be checked"
                   .formatted(partition, version));
       case DropExporter.Outcome.Unavailable() -> {
         long current = pin(partition);

@@ -26,21 +26,22 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// Reading published plans, and deleting them.
 public final class PlanRoutes {
-  private static final int USUAL_PAGE = 100;
-  private static final int LARGEST_PAGE = 1_000;
+  private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_PAGE_SIZE = 1_000;
 
-  /// About the most heap that a plan takes while it is read and written, as a multiple of its JSON.
-  private static final long PLAN_SWELL = 12;
+  /// The approximate peak heap needed to read and write a plan, as a multiple of the size of its
+  /// JSON.
+  private static final long PLAN_HEAP_MULTIPLE = 12;
 
   /// The same for a certificate, as a multiple of its size in the archive.
-  private static final long CERTIFICATE_SWELL = 8;
+  private static final long CERTIFICATE_HEAP_MULTIPLE = 8;
 
   private interface FileOfPlan {
     HttpReply of(PlanListing plan) throws Exception;
   }
 
   private final PlanArchive archive;
-  private final ReplyMemoryLimit budget = new ReplyMemoryLimit();
+  private final ReplyMemoryLimit memoryLimit = new ReplyMemoryLimit();
 
   public PlanRoutes(PlanArchive archive) {
     this.archive = archive;
@@ -65,8 +66,8 @@ public final class PlanRoutes {
             file("sites.geojson", plan -> render(plan, PlanRoutes::geoJson)));
   }
 
-  /// A file of the plan with an id, or of the latest. That changes between calls, so the reply says
-  /// which plan it is from.
+  /// A file of the plan with an id, or of the latest. The latest changes between calls, so the
+  /// reply says which plan it is from.
   private Router.Route file(String name, FileOfPlan file) {
     return orUnavailable(call -> {
       if (!call.path("id").equals("latest")) {
@@ -93,7 +94,8 @@ public final class PlanRoutes {
     return "/v1/plans/" + id;
   }
 
-  /// Outside the budget: the planners bound how many are made, and the work is done.
+  /// Not charged to the memory limit: the planners bound how many plans are made, and a finished
+  /// plan should not be refused.
   HttpReply created(PlanListing listing) throws ArchiveUnavailableException {
     return json(201, listing).withHeader("Location", pathOf(listing.id()));
   }
@@ -124,13 +126,14 @@ public final class PlanRoutes {
   }
 
   private HttpReply list(HttpCall call) throws ArchiveUnavailableException {
-    int limit = number(call, "limit", 1, LARGEST_PAGE).map(Long::intValue).orElse(USUAL_PAGE);
+    int limit =
+        number(call, "limit", 1, MAX_PAGE_SIZE).map(Long::intValue).orElse(DEFAULT_PAGE_SIZE);
     long before = number(call, "before", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     Optional<String> name = call.query("name");
-    PlanChainReply findings = archive.before(before, name.orElse(null), limit + 1);
-    List<PlanListing> found = findings.listings();
+    PlanChainReply chainReply = archive.before(before, name.orElse(null), limit + 1);
+    List<PlanListing> found = chainReply.listings();
     ObjectNode page = JsonMapper.shared().createObjectNode();
-    findings.scheduleNames().forEach(page.putArray("scheduleNames")::add);
+    chainReply.scheduleNames().forEach(page.putArray("scheduleNames")::add);
     page.putArray("plans").addAll(found.stream().limit(limit).map(PlanRoutes::summary).toList());
     if (found.size() > limit) {
       page.put(
@@ -143,14 +146,14 @@ public final class PlanRoutes {
 
   private HttpReply certificate(PlanListing listing, Function<Certificate, byte[]> csv)
       throws Exception {
-    return budget.spend(
-        CERTIFICATE_SWELL * listing.header().bodyBytes(),
+    return memoryLimit.withReservation(
+        CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
         () -> HttpReply.of(200, "text/csv", csv.apply(archive.read(listing).certificate())));
   }
 
   private HttpReply candidates(PlanListing listing) throws Exception {
-    return budget.spend(
-        CERTIFICATE_SWELL * listing.header().bodyBytes(),
+    return memoryLimit.withReservation(
+        CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
         () -> {
           if (archive.read(listing).question().siting() instanceof Siting.Among among) {
             return HttpReply.of(200, "text/csv", DropCsv.write(among.candidates()));
@@ -159,10 +162,10 @@ public final class PlanRoutes {
         });
   }
 
-  /// Answers from a plan's sites, within the budget.
+  /// Builds a reply from a plan's sites, within the memory limit.
   private HttpReply render(PlanListing listing, Function<Plan, HttpReply> form) throws Exception {
-    return budget.spend(
-        PLAN_SWELL * listing.header().frontBytes(),
+    return memoryLimit.withReservation(
+        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
         () -> form.apply(archive.readWithoutRows(listing)));
   }
 
@@ -178,7 +181,8 @@ public final class PlanRoutes {
   }
 
   private HttpReply show(PlanListing listing) throws Exception {
-    return budget.spend(PLAN_SWELL * listing.header().frontBytes(), () -> json(200, listing));
+    return memoryLimit.withReservation(
+        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(), () -> json(200, listing));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
@@ -195,11 +199,11 @@ public final class PlanRoutes {
       throw new ProblemException(404, "'%s' is not the id of a plan".formatted(text));
     }
     long id = Long.parseLong(text);
-    PlanChainReply findings = archive.before(id + 1, null, 1);
-    if (id > findings.newestId()) {
+    PlanChainReply chainReply = archive.before(id + 1, null, 1);
+    if (id > chainReply.newestId()) {
       throw new ProblemException(404, "there is no plan " + id);
     }
-    return findings
+    return chainReply
         .first()
         .filter(listing -> listing.id() == id)
         .orElseThrow(() ->
@@ -232,15 +236,15 @@ public final class PlanRoutes {
     };
   }
 
-  private static Optional<Long> number(HttpCall call, String name, long least, long most) {
+  private static Optional<Long> number(HttpCall call, String name, long min, long max) {
     return call.query(name)
         .map(text -> {
           long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
-          if (value < least || value > most) {
+          if (value < min || value > max) {
             throw new ProblemException(
                 400,
                 "%s must be a whole number from %s to %s, not '%s'"
-                    .formatted(name, least, most, text));
+                    .formatted(name, min, max, text));
           }
           return value;
         });

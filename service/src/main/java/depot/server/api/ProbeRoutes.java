@@ -25,7 +25,7 @@ public final class ProbeRoutes {
   private final PrometheusRegistry metrics;
   private final Supplier<Optional<String>> problem;
 
-  /// @param problem why the node is not ready
+  /// @param problem supplies the reason why the node is not ready
   public ProbeRoutes(PrometheusRegistry metrics, Supplier<Optional<String>> problem) {
     this.metrics = metrics;
     this.problem = problem;
@@ -35,7 +35,7 @@ public final class ProbeRoutes {
         "depot_heap_used_bytes",
         "Heap in use",
         () -> (double) (runtime.totalMemory() - runtime.freeMemory()));
-    gauge("depot_heap_limit_bytes", "The most heap allowed", () -> (double) runtime.maxMemory());
+    gauge("depot_heap_limit_bytes", "The maximum heap size", () -> (double) runtime.maxMemory());
   }
 
   public void addTo(Router router) {
@@ -54,7 +54,7 @@ public final class ProbeRoutes {
         () -> topology.map().partitions() + 1);
     gauge(
         "depot_disk_free_bytes",
-        "Room on this node's disk",
+        "Free space on this node's disk",
         () -> (double) reports.own().diskFreeBytes());
     gauge(
         "depot_follower_lag_entries",
@@ -76,7 +76,7 @@ public final class ProbeRoutes {
   public void measure(NightlyScheduler nightly) {
     gauge(
         "depot_nightly_overdue_seconds",
-        "Since an unanswered nightly question fell due",
+        "Seconds since an unanswered nightly question was due",
         nightly::overdueSeconds);
   }
 
@@ -91,7 +91,7 @@ public final class ProbeRoutes {
         () -> (double) tls.issuersExpiry().getEpochSecond());
     gauge(
         "depot_tls_files_ok",
-        "0 if the TLS files on disk are unfit or have expired",
+        "0 if the TLS files on disk are invalid or have expired",
         () -> tls.problem().isEmpty() ? 1 : 0);
   }
 

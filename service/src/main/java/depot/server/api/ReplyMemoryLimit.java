@@ -6,7 +6,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/// Bounds the heap that large replies take, from when they are made until a slow client has them.
+/// Bounds the heap used by large replies, from when they are built until a slow client has received
+/// them.
 final class ReplyMemoryLimit {
   private static final int CAPACITY_BYTES = 256 << 20;
   private static final long TIMEOUT_SECONDS = 5;
@@ -14,16 +15,16 @@ final class ReplyMemoryLimit {
   /// Not fair, so that a plan need not queue behind certificates.
   private final Semaphore free = new Semaphore(CAPACITY_BYTES);
 
-  /// @param peakBytes about the most that making the reply takes
-  /// @throws ProblemException 429 if there is no room
-  HttpReply spend(long peakBytes, Callable<HttpReply> maker) throws Exception {
+  /// @param peakBytes the approximate peak heap needed to build the reply
+  /// @throws ProblemException 429 if that much is not available in time
+  HttpReply withReservation(long peakBytes, Callable<HttpReply> builder) throws Exception {
     int share = Math.clamp(peakBytes, 0, CAPACITY_BYTES * 3 / 4);
     if (!free.tryAcquire(share, TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      throw new ProblemException(429, "this node is busy sending other plans");
+      throw new ProblemException(429, "this node is busy sending other plans; ask again later");
     }
     int kept = 0;
     try {
-      HttpReply reply = maker.call();
+      HttpReply reply = builder.call();
       int untilSent = Math.min(share, reply.body().length);
       kept = untilSent;
       return reply.whenSent(() -> free.release(untilSent));

@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// Asking for a plan, and listing, following and cancelling requests.
 ///
-/// @param maxSeconds the most that a question may ask for
+/// @param maxSeconds the longest time limit that a question may ask for
 public record RequestRoutes(
     PlanRequests requests,
     PlanRoutes plans,
@@ -63,8 +63,8 @@ public record RequestRoutes(
     var submission =
         new PlanRequests.Submission(
             request, call.header(KEY_HEADER).isPresent(), question, callerOf(call));
-    // A large question would otherwise keep batches out for as long as its plan takes.
-    call.forgetBody();
+    // Otherwise a large question's body would hold its memory for as long as its plan takes.
+    call.releaseBody();
     if (call.header("Prefer").orElse("").toLowerCase(Locale.ROOT).contains("respond-async")) {
       PlanRequests.SubmissionResult started = requests.start(submission);
       return HttpReply.json(202, describe(request, started.state()))
@@ -72,7 +72,7 @@ public record RequestRoutes(
           .withHeader("Preference-Applied", "respond-async")
           .markedAsReplay(started.replayed());
     }
-    PlanRequests.SubmissionResult end = requests.answer(submission, call::clientHasLeft);
+    PlanRequests.SubmissionResult end = requests.answer(submission, call::clientDisconnected);
     if (end.state() instanceof RequestState.Published(PlanListing plan, _)) {
       return plans.created(plan).markedAsReplay(end.replayed());
     }
@@ -142,7 +142,8 @@ public record RequestRoutes(
     }
   }
 
-  /// The question is part of the id, so a key that is used again cannot fetch another's answer.
+  /// The question is part of the id, so a key that is used again cannot fetch the answer to another
+  /// question.
   private String idOf(HttpCall call, Question question) {
     return call.header(KEY_HEADER)
         .map(key -> key + new String(QuestionJson.write(question), UTF_8))
@@ -171,7 +172,8 @@ public record RequestRoutes(
     return tree;
   }
 
-  /// `state` tells the end of a request from the passing trouble of the node that was asked.
+  /// The field `state` distinguishes a request that has ended from a temporary failure of the node
+  /// that was asked.
   private static ProblemException refusal(RequestState state) {
     ProblemException problem =
         switch ((RequestState.Refusal) state) {

@@ -34,7 +34,7 @@ public final class RpcRoute {
     byte[] request = call.body(RpcTransport.LARGEST_MESSAGE_BYTES);
     try {
       return HttpReply.of(
-          200, "application/octet-stream", handler.answer(request, call::clientHasLeft));
+          200, "application/octet-stream", handler.answer(request, call::clientDisconnected));
     } catch (Exception e) {
       log.warn("{} failed: {}", method, e.toString());
       log.debug("{} failed", method, e);

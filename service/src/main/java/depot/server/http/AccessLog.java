@@ -10,7 +10,8 @@ import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
 
 /// Records who asked for a plan, exported drops, removed or administered anything, or was refused.
-/// A caller is its address and the duties of its token. No token, query or body is ever written.
+/// A caller is identified by its address and its token's permissions. No token, query or body is
+/// ever written.
 ///
 /// Every change gets a line when it begins, and one when it ends. Exports and refusals come in
 /// thousands, so a repeated line is counted, and the count is written at the next [#flush].
@@ -31,7 +32,7 @@ final class AccessLog {
     this.lines = lines;
   }
 
-  /// For a request that its credentials allow. Returns what to tell of its reply.
+  /// Logs the start of an authorized request. Returns a callback that logs its reply.
   Consumer<HttpReply> began(Request request, Caller caller, String pattern) {
     String method = request.getMethod();
     boolean exports = pattern.equals(Permission.DROPS_PATTERN);
@@ -55,7 +56,7 @@ final class AccessLog {
                 .strip());
   }
 
-  /// Names the route's pattern, since a stranger's path could be anything.
+  /// Logs the route's pattern, since the path of an unauthorized request could contain anything.
   void refused(Request request, Caller caller, String pattern, int status) {
     refused("%s: refused with %s at %s".formatted(describe(request, caller), status, pattern));
   }

@@ -22,7 +22,7 @@ public record AllowedHosts(Set<String> names, boolean checksHost) {
     names = names.stream().map(AllowedHosts::normalized).collect(Collectors.toUnmodifiableSet());
   }
 
-  /// @throws ProblemException 403
+  /// @throws ProblemException 403 if the host or the origin is not allowed
   void check(HttpFields headers) {
     String host = headers.contains("Host") ? headers.get("Host") : "";
     String name = nameIn(host);
@@ -46,7 +46,7 @@ public record AllowedHosts(Set<String> names, boolean checksHost) {
     }
   }
 
-  /// A page on another port of localhost is some other program's.
+  /// A page on another port of localhost belongs to another program, so it does not count.
   private boolean isOwnDomain(String name) {
     return names.contains(name) && !UNREGISTRABLE.matcher(name).matches();
   }

@@ -17,19 +17,19 @@ import org.slf4j.LoggerFactory;
 
 /// Collects one request's body. It is charged to the [BodyMemoryLimit] as it arrives, whatever
 /// length was announced. A body that is slow, or finds no memory free, goes to a temporary file and
-/// waits for memory only when it is whole. So slow clients hold no memory that others could use.
+/// waits for memory only when it is complete. So slow clients hold no memory that others could use.
 final class BodyBuffer implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(BodyBuffer.class);
 
-  /// A body up to this size is not charged, so small requests pass in any flood.
-  private static final int FREE_BYTES = 16 << 10;
+  /// A body up to this size is not charged, so small requests are served even under overload.
+  private static final int MAX_UNCHARGED_BYTES = 16 << 10;
 
   private static final int GROWTH_FACTOR = 4;
 
   /// The JDK copies through a native buffer as large as each read or write.
   private static final int FILE_CHUNK_BYTES = 64 << 10;
 
-  /// A whole body waits for memory as long as it took to arrive, within these limits.
+  /// A complete body waits for memory as long as it took to arrive, within these limits.
   private static final long MIN_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -66,7 +66,7 @@ final class BodyBuffer implements AutoCloseable {
     length += count;
   }
 
-  /// Gives back the memory of a body that is still arriving.
+  /// Releases the memory of a body that is still arriving, by moving it to a file.
   void releaseMemory() throws IOException {
     if (memoryShare > 0) {
       moveToFile();
@@ -100,9 +100,10 @@ final class BodyBuffer implements AutoCloseable {
   }
 
   private boolean grow(int needed) throws InterruptedException {
-    long wanted = needed <= FREE_BYTES ? FREE_BYTES : (long) GROWTH_FACTOR * needed;
+    long wanted =
+        needed <= MAX_UNCHARGED_BYTES ? MAX_UNCHARGED_BYTES : (long) GROWTH_FACTOR * needed;
     int capacity = (int) Math.min(wanted, maxBytes);
-    if (capacity > FREE_BYTES && !charge(capacity, Duration.ZERO)) {
+    if (capacity > MAX_UNCHARGED_BYTES && !charge(capacity, Duration.ZERO)) {
       return false;
     }
     memory = Arrays.copyOf(memory, capacity);
@@ -138,7 +139,8 @@ final class BodyBuffer implements AutoCloseable {
   }
 
   private static ProblemException noRoom() {
-    return new ProblemException(429, "this node has no room for the request's body now");
+    return new ProblemException(
+        429, "this node has no room for the request's body now; send it again later");
   }
 
   private void freeMemory() {

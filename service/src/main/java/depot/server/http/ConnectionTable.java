@@ -11,11 +11,11 @@ import java.util.SequencedMap;
 import java.util.function.Function;
 import org.eclipse.jetty.io.EndPoint;
 
-/// Bounds a port's connections by closing some of whoever holds the most, so that there is always
-/// room for one more.
+/// Bounds a port's connections by closing some of those of the caller that holds the most, so that
+/// a new connection can always be accepted.
 ///
-/// A connection belongs to the token that last opened a route on it. Until then it is anonymous,
-/// however often it asks the probes. Those of other nodes are never closed.
+/// A connection belongs to the token of its last authorized request. Until then it is anonymous,
+/// however often it calls the probes. Connections from other nodes are never closed.
 final class ConnectionTable {
   /// Choosing takes a pass over the table, so each pass frees up to this fraction of it.
   private static final int EVICTED_FRACTION = 64;
@@ -35,7 +35,8 @@ final class ConnectionTable {
 
   private final int capacity;
 
-  /// The least recently used first. An anonymous connection keeps the place of its opening.
+  /// The least recently used first. An anonymous connection keeps the position that it got when it
+  /// was opened.
   private final SequencedMap<EndPoint, Entry> entries = new LinkedHashMap<>();
 
   ConnectionTable(int capacity) {
@@ -51,7 +52,7 @@ final class ConnectionTable {
     entries.remove(socket);
   }
 
-  /// Notes that a caller's credentials have opened a route on this connection.
+  /// Records that an authorized request has begun on this connection.
   synchronized void requestBegan(EndPoint connection, Caller caller, boolean betweenNodes) {
     Entry entry = entries.get(socketOf(connection));
     if (entry != null) {
@@ -86,7 +87,7 @@ final class ConnectionTable {
     return evicted;
   }
 
-  /// Of equals, the one with the oldest entry.
+  /// Among groups of equal size, returns the one with the oldest entry.
   private static List<Entry> largestGroup(List<Entry> entries, Function<Entry, Object> key) {
     return Collections.max(
         entries.stream().collect(groupingBy(key, LinkedHashMap::new, toList())).values(),

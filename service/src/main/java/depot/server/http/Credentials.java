@@ -10,13 +10,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/// What a request must present as its bearer token. Without a secret, nothing.
+/// The bearer tokens that a node accepts. Without a secret, no token is needed.
 ///
-/// @param secret shared by the nodes; opens everything
-/// @param tokens each opens the routes of its duty. One token may have several duties
+/// @param secret shared by the nodes; authorizes every route
+/// @param tokens each authorizes the routes of its permission. One token may have several
+///   permissions
 public record Credentials(Optional<String> secret, Map<Permission, String> tokens) {
   private static final String SCHEME = "Bearer ";
-  private static final Pattern STRONG = Pattern.compile("[!-~]{16,512}");
+  private static final Pattern VALID_TOKEN = Pattern.compile("[!-~]{16,512}");
 
   /// The probes, and the map's page, which holds no data and asks its reader for a token.
   static final Set<String> OPEN = Set.of("/healthz", "/readyz", "/");
@@ -24,10 +25,11 @@ public record Credentials(Optional<String> secret, Map<Permission, String> token
   public Credentials {
     tokens = Map.copyOf(tokens);
     if (!tokens.isEmpty() && secret.isEmpty()) {
-      throw new IllegalArgumentException("a token guards nothing without a cluster secret");
+      throw new IllegalArgumentException(
+          "a token guards nothing without a cluster secret: set DEPOT_SECRET or give --secret-file");
     }
-    if (!secret.stream().allMatch(STRONG.asMatchPredicate())
-        || !tokens.values().stream().allMatch(STRONG.asMatchPredicate())) {
+    if (!secret.stream().allMatch(VALID_TOKEN.asMatchPredicate())
+        || !tokens.values().stream().allMatch(VALID_TOKEN.asMatchPredicate())) {
       throw new IllegalArgumentException(
           "a secret or token must be 16 to 512 printable ASCII characters, without spaces;"
               + " try 'openssl rand -hex 32'");
@@ -48,11 +50,12 @@ public record Credentials(Optional<String> secret, Map<Permission, String> token
     }
     return Caller.holding(
         Arrays.stream(Permission.values())
-            .filter(duty -> tokens.containsKey(duty) && presents(given, tokens.get(duty)))
+            .filter(permission ->
+                tokens.containsKey(permission) && presents(given, tokens.get(permission)))
             .toList());
   }
 
-  /// @param pattern the route's, since a raw path has many spellings
+  /// @param pattern the route's pattern, used because a raw path has many spellings
   /// @throws ProblemException 401 or 403
   void authorize(Caller caller, String method, String pattern) {
     if (caller.unrestricted() || OPEN.contains(pattern)) {
@@ -62,17 +65,17 @@ public record Credentials(Optional<String> secret, Map<Permission, String> token
       throw new ProblemException(401, "this cluster needs 'Authorization: Bearer TOKEN'");
     }
     List<Permission> needed =
-        Permission.opening(method, pattern).stream().map(this::assignedTo).toList();
+        Permission.authorizing(method, pattern).stream().map(this::assignedTo).toList();
     if (needed.stream().noneMatch(caller::has)) {
       String wanted = needed.isEmpty() ? "cluster secret" : needed.getFirst() + " token";
       throw new ProblemException(403, "this needs the %s, not %s".formatted(wanted, caller.name()));
     }
   }
 
-  /// The plan token stands in for a read or export token that the cluster does not have.
-  private Permission assignedTo(Permission duty) {
-    boolean optional = duty == Permission.READ || duty == Permission.EXPORT;
-    return optional && !tokens.containsKey(duty) ? Permission.PLAN : duty;
+  /// The plan token is accepted in place of a read or export token that the cluster does not have.
+  private Permission assignedTo(Permission permission) {
+    boolean optional = permission == Permission.READ || permission == Permission.EXPORT;
+    return optional && !tokens.containsKey(permission) ? Permission.PLAN : permission;
   }
 
   private static boolean presents(String given, String expected) {

@@ -17,7 +17,7 @@ import org.eclipse.jetty.util.URIUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Takes a request through credentials and its route, and counts and logs it.
+/// Authorizes a request, passes it to its route, and counts and logs it.
 final class Dispatcher extends Handler.Abstract {
   private static final Logger log = LoggerFactory.getLogger(Dispatcher.class);
   private static final int BODY_MEMORY_BYTES = 24 << 20;
@@ -33,15 +33,14 @@ final class Dispatcher extends Handler.Abstract {
   private final ConnectionTable connections;
   private final AccessLog accessLog;
 
-  /// Apart, so that a flood of batches, of questions or of calls between nodes leaves room for the
-  /// other two.
+  /// Separate limits, so that a flood of batches, of questions or of calls between nodes cannot
+  /// starve the other two.
   private final BodyMemoryLimit batchBudget =
       new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
 
   private final BodyMemoryLimit questionBudget =
       new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
-  private final BodyMemoryLimit wireBudget =
-      new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
+  private final BodyMemoryLimit rpcBudget = new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final Counter requests;
   private final Histogram seconds;
 
@@ -81,13 +80,13 @@ final class Dispatcher extends Handler.Abstract {
     long start = System.nanoTime();
     // A plan may take hours. Reads and writes that stall still time out.
     request.addIdleTimeoutListener(_ -> false);
-    // Jetty would drop what follows a semicolon, and so make one batch id of two.
+    // Jetty would drop what follows a semicolon, and so give two different batches the same id.
     String encoded = request.getHttpURI().getPath().replace(";", "%3B");
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = router.find(request.getMethod(), path);
     BodyMemoryLimit budget =
         betweenNodes(match)
-            ? wireBudget
+            ? rpcBudget
             : match.pattern().equals("/v1/plans") ? questionBudget : batchBudget;
     Caller caller =
         credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));

@@ -13,34 +13,34 @@ import org.eclipse.jetty.server.internal.HttpConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Sends away clients that trickle their headers. Jetty times only silence, so a byte now and then
-/// would keep a connection for days, before any credentials are checked.
+/// Disconnects clients that send their headers too slowly. Jetty times out only on silence, so an
+/// occasional byte would keep a connection open for days, before any credentials are checked.
 final class HeaderDeadline {
   private static final Logger log = LoggerFactory.getLogger(HeaderDeadline.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(2);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private HeaderDeadline() {}
 
-  /// Goes on until the connector stops.
+  /// Checks periodically until the connector stops.
   static void enforceOn(ServerConnector connector) {
     connector.getConnectedEndPoints().forEach(HeaderDeadline::inspect);
-    connector.getScheduler().schedule(() -> enforceOn(connector), BETWEEN_SWEEPS);
+    connector.getScheduler().schedule(() -> enforceOn(connector), CHECK_INTERVAL);
   }
 
   private static void inspect(EndPoint client) {
     if (client.getConnection() instanceof SslConnection tls) {
       inspect(tls.getSslEndPoint());
-      if (neverAsked(tls)) {
+      if (handshakeOverdue(tls)) {
         client.close();
       }
     } else if (overdue(client)) {
-      sendAway(client);
+      rejectSlowClient(client);
     }
   }
 
-  /// A handshake can be trickled too, and the parser sees nothing of it.
-  private static boolean neverAsked(SslConnection tls) {
+  /// A TLS handshake can also be sent slowly, and the HTTP parser does not see it.
+  private static boolean handshakeOverdue(SslConnection tls) {
     return tls.getSslEndPoint().getConnection() instanceof HttpConnection http
         && http.getMessagesIn() == 0
         && System.currentTimeMillis() - tls.getCreatedTimeStamp() > TIMEOUT.toMillis();
@@ -56,7 +56,7 @@ final class HeaderDeadline {
         && System.nanoTime() - parser.getBeginNanoTime() > TIMEOUT.toNanos();
   }
 
-  private static void sendAway(EndPoint client) {
+  private static void rejectSlowClient(EndPoint client) {
     byte[] problem = new ProblemException(408, "the headers came too slowly").reply().body();
     String reply =
         "HTTP/1.1 408 Request Timeout\r\nContent-Type: application/problem+json\r\nConnection: close\r\n\r\n"

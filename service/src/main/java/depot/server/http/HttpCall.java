@@ -22,8 +22,8 @@ public interface HttpCall {
 
   /// Whether the client has closed its connection. Never blocks, and may be called from any thread.
   /// False until [#body] has been read.
-  boolean clientHasLeft();
+  boolean clientDisconnected();
 
-  /// Gives the body's share of the budget back early, before a long wait.
-  void forgetBody();
+  /// Releases the body's memory early, before a long wait.
+  void releaseBody();
 }

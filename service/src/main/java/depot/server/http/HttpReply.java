@@ -6,7 +6,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// One HTTP response.
 ///
-/// @param whenSent runs once the body has left, or never will
+/// @param whenSent runs once the body has been sent, or sending has failed
 public record HttpReply(int status, Map<String, String> headers, byte[] body, Runnable whenSent) {
   public static HttpReply of(int status, String contentType, byte[] body) {
     return new HttpReply(status, Map.of("Content-Type", contentType), body, () -> {});

@@ -34,7 +34,7 @@ public final class HttpServer implements AutoCloseable {
   private final Server server;
   private final ServerConnector connector;
 
-  /// Starts to serve under local names only.
+  /// Starts the server, accepting only local host names.
   public HttpServer(
       InetSocketAddress address,
       Credentials credentials,
@@ -45,7 +45,7 @@ public final class HttpServer implements AutoCloseable {
     this(address, credentials, AllowedHosts.LOCAL, MAX_CONNECTIONS, tls, router, metrics);
   }
 
-  /// Starts to serve.
+  /// Starts the server.
   ///
   /// @throws IllegalArgumentException if the address is beyond loopback and there is no secret
   public HttpServer(

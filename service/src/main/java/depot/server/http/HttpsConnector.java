@@ -25,7 +25,7 @@ final class HttpsConnector {
     return new ConnectionFactory[] {new DetectorConnectionFactory(tls), http};
   }
 
-  /// Goes by the connection, since a request's line and headers may claim any scheme.
+  /// Checks the connection, since a request's line and headers may claim any scheme.
   ///
   /// @throws ProblemException 400 or 403
   static void check(Request request, boolean betweenNodes) {

@@ -16,18 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /// A request from Jetty, whose body is read in bounded time and memory.
 final class JettyHttpCall implements HttpCall, AutoCloseable {
-  /// A body that takes longer to arrive leaves memory for a temporary file.
+  /// A body that takes longer to arrive is moved from memory to a temporary file.
   private static final long MAX_ARRIVAL_IN_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int PROBE_BYTES = 256;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /// A body gets this long, and a second more for each [#SLOWEST_BYTES_A_SECOND] that has come.
+  /// A body may take this long, plus one second for each [#MIN_BYTES_PER_SECOND] bytes received.
   private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final long SLOWEST_BYTES_A_SECOND = 32 << 10;
-  private static final long LARGEST_DISCARDED_BYTES = 256 << 20;
+  private static final long MIN_BYTES_PER_SECOND = 32 << 10;
+  private static final long MAX_DISCARDED_BYTES = 256 << 20;
 
   private final Request request;
   private final Map<String, String> pathValues;
@@ -39,7 +39,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
   private boolean ended;
   private boolean broken;
 
-  // The state of clientHasLeft, guarded by this.
+  // The state of clientDisconnected, guarded by this.
   private boolean mayProbe;
   private long probedNanos = startNanos;
   private boolean clientLeft;
@@ -110,7 +110,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
   /// Jetty does not read from a connection while its request is being answered, so this does. A
   /// byte that it finds belongs to a pipelined request, which the client must then send again.
   @Override
-  public synchronized boolean clientHasLeft() {
+  public synchronized boolean clientDisconnected() {
     if (mayProbe && !clientLeft && System.nanoTime() - probedNanos >= MIN_PROBE_GAP_NANOS) {
       probedNanos = System.nanoTime();
       try {
@@ -136,11 +136,11 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     return request.getConnectionMetaData().getConnection().getEndPoint();
   }
 
-  /// Reads and drops what the route left, since many clients look at no reply until they have sent
-  /// everything. Returns whether the connection can be used again.
+  /// Reads and discards the unread rest of the body, since many clients do not read the reply until
+  /// they have sent everything. Returns whether the connection can be used again.
   boolean discardRest() {
     boolean neverSent = !started && header("Expect").isPresent();
-    if (!ended && !broken && !neverSent && request.getLength() <= LARGEST_DISCARDED_BYTES) {
+    if (!ended && !broken && !neverSent && request.getLength() <= MAX_DISCARDED_BYTES) {
       try {
         read(GRACE_NANOS / 10, _ -> {});
       } catch (ProblemException | IOException e) {
@@ -153,7 +153,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     return isReusable();
   }
 
-  /// Is given each piece of a body, and an empty one now and then while none comes.
+  /// Receives each piece of a body, and periodically an empty one while nothing arrives.
   private interface Sink {
     void accept(ByteBuffer bytes) throws IOException, InterruptedException;
   }
@@ -162,8 +162,8 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     started = true;
     long start = System.nanoTime();
     long received = 0;
-    while (!ended && received <= LARGEST_DISCARDED_BYTES) {
-      long earnedNanos = TimeUnit.SECONDS.toNanos(received) / SLOWEST_BYTES_A_SECOND;
+    while (!ended && received <= MAX_DISCARDED_BYTES) {
+      long earnedNanos = TimeUnit.SECONDS.toNanos(received) / MIN_BYTES_PER_SECOND;
       Content.Chunk chunk = next(start + graceNanos + earnedNanos, received, sink);
       try {
         ended = chunk.isLast();
@@ -194,7 +194,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     if (Content.Chunk.isFailure(chunk)) {
       // Not a 400, which tells a client not to send it again: this node's own stop may be the
       // cause.
-      throw new ProblemException(408, "the body broke off after %s bytes".formatted(received));
+      throw new ProblemException(408, "the body was cut off after %s bytes".formatted(received));
     }
     broken = false;
     return chunk;
@@ -207,11 +207,11 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
   @Override
   public void close() {
     allowProbes(false);
-    forgetBody();
+    releaseBody();
   }
 
   @Override
-  public void forgetBody() {
+  public void releaseBody() {
     if (body != null) {
       body.close();
     }

@@ -14,7 +14,7 @@ public enum Permission {
   PLAN,
   /// To read the drops themselves, and the plans that they verify.
   EXPORT,
-  /// To drain, remove, activate and give up nodes, and to ask for plans under any name.
+  /// To drain, remove, activate and declare nodes lost, and to ask for plans under any name.
   ADMIN;
 
   static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
@@ -23,9 +23,9 @@ public enum Permission {
   private static final Set<String> COMMON =
       Set.of("/v1/partitions", "/v1/loads", "/v1/status", "/metrics", "/openapi.json");
 
-  /// The duties whose tokens open a route, the usual one first. Only the secret opens the calls
+  /// The permissions that authorize a route, the usual one first. Only the secret authorizes calls
   /// between nodes, and a change that is not listed here needs an administrator.
-  static List<Permission> opening(String method, String pattern) {
+  static List<Permission> authorizing(String method, String pattern) {
     boolean reads = reads(method);
     if (pattern.startsWith("/wire/")) {
       return List.of();

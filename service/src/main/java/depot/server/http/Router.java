@@ -50,7 +50,8 @@ public final class Router {
     this(Optional::empty);
   }
 
-  /// @param incomplete why routes are still to come; until then an unknown path gets 503, not 404
+  /// @param incomplete supplies the reason why not all routes are added yet; while there is one, an
+  ///   unknown path gets 503, not 404
   public Router(Supplier<Optional<String>> incomplete) {
     this.incomplete = incomplete;
   }

@@ -166,7 +166,7 @@ class FormatsTest {
   }
 
   @Test
-  void aColumnDealsTheRowsOfAllFilesIntoPartitions() throws IOException {
+  void aColumnAssignsTheRowsOfAllFilesToPartitions() throws IOException {
     Path parquet = FIXTURES.resolve("arrow-groups.parquet");
     Path more = write("9.csv", "region,lat,lon\n2,40,-100\n7.0,41,-101\n".getBytes(UTF_8));
     plan(3, parquet, more, "--partition-column", "region").exits(0);

@@ -75,7 +75,7 @@ class NodeOptionsTest {
   }
 
   @Test
-  void aComplaintNeverQuotesASecret() throws IOException {
+  void anErrorMessageNeverQuotesASecret() throws IOException {
     Path secret = file("secret", SECRET);
     Path twoLines = file("two", SECRET + "\n" + SECRET);
     for (Run run :

@@ -101,7 +101,7 @@ class PlanOverFilesTest {
   }
 
   @Test
-  void sixHundredPartitionsDoNotDrift() throws IOException {
+  void errorDoesNotAccumulateOverSixHundredPartitions() throws IOException {
     depot("generate", "drift", "--partitions", 600, "-k", 2_000, "--out", drops).exits(0);
 
     assertBrackets(plan(2_000, "--seconds 0"), 501);
@@ -111,7 +111,7 @@ class PlanOverFilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"anywhere", "drops"})
-  void thePolesAndTheAntimeridianAreNoSeams(String sites) throws IOException {
+  void plansAreCorrectAcrossThePolesAndTheAntimeridian(String sites) throws IOException {
     write(0, Points.of(Space.GEO, 89.999, 0, 89.999, 180, 90, 33, -90, 0, -90, -170));
     write(1, Points.of(Space.GEO, 0, 179.999, 0, -179.999, 0, 180, 0, -180));
 

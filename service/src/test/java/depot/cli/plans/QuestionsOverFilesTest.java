@@ -33,7 +33,7 @@ class QuestionsOverFilesTest {
   }
 
   @Test
-  void aProposalScoresWhatItsPlanSaidAndBeatsToday() throws IOException {
+  void scoringAPlansSitesGivesItsRadiusAndBeatsTheCurrentDepots() throws IOException {
     assertThat(plan("-k", 30, "--fixed", today).exits(0).out())
         .contains("2 fixed depots and 30 new sites");
     Plan proposal = verified("no 30 new sites can do better");

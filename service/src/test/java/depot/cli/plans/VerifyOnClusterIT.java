@@ -89,7 +89,7 @@ class VerifyOnClusterIT {
   }
 
   @Test
-  void thePlansQuestionIsHeldAgainstTheUsersOwnFiles() throws IOException {
+  void thePlansQuestionIsCheckedAgainstTheUsersOwnFiles() throws IOException {
     Path trimmed = write("trimmed.csv", "lat,lon\n40,-74\n41,-75\n");
     Path reordered = write("reordered.csv", "lat,lon\n41,-75\n40,-74\n40,-74\n");
     Path full = write("full.csv", "lat,lon\n40,-74\n41,-75\n37,-122\n");

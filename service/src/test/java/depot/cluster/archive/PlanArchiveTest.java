@@ -47,8 +47,8 @@ class PlanArchiveTest {
       var topology = network.topologyOf(member.id());
       var wire = network.wireOf(member.id());
       var suspects = new FailureDetector(topology, wire, System::nanoTime);
-      Path shelf = directory.resolve(member.id());
-      archives.add(new PlanArchive(topology, wire, catalog, suspects, shelf, LIMIT_BYTES));
+      Path store = directory.resolve(member.id());
+      archives.add(new PlanArchive(topology, wire, catalog, suspects, store, LIMIT_BYTES));
     }
   }
 

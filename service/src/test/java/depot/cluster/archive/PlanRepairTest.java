@@ -148,7 +148,7 @@ class PlanRepairTest {
   }
 
   @Test
-  void aListedHolderWithoutTheBodyIsNoReasonToLetAnotherGo() throws IOException {
+  void aHolderIsNotRemovedWhileAnotherListedHolderLacksTheBody() throws IOException {
     network.draining.add("n2");
     tendAll();
     assertThat(count().missingCopies()).isZero();

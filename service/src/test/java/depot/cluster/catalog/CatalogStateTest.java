@@ -57,7 +57,7 @@ class CatalogStateTest {
   }
 
   @Test
-  void aRestoreReplacesTheMapAndTheLedgers() throws IOException {
+  void aRestoreReplacesTheMapAndTheTables() throws IOException {
     change(new MapChange.Join(node(3, 3)));
     apply("identity", "counter", new byte[0]);
     state.checkpoint(checkpoint);

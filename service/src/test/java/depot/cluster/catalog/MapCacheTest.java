@@ -55,7 +55,7 @@ class MapCacheTest {
   }
 
   @Test
-  void aChangeReachesTheLivingThoughMostOfTheirPartnersAreDead() {
+  void aChangeReachesLiveNodesThoughMostOfTheirPartnersAreDead() {
     List<Member> nodes = Maps.nodes(200);
     CatalogMap map = Maps.formed(nodes, 60);
     List<MapCache> living = nodes.subList(100, 120).stream().map(this::cache).toList();

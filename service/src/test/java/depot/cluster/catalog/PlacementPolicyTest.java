@@ -105,7 +105,7 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void aMoveIsCalledOffWhenItsNewcomerGoesAway() {
+  void aMoveIsCancelledWhenItsJoiningNodeGoesAway() {
     CatalogMap map = away(formed(nodes(5), 1), "n0");
     map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
     String newcomer = map.assignment(GroupAssignment.CATALOG).orElseThrow().joining().getFirst();
@@ -151,7 +151,7 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void anyHistoryOfComingAndGoingSettlesWithReplicasApart() {
+  void anyHistoryOfJoinsAndFailuresEndsWithReplicasOnDistinctMachines() {
     for (int seed = 0; seed < 50; seed++) {
       var random = new Random(seed);
       CatalogMap map = formed(nodes(5), 1 + random.nextInt(20));

@@ -386,11 +386,11 @@ class PlanRequestsTest {
     }
   }
 
-  private RequestState answer(int node, String id, BooleanSupplier clientHasLeft)
+  private RequestState answer(int node, String id, BooleanSupplier clientDisconnected)
       throws InterruptedException, IOException {
     return nodes
         .get(node)
-        .answer(new PlanRequests.Submission(id, true, LONG, USER), clientHasLeft)
+        .answer(new PlanRequests.Submission(id, true, LONG, USER), clientDisconnected)
         .state();
   }
 

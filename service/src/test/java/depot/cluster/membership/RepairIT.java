@@ -27,7 +27,7 @@ class RepairIT {
   @TempDir Path directory;
 
   @Test
-  void aDeadNodeIsReplacedStandsDownOnItsReturnAndCanBeRemoved() throws IOException {
+  void aDeadNodeIsReplacedDeletesItsReplicasOnItsReturnAndCanBeRemoved() throws IOException {
     try (var cluster = TestCluster.up(directory, 5, PARTITIONS, "--", "--repair-after", "5")) {
       var deliveries = new Deliveries(cluster, PARTITIONS);
       deliveries.saveRound();

@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 
 class StatusCollectorTest {
   private final FakeNetwork network = new FakeNetwork(400, 1);
-  private final List<StatusCollector> censuses =
-      network.members().stream().map(this::censusOn).toList();
+  private final List<StatusCollector> collectors =
+      network.members().stream().map(this::collectorOn).toList();
 
   @Test
-  void everyLivingNodeIsHeardThoughDeputiesAreDeadAndNoneCallsMany() {
+  void everyLiveNodeReportsThoughAggregatorsAreDeadAndNoNodeCallsMany() {
     network.dead.addAll(List.of("n20", "n40", "n59", "n61"));
 
-    var reports = censuses.get(1).of(network.members());
+    var reports = collectors.get(1).of(network.members());
 
     assertThat(reports).hasSize(396).doesNotContainKeys("n20", "n40", "n59", "n61");
     reports.forEach((node, report) -> assertThat(report.problem()).contains(node));
@@ -28,7 +28,7 @@ class StatusCollectorTest {
         .allMatch(calls -> calls < 50);
   }
 
-  private StatusCollector censusOn(Member node) {
+  private StatusCollector collectorOn(Member node) {
     return new StatusCollector(
         network.wireOf(node.id()),
         () -> new NodeReport(node.machine(), Optional.of(node.id()), 0, 0, List.of()));

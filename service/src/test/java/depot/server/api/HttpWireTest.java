@@ -85,7 +85,7 @@ class HttpWireTest {
   }
 
   @Test
-  void aFailureAndATimeoutLookTheSameNearAndFar() {
+  void aFailureAndATimeoutLookTheSameInLocalAndRemoteCalls() {
     for (RpcTransport wire : List.of(caller, callee)) {
       RpcException failure = failure(wire, endpoint, "fail", TIMEOUT);
       assertThat(failure.kind()).isEqualTo(Kind.FAILED);

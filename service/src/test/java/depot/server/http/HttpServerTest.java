@@ -174,7 +174,7 @@ class HttpServerTest {
   }
 
   @Test
-  void slowClientsHoldNoRoomAndAreSentAway() throws IOException {
+  void slowClientsHoldNoMemoryAndAreDisconnected() throws IOException {
     var slow = new ArrayList<>(List.of(open("GET /echo/a HTTP/1.1\r\nHo"), open("GE")));
     for (int i = 0; i < 50; i++) {
       slow.add(
@@ -189,7 +189,7 @@ class HttpServerTest {
   }
 
   @Test
-  void aBodyThatBreaksOffIsWorthSendingAgain() throws IOException {
+  void aTruncatedBodyGetsARetryableStatus() throws IOException {
     Socket socket =
         open(head("PUT /v1/partitions/0/large", TOKEN, "Content-Length: 100") + "a few");
     socket.shutdownOutput();
@@ -215,7 +215,8 @@ class HttpServerTest {
   /// Every flooding connection is answered too, so none is merely waiting to be accepted.
   @ParameterizedTest
   @CsvSource({"GET /healthz, none", "GET /echo/a, wrong", "GET /echo/a, " + TOKEN})
-  void aFloodOfConnectionsDisplacesOnlyItsOwn(String request, String token) throws IOException {
+  void aFloodOfConnectionsEvictsOnlyThoseOfTheSameCaller(String request, String token)
+      throws IOException {
     var flood = new ArrayList<Socket>();
     try (Socket peer = open(keptAlive("POST /wire/n/m", SECRET));
         Socket other = open(keptAlive("GET /echo/a", READ_TOKEN))) {
@@ -280,7 +281,7 @@ class HttpServerTest {
   private HttpReply awaitDeparture(HttpCall call) {
     call.body(0);
     holding.countDown();
-    await().atMost(Duration.ofMinutes(1)).until(call::clientHasLeft);
+    await().atMost(Duration.ofMinutes(1)).until(call::clientDisconnected);
     released.countDown();
     return HttpReply.json(200, "gone");
   }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/// Holds a history against the promises. It knows nothing of the cluster but what clients saw.
+/// Checks a history against the promises. It knows nothing of the cluster but what clients saw.
 public final class HistoryChecker {
   /// @param batches those acknowledged
   /// @param plans those seen, each of which was recomputed

@@ -41,12 +41,12 @@ record ObservedPlan(JsonNode json) {
     return json.required("complete").asBoolean();
   }
 
-  /// The partitions that it is about, if not all.
+  /// The partitions that its question was limited to, if any.
   Optional<List<Integer>> only() {
     return json.optional("only").map(only -> only.valueStream().map(JsonNode::asInt).toList());
   }
 
-  /// The clusters of the suite have no schedule, whose plans alone may leave drops out and still be
+  /// The suite's clusters have no schedule. Only a schedule's plan may leave drops out and still be
   /// the latest of any name.
   boolean canBeLatest(Optional<String> wanted) {
     return complete()

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Holds one plan against the batches that its versions name.
+/// Checks one plan against the batches that its versions name.
 final class PlanCheck {
   /// How far a node's time of day may be from the clients' when no clock is being tampered with.
   private static final long CLOCK_ERROR_MICROS = 100_000;
@@ -91,7 +91,7 @@ final class PlanCheck {
     }
   }
 
-  /// As CSV. A load asks with one list of candidates.
+  /// The candidate sites, as CSV. All questions of a trial use the same list.
   private byte[] candidates() {
     Stream<String> rows =
         history.exchanges().stream()
@@ -145,8 +145,9 @@ final class PlanCheck {
         .forEach(violations::add);
   }
 
-  /// By the plan's own two times; and, trusting no clock of the cluster, by what clients saw. Its
-  /// cut began before any batch that it lacks was acknowledged.
+  /// Checks the five-second rule twice: by the plan's own two timestamps, and, trusting no clock of
+  /// the cluster, by what clients saw. Its cut began before any batch that it lacks was
+  /// acknowledged.
   private void checkPublishedInTime() {
     Duration stated = Duration.between(plan.issuedAt(), plan.publishedAt());
     if (stated.isNegative() || stated.compareTo(MAX_CUT_AGE) > 0) {

@@ -147,7 +147,7 @@ final class PlanOrderCheck {
         .ifPresent(known -> wentBack(exchange, known));
   }
 
-  /// The load asks only for plans that it has seen. Unnamed ones may have expired.
+  /// The clients ask only for plans that they have seen. Unnamed ones may have expired.
   private void checkArchived(HttpExchangeRecord exchange, long id) {
     ObservedPlan plan = plans.get(exchange);
     boolean named = byId.containsKey(id) && byId.get(id).getFirst().plan.name().isPresent();

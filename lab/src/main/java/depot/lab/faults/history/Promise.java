@@ -1,6 +1,6 @@
 package depot.lab.faults.history;
 
-/// What a history is held against.
+/// The promises that a history is checked against.
 public enum Promise {
   /// An acknowledged batch stays saved, once, at one version, and so does a published plan.
   SAVED_ONCE,
@@ -12,7 +12,7 @@ public enum Promise {
   NOTHING_OMITTED,
   /// No client sees older data after any has seen newer.
   NEVER_BACK,
-  /// A sound request is served, delayed or refused for now, and an unsound one never served. None
+  /// A valid request is served, delayed or refused for now, and an invalid one never served. None
   /// meets an internal error, which is how a node reports a broken invariant of its own.
   NEVER_WRONG,
   /// While the status says `healthy`, every group and every plan is on three disks.

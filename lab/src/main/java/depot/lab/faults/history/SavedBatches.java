@@ -19,10 +19,11 @@ import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// What each version of each partition holds, going by the acknowledgments alone.
+/// What each version of each partition holds, according to the acknowledgments alone.
 ///
-/// The load ends by sending every batch again until it is acknowledged. So a batch whose reply was
-/// lost learns its version, and one that the cluster lost shows by getting a second.
+/// The traffic ends by sending every batch again until it is acknowledged. So a batch whose reply
+/// was lost learns its version, and one that the cluster lost is exposed by getting a second
+/// version.
 final class SavedBatches {
   /// @param first the first attempt to send it
   /// @param acknowledgment the earliest to arrive
@@ -129,7 +130,7 @@ final class SavedBatches {
     return JsonMapper.shared().readTree(exchange.response());
   }
 
-  /// Reads the load's own CSV, whose columns are the axes in order. Empty if a row is bad.
+  /// Reads the clients' own CSV, whose columns are the axes in order. Empty if a row is bad.
   private Optional<Points> parse(String csv) {
     double[] coordinates =
         csv.lines()

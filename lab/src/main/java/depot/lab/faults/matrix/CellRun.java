@@ -117,7 +117,7 @@ final class CellRun {
       }
       return;
     }
-    failedSyncs.add(victim.dials().failNextSync(cell.kind().syncGlob(group.name())));
+    failedSyncs.add(victim.controls().failNextSync(cell.kind().syncGlob(group.name())));
     // These are written only to replace a file that is damaged or missing.
     switch (cell.kind()) {
       case DOWNLOAD -> DiskFault.FLIPPED_BIT.damage(victim.disk(), file);

@@ -7,7 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/// What a disk does to one file. The first four strike the middle of its content.
+/// What a disk does to one file. The first four affect the middle of its content.
 enum DiskFault {
   FLIPPED_BIT,
   TRUNCATION,

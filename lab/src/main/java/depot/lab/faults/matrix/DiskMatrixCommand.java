@@ -44,7 +44,7 @@ public final class DiskMatrixCommand implements Callable<Integer> {
   @Option(names = "--clusters", description = "Clusters side by side; each takes about 0.5 GB.")
   private int clusters = Runtime.getRuntime().availableProcessors() * 3 / 2;
 
-  @Option(names = "--dir", description = "For the clusters' files.")
+  @Option(names = "--dir", description = "The directory for the clusters' files.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"), "depot-disk-matrix");
 
   @Override

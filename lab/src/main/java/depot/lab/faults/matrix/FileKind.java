@@ -39,7 +39,7 @@ enum FileKind {
   REPLICA_DIRECTORY("GROUP", "GROUP", PARTITION, CATALOG),
   CHECKPOINT_MANIFEST(
       "GROUP/checkpoint-[\\d-]+/manifest", "GROUP/unfinished/.depot-draft", PARTITION, CATALOG),
-  /// Exists only during a repair, so its cells damage the checkpoint to bring one about.
+  /// Exists only during a repair, so its cells damage the checkpoint to cause one.
   DOWNLOAD(
       "GROUP/incoming/([0-9a-f]{64}(\\.partial)?|log/.*)", "GROUP/incoming/*", PARTITION, CATALOG),
   STORE_MANIFEST(
@@ -58,7 +58,7 @@ enum FileKind {
   // The matrix has no cells for the rest.
 
   /// Exists between a write and a rename, and is discarded at a start. The failed syncs above
-  /// strike these, and the power-loss test leaves them in every state.
+  /// affect these, and the power-loss test leaves them in every state.
   DRAFT("(.*/)?\\.depot-draft|.*\\.tmp|plans/draft.*|GROUP/unfinished/.*", ""),
   /// Exists while a batch of over a mebibyte arrives. It has a run's format, and is read as one.
   BATCH_PART(".*\\.part", ""),
@@ -105,7 +105,7 @@ enum FileKind {
         .contains(this);
   }
 
-  /// Whether such a file can have the fault at all.
+  /// Whether this fault is possible for this kind of file.
   boolean admits(DiskFault fault, boolean running) {
     if (fault == DiskFault.FAILED_SYNC) {
       // A running node syncs a log while it is open, and the map only when the members change.

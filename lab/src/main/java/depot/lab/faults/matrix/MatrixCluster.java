@@ -70,7 +70,7 @@ final class MatrixCluster implements AutoCloseable {
     return status(via).path("state").asString("").equals("healthy");
   }
 
-  /// A missing node if the machine gives no status.
+  /// The cluster's status, or a JSON missing node if the machine gives none.
   JsonNode status(FaultyMachine via) {
     HttpExchangeRecord reply =
         clients.send(via.url(), new Request("GET", "/v1/status", "", Duration.ofSeconds(10)));
@@ -79,7 +79,7 @@ final class MatrixCluster implements AutoCloseable {
         : MissingNode.getInstance();
   }
 
-  /// Refuses connections both ways, until the network is mended.
+  /// Refuses connections both ways, until the network is healed.
   void disconnect(FaultyMachine one, FaultyMachine... others) {
     rig.network().impair(List.of(one), List.of(others), Ports.ALL, FaultyLink.FIREWALLED);
     rig.network()
@@ -87,7 +87,7 @@ final class MatrixCluster implements AutoCloseable {
         .breakConnections();
   }
 
-  /// With the time of the nodes' logs.
+  /// Logs a remark, with a timestamp like those of the nodes' logs.
   void note(Object remark) {
     log.printf("%tT.%<tL %s%n", LocalTime.now(ZoneOffset.UTC), remark);
   }

@@ -26,7 +26,8 @@ import tools.jackson.databind.node.MissingNode;
 /// One scenario on one cluster, with a different cell in each of its groups.
 ///
 /// The *absent* node leaves. The *victim* and its *partner* acknowledge writes, until the victim
-/// has every cell's file. Then the faults strike, the follow-up is played, and all nodes come back.
+/// has every cell's file. Then the faults are injected, the follow-up is run, and all nodes come
+/// back.
 final class MatrixRound {
   /// How long a follow-up lasts, if the two nodes that it leaves take no write before.
   private static final Duration FOLLOW_UP_TIME = Duration.ofSeconds(6);
@@ -230,7 +231,7 @@ final class MatrixRound {
         if (!scenario.running()) {
           // A node that starts must hear from both peers. The absent one still cannot reach the
           // partner.
-          cluster.rig.network().mend();
+          cluster.rig.network().heal();
           cluster.disconnect(absent(), partner());
           await(
               MatrixCluster.SETUP_TIMEOUT,
@@ -245,7 +246,7 @@ final class MatrixRound {
 
   /// Leaves the node that was absent with one other, and has the two take a write and a read.
   private void leaveTwoNodes() throws IOException, InterruptedException {
-    cluster.rig.network().mend();
+    cluster.rig.network().heal();
     if (scenario.followUp() == FollowUp.FORCE_COPY) {
       cluster.disconnect(partner(), absent());
       if (!scenario.running()) {
@@ -265,7 +266,7 @@ final class MatrixRound {
 
   private void recover() throws IOException, InterruptedException {
     cluster.note("all nodes are back");
-    cluster.rig.network().mend();
+    cluster.rig.network().heal();
     failIfAnyNodeEnded();
     for (FaultyMachine machine : nodes) {
       machine.start();
@@ -316,7 +317,7 @@ final class MatrixRound {
           cluster.disconnect(victim(), partner(), absent());
           cluster.disconnect(partner(), absent());
           Thread.sleep(ELECTION_TIME.multipliedBy(2));
-          cluster.rig.network().mend();
+          cluster.rig.network().heal();
           return false;
         });
   }

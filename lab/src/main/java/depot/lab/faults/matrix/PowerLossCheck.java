@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/// Holds every [crash state][CrashStates] of one directory against what the node had promised by
+/// Checks every [crash state][CrashStates] of one directory against what the node had promised by
 /// then. For a replica, the node's own code reopens the state. It must find every acknowledged
 /// entry, and no damage: all three replicas may lose power at once.
 ///

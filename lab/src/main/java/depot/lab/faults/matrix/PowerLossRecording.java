@@ -62,7 +62,7 @@ final class PowerLossRecording {
     return Objects.requireNonNull(obligations.get(group));
   }
 
-  /// Likewise; each by its file's name.
+  /// The published bodies by file name, by the position in the trace from which they must exist.
   NavigableMap<Long, Map<String, byte[]>> publishedBodies() {
     return publishedBodies;
   }
@@ -89,7 +89,7 @@ final class PowerLossRecording {
     stage = next;
     cluster.note(stage);
     for (TrackedGroup group : groups) {
-      oblige(group, current(group).index, current(group).mayBeDamaged);
+      recordObligation(group, current(group).index, current(group).mayBeDamaged);
     }
   }
 
@@ -106,7 +106,7 @@ final class PowerLossRecording {
         });
     require("a plan", () -> cluster.catalog.save(partner));
     publishedBodies.put(trace.position(), cluster.catalog.bodies());
-    cluster.rig.network().mend();
+    cluster.rig.network().heal();
   }
 
   private boolean appendAndOblige(TrackedGroup group) throws IOException {
@@ -115,7 +115,7 @@ final class PowerLossRecording {
       // Its next attempt may be answered from the entry that this one left.
       return group.append(partner);
     }
-    oblige(group, before + 1, false);
+    recordObligation(group, before + 1, false);
     return true;
   }
 
@@ -141,7 +141,7 @@ final class PowerLossRecording {
           group.append(traced);
           writeThrough(0, group, partner, () -> group.append(partner));
         });
-    cluster.rig.network().mend();
+    cluster.rig.network().heal();
     write(0);
   }
 
@@ -176,18 +176,18 @@ final class PowerLossRecording {
       for (Path file : kind.locate(replica).stream().toList()) {
         long intact =
             kind == FileKind.OPEN_LOG ? replica.logFiles().getLast().first() - 1 : Long.MAX_VALUE;
-        oblige(group, Math.min(intact, current(group).index), true);
+        recordObligation(group, Math.min(intact, current(group).index), true);
         DiskFault.FLIPPED_BIT.damage(traced.disk(), file);
         trace.recordDamage(file);
       }
     }
-    cluster.rig.network().mend();
+    cluster.rig.network().heal();
     cluster.disconnect(third, partner);
     traced.start();
     require(
         "the repair",
         () -> groups.stream().allMatch(group -> group.takesPart(traced, cluster.status(partner))));
-    cluster.rig.network().mend();
+    cluster.rig.network().heal();
     write(0);
   }
 
@@ -195,7 +195,8 @@ final class PowerLossRecording {
     return obligations(group).lastEntry().getValue();
   }
 
-  private void oblige(TrackedGroup group, long index, boolean mayBeDamaged) throws IOException {
+  private void recordObligation(TrackedGroup group, long index, boolean mayBeDamaged)
+      throws IOException {
     obligations(group).put(trace.position(), new Obligation(stage, index, mayBeDamaged));
   }
 }

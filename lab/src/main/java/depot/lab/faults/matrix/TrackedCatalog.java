@@ -104,7 +104,8 @@ final class TrackedCatalog extends TrackedGroup {
     return Map.copyOf(bodiesByFileName);
   }
 
-  /// The name would not do: an attempt to publish that failed can leave a body with the same one.
+  /// Finds the body by its time of issue. The plan's name is not enough: a failed attempt to
+  /// publish can leave a body with the same name.
   private void rememberBody(String issuedAt) {
     try {
       for (FaultyMachine machine : machines) {

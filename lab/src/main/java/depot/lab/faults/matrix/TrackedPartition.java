@@ -76,7 +76,7 @@ final class TrackedPartition extends TrackedGroup {
   boolean read(FaultyMachine via) {
     HttpExchangeRecord reply =
         clients.send(via.url(), new Request("GET", path("drops"), "", TIMEOUT));
-    // A version may be let go between its pin and its export.
+    // A version may be compacted away between its pin and its export.
     if (reply.inconclusive() || reply.status() == 410) {
       return false;
     }

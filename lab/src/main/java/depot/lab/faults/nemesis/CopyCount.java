@@ -30,9 +30,9 @@ import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Holds a status that says `healthy` against the files on the machines' disks.
+/// Checks a status that says `healthy` against the files on the machines' disks.
 ///
-/// It notes first what the cluster has: its plans, and how far each group's log reaches on a
+/// It first records what the cluster has: its plans, and how far each group's log reaches on a
 /// majority of disks. Any later `healthy` promises three copies of all that.
 final class CopyCount {
   private static final int COPIES = 3;
@@ -63,10 +63,11 @@ final class CopyCount {
     }
   }
 
-  /// All three steps, on a cluster that serves.
-  static CopyCount take(FaultContext scene) throws IOException, InterruptedException {
-    var copies = new CopyCount(scene.rig());
-    Optional<Violation> noWrite = scene.load().probe(RecoveryCheck.LIMIT);
+  /// Records the logs, writes to every partition and records the plans. The cluster must be
+  /// serving.
+  static CopyCount take(FaultContext context) throws IOException, InterruptedException {
+    var copies = new CopyCount(context.rig());
+    Optional<Violation> noWrite = context.traffic().probe(RecoveryCheck.LIMIT);
     if (noWrite.isPresent()) {
       throw new BrokenPromiseException(noWrite.get());
     }

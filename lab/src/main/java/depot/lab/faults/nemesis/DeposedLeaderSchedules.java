@@ -14,75 +14,76 @@ import java.util.List;
 /// Schedules in which a leader is deposed without knowing it, and is asked for the latest. Ratis's
 /// own linearizable reads return stale data in the first two.
 final class DeposedLeaderSchedules {
-  private static final Duration PESTERING = Duration.ofMillis(100);
+  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(100);
 
   private DeposedLeaderSchedules() {}
 
   /// A leader steps down when replies stop. So its followers' last replies come late, one after the
-  /// other, and it outlives its term by a second or two. Meanwhile the next one takes writes.
-  static void partitioned(FaultContext scene) throws InterruptedException {
-    FaultyMachine catalogLeader = scene.leaderOf(scene.status().catalog());
+  /// other, and it still believes that it leads for a second or two after it is replaced. Meanwhile
+  /// the next one takes writes.
+  static void partitioned(FaultContext context) throws InterruptedException {
+    FaultyMachine catalogLeader = context.leaderOf(context.status().catalog());
     Group group =
-        scene.shuffled(scene.status().partitions()).stream()
-            .min(Comparator.comparing(it -> scene.leaderOf(it).equals(catalogLeader)))
+        context.shuffled(context.status().partitions()).stream()
+            .min(Comparator.comparing(it -> context.leaderOf(it).equals(catalogLeader)))
             .orElseThrow();
-    GroupRoles cast = scene.announce("partitioned-ex-leader", GroupRoles.of(scene, group));
-    FaultyNetwork network = scene.rig().network();
-    List<FaultyMachine> followers = scene.allBut(cast.a());
+    GroupRoles roles = context.announce("partitioned-ex-leader", GroupRoles.of(context, group));
+    FaultyNetwork network = context.rig().network();
+    List<FaultyMachine> followers = context.allBut(roles.a());
     try (var _ =
             network.impair(
-                followers, cast.a(), REPLICATION, FaultyLink.slow(Duration.ofSeconds(1)));
+                followers, roles.a(), REPLICATION, FaultyLink.slow(Duration.ofSeconds(1)));
         var _ =
             network.impair(
-                cast.c(), cast.a(), REPLICATION, FaultyLink.slow(Duration.ofSeconds(2)))) {
-      scene.waitSeconds(0.1, 0.2);
-      try (var _ = network.impair(cast.a(), followers, REPLICATION, FaultyLink.CUT)) {
+                roles.c(), roles.a(), REPLICATION, FaultyLink.slow(Duration.ofSeconds(2)))) {
+      context.waitSeconds(0.1, 0.2);
+      try (var _ = network.impair(roles.a(), followers, REPLICATION, FaultyLink.CUT)) {
         for (int request = 0; request < 40; request++) {
-          for (FaultyMachine member : List.of(cast.leader(), cast.b(), cast.c().getFirst())) {
-            scene.load().pester(member.url(), cast.partition());
+          for (FaultyMachine member : List.of(roles.leader(), roles.b(), roles.c().getFirst())) {
+            context.traffic().sendWriteAndRead(member.url(), roles.partition());
           }
-          scene.load().askForPlan(cast.leader().url());
-          Thread.sleep(PESTERING);
+          context.traffic().askForPlan(roles.leader().url());
+          Thread.sleep(REQUEST_INTERVAL);
         }
       }
     }
   }
 
   /// The requests wait in its sockets, so they are the first thing that it sees on waking.
-  static void paused(FaultContext scene) throws IOException, InterruptedException {
-    GroupRoles cast =
-        scene.announce("paused-ex-leader", GroupRoles.of(scene, scene.status().catalog()));
-    try (var _ = cast.estrange(List.of(cast.leader()))) {
-      cast.leader().pause();
-      cast.commit();
+  static void paused(FaultContext context) throws IOException, InterruptedException {
+    GroupRoles roles =
+        context.announce("paused-ex-leader", GroupRoles.of(context, context.status().catalog()));
+    try (var _ = roles.cutReplication(List.of(roles.leader()))) {
+      roles.leader().pause();
+      roles.commit();
       for (int request = 0; request < 20; request++) {
-        scene.load().pester(cast.leader().url(), cast.partition());
+        context.traffic().sendWriteAndRead(roles.leader().url(), roles.partition());
       }
-      scene.waitSeconds(0.2, 0.3);
-      cast.leader().resume();
-      scene.waitSeconds(1, 2);
+      context.waitSeconds(0.2, 0.3);
+      roles.leader().resume();
+      context.waitSeconds(1, 2);
     }
   }
 
   /// The next leader replaces the entries that this one could not commit. Then its power fails, and
-  /// they come back, for Ratis does not sync a truncation.
-  static void replacedTail(FaultContext scene) throws IOException, InterruptedException {
-    GroupRoles cast =
-        scene.announce(
-            "replaced-tail", GroupRoles.of(scene, scene.any(scene.status().partitions())));
-    try (var _ = cast.estrange(cast.a())) {
-      scene.load().pester(cast.leader().url(), cast.partition());
-      cast.commit();
+  /// they come back, because Ratis does not sync a truncation.
+  static void replacedTail(FaultContext context) throws IOException, InterruptedException {
+    GroupRoles roles =
+        context.announce(
+            "replaced-tail", GroupRoles.of(context, context.any(context.status().partitions())));
+    try (var _ = roles.cutReplication(roles.a())) {
+      context.traffic().sendWriteAndRead(roles.leader().url(), roles.partition());
+      roles.commit();
     }
-    scene.waitSeconds(1, 3);
-    scene.cutPower(cast.a());
+    context.waitSeconds(1, 3);
+    context.cutPower(roles.a());
   }
 
-  /// By default, Ratis closes for good after a pause of a minute.
-  static void pausedForLong(FaultContext scene) throws IOException, InterruptedException {
-    FaultyMachine victim = scene.any(scene.rig().machines());
-    scene.tally().inject("long-pause", victim);
+  /// By default, Ratis closes permanently after a pause of a minute.
+  static void pausedForLong(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine victim = context.any(context.rig().machines());
+    context.faultLog().inject("long-pause", victim);
     victim.pause();
-    scene.waitSeconds(65, 70);
+    context.waitSeconds(65, 70);
   }
 }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
-/// The single faults, which overlap at random. Each strikes one machine, lasts some seconds, and
+/// The single faults, which overlap at random. Each affects one machine, lasts some seconds, and
 /// ends with that machine switched on and its hardware sound.
 enum Fault {
   KILL(Fault::kill),
@@ -34,7 +34,8 @@ enum Fault {
   FAILED_SYNCS(Fault::failedSyncs);
 
   private interface Action {
-    void strike(FaultContext scene, FaultyMachine victim) throws IOException, InterruptedException;
+    void inject(FaultContext context, FaultyMachine victim)
+        throws IOException, InterruptedException;
   }
 
   private interface FileDamage {
@@ -57,10 +58,10 @@ enum Fault {
         || this == FAILED_SYNCS;
   }
 
-  void strike(FaultContext scene, FaultyMachine victim) throws IOException, InterruptedException {
-    scene.tally().inject(toString(), victim);
-    action.strike(scene, victim);
-    scene.tally().note("  end of %s %s".formatted(this, victim));
+  void inject(FaultContext context, FaultyMachine victim) throws IOException, InterruptedException {
+    context.faultLog().inject(toString(), victim);
+    action.inject(context, victim);
+    context.faultLog().note("  end of %s %s".formatted(this, victim));
   }
 
   @Override
@@ -68,211 +69,218 @@ enum Fault {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private static void kill(FaultContext scene, FaultyMachine victim)
+  private static void kill(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.kill();
-    scene.waitSeconds(0, 3);
+    context.waitSeconds(0, 3);
     victim.start();
   }
 
-  private static void stop(FaultContext scene, FaultyMachine victim)
+  private static void stop(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.stop();
     victim.start();
   }
 
-  private static void pause(FaultContext scene, FaultyMachine victim)
+  private static void pause(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.pause();
-    scene.waitSeconds(0.5, 6);
+    context.waitSeconds(0.5, 6);
     victim.resume();
   }
 
   /// A slow disk first, so that there is something to lose.
-  private static void powerLoss(FaultContext scene, FaultyMachine victim)
+  private static void powerLoss(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
-    victim.dials().delaySyncs(Duration.ofMillis(scene.random().nextInt(400)));
-    scene.waitSeconds(0.3, 0.8);
-    try (var _ = scene.isolate(victim)) {
-      scene.cutPower(List.of(victim));
-      scene.waitSeconds(0, 3);
+    victim.controls().delaySyncs(Duration.ofMillis(context.random().nextInt(400)));
+    context.waitSeconds(0.3, 0.8);
+    try (var _ = context.isolate(victim)) {
+      context.cutPower(List.of(victim));
+      context.waitSeconds(0, 3);
     }
-    victim.dials().syncAsUsual();
+    victim.controls().syncAsUsual();
     victim.start();
   }
 
-  private static void partition(FaultContext scene, FaultyMachine victim)
+  private static void partition(FaultContext context, FaultyMachine victim)
       throws InterruptedException {
-    List<FaultyMachine> side = sideOf(scene, victim);
-    try (var _ = scene.cut(side, scene.allBut(side), anyPorts(scene), FaultyLink.CUT)) {
-      scene.waitSeconds(1, 6);
+    List<FaultyMachine> side = sideOf(context, victim);
+    try (var _ = context.cut(side, context.allBut(side), anyPorts(context), FaultyLink.CUT)) {
+      context.waitSeconds(1, 6);
     }
   }
 
-  private static void oneWayPartition(FaultContext scene, FaultyMachine victim)
+  private static void oneWayPartition(FaultContext context, FaultyMachine victim)
       throws InterruptedException {
-    List<FaultyMachine> side = sideOf(scene, victim);
-    List<List<FaultyMachine>> ends = scene.shuffled(List.of(side, scene.allBut(side)));
-    FaultyLink link = scene.any(List.of(FaultyLink.CUT, FaultyLink.FIREWALLED));
-    try (var cut = scene.rig().network().impair(ends.get(0), ends.get(1), Ports.ALL, link)) {
+    List<FaultyMachine> side = sideOf(context, victim);
+    List<List<FaultyMachine>> ends = context.shuffled(List.of(side, context.allBut(side)));
+    FaultyLink link = context.any(List.of(FaultyLink.CUT, FaultyLink.FIREWALLED));
+    try (var cut = context.rig().network().impair(ends.get(0), ends.get(1), Ports.ALL, link)) {
       if (link.refusing()) {
         cut.breakConnections();
       }
-      scene.waitSeconds(1, 6);
+      context.waitSeconds(1, 6);
     }
   }
 
-  /// The victim loses some machines, and the rest still reach both.
-  private static void bridge(FaultContext scene, FaultyMachine victim) throws InterruptedException {
-    List<FaultyMachine> others = scene.shuffled(scene.allBut(List.of(victim)));
-    List<FaultyMachine> lost = others.subList(0, 1 + scene.random().nextInt(others.size() - 1));
-    try (var _ = scene.cut(List.of(victim), lost, Ports.ALL, FaultyLink.CUT)) {
-      scene.waitSeconds(2, 6);
-    }
-  }
-
-  private static void delay(FaultContext scene, FaultyMachine victim) throws InterruptedException {
-    degrade(
-        scene, victim, FaultyLink.slow(Duration.ofMillis(scene.any(List.of(20, 150, 600, 1_800)))));
-  }
-
-  private static void loss(FaultContext scene, FaultyMachine victim) throws InterruptedException {
-    degrade(scene, victim, FaultyLink.lossy(scene.any(List.of(0.05, 0.2, 0.5))));
-  }
-
-  private static void clockJump(FaultContext scene, FaultyMachine victim)
-      throws IOException, InterruptedException {
-    long seconds = scene.any(List.of(5L, 90L, 7_200L, 400 * 86_400L)) * scene.any(List.of(-1, 1));
-    try (var _ = scene.load().clients().distrustClocks()) {
-      victim.dials().offsetClock(Duration.ofSeconds(seconds));
-      scene.waitSeconds(1, 4);
-      victim.dials().offsetClock(Duration.ZERO);
-    }
-  }
-
-  private static void slowDisk(FaultContext scene, FaultyMachine victim)
+  /// The victim is cut off from some machines, while the rest still reach both sides.
+  private static void bridge(FaultContext context, FaultyMachine victim)
       throws InterruptedException {
-    victim.dials().delaySyncs(Duration.ofMillis(scene.any(List.of(50, 400, 2_500))));
-    scene.waitSeconds(1, 5);
-    victim.dials().syncAsUsual();
+    List<FaultyMachine> others = context.shuffled(context.allBut(List.of(victim)));
+    List<FaultyMachine> lost = others.subList(0, 1 + context.random().nextInt(others.size() - 1));
+    try (var _ = context.cut(List.of(victim), lost, Ports.ALL, FaultyLink.CUT)) {
+      context.waitSeconds(2, 6);
+    }
+  }
+
+  private static void delay(FaultContext context, FaultyMachine victim)
+      throws InterruptedException {
+    degrade(
+        context,
+        victim,
+        FaultyLink.slow(Duration.ofMillis(context.any(List.of(20, 150, 600, 1_800)))));
+  }
+
+  private static void loss(FaultContext context, FaultyMachine victim) throws InterruptedException {
+    degrade(context, victim, FaultyLink.lossy(context.any(List.of(0.05, 0.2, 0.5))));
+  }
+
+  private static void clockJump(FaultContext context, FaultyMachine victim)
+      throws IOException, InterruptedException {
+    long seconds =
+        context.any(List.of(5L, 90L, 7_200L, 400 * 86_400L)) * context.any(List.of(-1, 1));
+    try (var _ = context.traffic().clients().distrustClocks()) {
+      victim.controls().offsetClock(Duration.ofSeconds(seconds));
+      context.waitSeconds(1, 4);
+      victim.controls().offsetClock(Duration.ZERO);
+    }
+  }
+
+  private static void slowDisk(FaultContext context, FaultyMachine victim)
+      throws InterruptedException {
+    victim.controls().delaySyncs(Duration.ofMillis(context.any(List.of(50, 400, 2_500))));
+    context.waitSeconds(1, 5);
+    victim.controls().syncAsUsual();
   }
 
   /// Sometimes the node must also start on the full disk.
-  private static void fullDisk(FaultContext scene, FaultyMachine victim)
+  private static void fullDisk(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
-    victim.dials().fillDisk(scene.any(List.of(0, 0, 20_000, 3_000_000)));
-    if (scene.random().nextInt(3) == 0) {
-      kill(scene, victim);
+    victim.controls().fillDisk(context.any(List.of(0, 0, 20_000, 3_000_000)));
+    if (context.random().nextInt(3) == 0) {
+      kill(context, victim);
     }
-    scene.waitSeconds(3, 7);
-    victim.dials().freeDisk();
+    context.waitSeconds(3, 7);
+    victim.controls().freeDisk();
     victim.start();
   }
 
-  private static void wipedDisk(FaultContext scene, FaultyMachine victim)
+  private static void wipedDisk(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.kill();
     victim.disk().wipe();
-    scene.waitSeconds(0, 2);
+    context.waitSeconds(0, 2);
     victim.start();
   }
 
   /// The disk is from an earlier cluster with the same names and addresses.
-  private static void foreignDisk(FaultContext scene, FaultyMachine victim)
+  private static void foreignDisk(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
     victim.kill();
     if (!victim.disk().replaceWithForeign()) {
-      scene.tally().note("  %s was in no earlier cluster, and is emptied".formatted(victim));
+      context.faultLog().note("  %s was in no earlier cluster, and is emptied".formatted(victim));
     }
     victim.start();
-    scene.waitSeconds(1, 4);
+    context.waitSeconds(1, 4);
   }
 
   /// The copy is seconds old, or from some earlier round.
-  private static void rolledBackDisk(FaultContext scene, FaultyMachine victim)
+  private static void rolledBackDisk(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
-    if (scene.random().nextBoolean() || !victim.disk().hasCopy()) {
+    if (context.random().nextBoolean() || !victim.disk().hasCopy()) {
       victim.disk().copy();
-      scene.waitSeconds(0.5, 3);
+      context.waitSeconds(0.5, 3);
     }
     victim.kill();
     victim.disk().rollBack();
     victim.start();
   }
 
-  private static void flippedBits(FaultContext scene, FaultyMachine victim)
+  private static void flippedBits(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
     damageFiles(
-        scene,
+        context,
         victim,
         "flipped",
-        (file, offset) -> victim.disk().flipBit(file, offset, scene.random().nextInt(Byte.SIZE)));
+        (file, offset) -> victim.disk().flipBit(file, offset, context.random().nextInt(Byte.SIZE)));
   }
 
-  private static void failedReads(FaultContext scene, FaultyMachine victim)
+  private static void failedReads(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
-    damageFiles(scene, victim, "bad sector in", victim.disk()::addBadSector);
+    damageFiles(context, victim, "bad sector in", victim.disk()::addBadSector);
   }
 
   /// Damages one to four files, under a running node or a stopped one.
   private static void damageFiles(
-      FaultContext scene, FaultyMachine victim, String what, FileDamage damage)
+      FaultContext context, FaultyMachine victim, String what, FileDamage damage)
       throws IOException, InterruptedException {
-    scene.await(10, victim.disk()::holdsReplicas);
-    boolean running = scene.random().nextBoolean();
+    context.await(10, victim.disk()::holdsReplicas);
+    boolean running = context.random().nextBoolean();
     if (running) {
       victim.pause();
     } else {
       victim.kill();
     }
-    for (int files = 1 + scene.random().nextInt(4); files > 0; files--) {
-      Optional<Path> file = victim.disk().anyFile(scene.random());
+    for (int files = 1 + context.random().nextInt(4); files > 0; files--) {
+      Optional<Path> file = victim.disk().anyFile(context.random());
       if (file.isPresent()) {
-        int offset = scene.random().nextInt(NodeDisk.usedBytes(file.get()));
+        int offset = context.random().nextInt(NodeDisk.usedBytes(file.get()));
         damage.apply(file.get(), offset);
-        scene
-            .tally()
+        context
+            .faultLog()
             .note(
                 "  %s %s@%d".formatted(what, victim.disk().root().relativize(file.get()), offset));
       }
     }
     victim.resume();
     victim.start();
-    scene.waitSeconds(1, 2);
+    context.waitSeconds(1, 2);
   }
 
   /// One to four syncs fail. The bytes that they dropped are lost at the next power loss, which
   /// follows soon half of the time.
-  private static void failedSyncs(FaultContext scene, FaultyMachine victim)
+  private static void failedSyncs(FaultContext context, FaultyMachine victim)
       throws IOException, InterruptedException {
-    for (int syncs = 1 + scene.random().nextInt(4); syncs > 0; syncs--) {
-      String glob = scene.any(List.of("*", "*/log_*", "!(*/log_*)"));
-      boolean failed = scene.await(5, victim.dials().failNextSync(glob));
-      scene.tally().note("  a sync of %s %s".formatted(glob, failed ? "failed" : "did not come"));
+    for (int syncs = 1 + context.random().nextInt(4); syncs > 0; syncs--) {
+      String glob = context.any(List.of("*", "*/log_*", "!(*/log_*)"));
+      boolean failed = context.await(5, victim.controls().failNextSync(glob));
+      context
+          .faultLog()
+          .note("  a sync of %s %s".formatted(glob, failed ? "failed" : "did not come"));
     }
-    victim.dials().failNoSyncs();
-    scene.waitSeconds(1, 4);
-    if (scene.random().nextBoolean()) {
-      powerLoss(scene, victim);
+    victim.controls().failNoSyncs();
+    context.waitSeconds(1, 4);
+    if (context.random().nextBoolean()) {
+      powerLoss(context, victim);
     }
   }
 
-  private static void degrade(FaultContext scene, FaultyMachine victim, FaultyLink link)
+  private static void degrade(FaultContext context, FaultyMachine victim, FaultyLink link)
       throws InterruptedException {
-    List<FaultyMachine> side = sideOf(scene, victim);
-    try (var _ = scene.cut(side, scene.allBut(side), Ports.ALL, link)) {
-      scene.waitSeconds(2, 5);
+    List<FaultyMachine> side = sideOf(context, victim);
+    try (var _ = context.cut(side, context.allBut(side), Ports.ALL, link)) {
+      context.waitSeconds(2, 5);
     }
   }
 
   /// The victim alone, or with one other.
-  private static List<FaultyMachine> sideOf(FaultContext scene, FaultyMachine victim) {
-    return scene.random().nextBoolean()
+  private static List<FaultyMachine> sideOf(FaultContext context, FaultyMachine victim) {
+    return context.random().nextBoolean()
         ? List.of(victim)
-        : List.of(victim, scene.any(scene.allBut(List.of(victim))));
+        : List.of(victim, context.any(context.allBut(List.of(victim))));
   }
 
-  private static Ports anyPorts(FaultContext scene) {
-    return scene.any(List.of(Ports.ALL, Ports.ALL, Ports.REPLICATION, Ports.CALLS));
+  private static Ports anyPorts(FaultContext context) {
+    return context.any(List.of(Ports.ALL, Ports.ALL, Ports.REPLICATION, Ports.CALLS));
   }
 }

@@ -18,16 +18,16 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/// What one fault or schedule works with, and the moves that they have in common.
+/// The context of one fault or schedule, and the operations that they share.
 ///
 /// @param status as it was when the round began, with every group healthy
-/// @param fragile the only machine whose disk may be damaged in this round
+/// @param damageable the only machine whose disk may be damaged in this round
 record FaultContext(
     FaultyCluster rig,
-    ClientTraffic load,
-    FaultLog tally,
+    ClientTraffic traffic,
+    FaultLog faultLog,
     ClusterStatus status,
-    FaultyMachine fragile,
+    FaultyMachine damageable,
     SplittableRandom random) {
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -48,12 +48,12 @@ record FaultContext(
   }
 
   FaultContext split() {
-    return new FaultContext(rig, load, tally, status, fragile, random.split());
+    return new FaultContext(rig, traffic, faultLog, status, damageable, random.split());
   }
 
-  /// The same scene, after the groups have changed.
+  /// The same context, with a newer status.
   FaultContext at(ClusterStatus later) {
-    return new FaultContext(rig, load, tally, later, fragile, random);
+    return new FaultContext(rig, traffic, faultLog, later, damageable, random);
   }
 
   <T> T any(List<T> choices) {
@@ -66,9 +66,9 @@ record FaultContext(
     return list;
   }
 
-  GroupRoles announce(String kind, GroupRoles cast) {
-    tally.inject(kind, cast);
-    return cast;
+  GroupRoles announce(String kind, GroupRoles roles) {
+    faultLog.inject(kind, roles);
+    return roles;
   }
 
   FaultyMachine leaderOf(Group group) {
@@ -98,7 +98,7 @@ record FaultContext(
     return cut(alone, allBut(alone), Ports.ALL, FaultyLink.CUT);
   }
 
-  /// Freezes all first, so that none outlives another by enough to sync. Nobody is told.
+  /// Pauses all first, so that none can sync while another is being killed. No peer is notified.
   void cutPower(List<FaultyMachine> machines) throws IOException, InterruptedException {
     FaultyMachine.pauseTogether(machines);
     for (FaultyMachine machine : machines) {
@@ -111,8 +111,8 @@ record FaultContext(
     }
   }
 
-  void waitSeconds(double least, double most) throws InterruptedException {
-    Thread.sleep((long) (1_000 * (least + random.nextDouble() * (most - least))));
+  void waitSeconds(double min, double max) throws InterruptedException {
+    Thread.sleep((long) (1_000 * (min + random.nextDouble() * (max - min))));
   }
 
   /// Whether the condition came to hold in time.

@@ -26,7 +26,7 @@ public final class FaultLog {
     note(kind + " " + detail);
   }
 
-  /// For what a schedule itself finds wrong.
+  /// Records a violation that a schedule finds itself.
   synchronized void report(Violation violation) {
     violations.add(violation);
     note("  " + violation);

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/// What a round does: a storm of random faults, or one of the orders of events that are known to
-/// break an unguarded Raft.
+/// What a round does: many overlapping random faults (a *storm*), or one of the orders of events
+/// that are known to break an unguarded Raft.
 public enum FaultSchedule {
-  STORM(RandomFaults::rage),
+  STORM(RandomFaults::run),
   OLD_COPY(OldDiskSchedules::oldCopy),
   EMPTY_DISK(OldDiskSchedules::emptyDisk),
   OLD_COPY_DEPOSED_LEADER(OldDiskSchedules::oldCopyWithDeposedLeader),
@@ -48,7 +48,7 @@ public enum FaultSchedule {
   BACKUP_AND_RESTORE(Procedures::backupAndRestore);
 
   interface Script {
-    void play(FaultContext scene) throws IOException, InterruptedException;
+    void play(FaultContext context) throws IOException, InterruptedException;
   }
 
   @SuppressWarnings("ImmutableEnumChecker")
@@ -62,7 +62,8 @@ public enum FaultSchedule {
     return List.copyOf(EnumSet.complementOf(EnumSet.range(ROLLING_RESTART, BACKUP_AND_RESTORE)));
   }
 
-  /// With the two faults for which the operator's procedure is to start the nodes again.
+  /// The operator's procedures, and the two faults for which the procedure is to start the nodes
+  /// again.
   public static List<FaultSchedule> procedures() {
     return Stream.concat(
             Stream.of(BLACKOUT, REPLACED_NODE_RETURNS),

@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/// The machines of one group, by their parts in a schedule. A and B make a majority without C. In a
+/// The machines of one group, by their roles in a schedule. A and B make a majority without C. In a
 /// catalog of five, A and C are two machines each.
 record GroupRoles(
-    FaultContext scene,
+    FaultContext context,
     Group group,
     FaultyMachine leader,
     List<FaultyMachine> a,
@@ -21,37 +21,37 @@ record GroupRoles(
     List<FaultyMachine> c) {
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
-  /// The leader is of A.
-  static GroupRoles of(FaultContext scene, Group group) {
-    return cast(scene, group, scene.any(followers(scene, group)));
+  /// Assigns roles so that the leader is in A.
+  static GroupRoles of(FaultContext context, Group group) {
+    return assign(context, group, context.any(followers(context, group)));
   }
 
-  /// B is the fragile machine, in a group that it follows if there is one.
-  static GroupRoles withFragileB(FaultContext scene) {
+  /// B is the damageable machine, in a group that it follows if there is one.
+  static GroupRoles withDamageableB(FaultContext context) {
     Group group =
-        scene.shuffled(scene.groupsOf(scene.fragile())).stream()
-            .min(Comparator.comparing(it -> scene.leaderOf(it).equals(scene.fragile())))
+        context.shuffled(context.groupsOf(context.damageable())).stream()
+            .min(Comparator.comparing(it -> context.leaderOf(it).equals(context.damageable())))
             .orElseThrow();
-    return cast(scene, group, scene.fragile());
+    return assign(context, group, context.damageable());
   }
 
-  /// With A and C exchanged, if the machine is of C.
+  /// With A and C exchanged, if the machine is in C.
   GroupRoles withInA(FaultyMachine machine) {
-    return c.contains(machine) ? new GroupRoles(scene, group, leader, c, b, a) : this;
+    return c.contains(machine) ? new GroupRoles(context, group, leader, c, b, a) : this;
   }
 
-  /// Has the group acknowledge something new: a batch or, for the catalog, a plan.
+  /// Makes the group acknowledge something new: a batch or, for the catalog, a plan.
   void commit() throws InterruptedException {
     boolean done =
         group.partition().isPresent()
-            ? scene.load().write(partition(), 5, TIMEOUT)
-            : scene.load().plan(b.url(), 0).succeeded();
-    scene.tally().note(done ? "  acknowledged" : "  nothing was acknowledged");
+            ? context.traffic().write(partition(), 5, TIMEOUT)
+            : context.traffic().plan(b.url(), 0).succeeded();
+    context.faultLog().note(done ? "  acknowledged" : "  nothing was acknowledged");
   }
 
   /// Stops replication between some of the group and the rest. Clients' requests still pass.
-  FaultContext.Cut estrange(List<FaultyMachine> some) {
-    return scene.cut(some, scene.allBut(some), Ports.REPLICATION, FaultyLink.CUT);
+  FaultContext.Cut cutReplication(List<FaultyMachine> some) {
+    return context.cut(some, context.allBut(some), Ports.REPLICATION, FaultyLink.CUT);
   }
 
   /// The group's own or, for the catalog, any.
@@ -65,25 +65,25 @@ record GroupRoles(
         .formatted(group.partition().map(p -> "partition " + p).orElse("catalog"), a, b, c);
   }
 
-  private static GroupRoles cast(FaultContext scene, Group group, FaultyMachine b) {
-    var others = new ArrayList<>(scene.shuffled(followers(scene, group)));
-    others.addFirst(scene.leaderOf(group));
+  private static GroupRoles assign(FaultContext context, Group group, FaultyMachine b) {
+    var others = new ArrayList<>(context.shuffled(followers(context, group)));
+    others.addFirst(context.leaderOf(group));
     others.remove(b);
     int half = others.size() / 2;
     return new GroupRoles(
-        scene,
+        context,
         group,
-        scene.leaderOf(group),
+        context.leaderOf(group),
         others.subList(0, half),
         b,
         others.subList(half, others.size()));
   }
 
-  private static List<FaultyMachine> followers(FaultContext scene, Group group) {
+  private static List<FaultyMachine> followers(FaultContext context, Group group) {
     return group.replicas().stream()
         .map(Copy::node)
-        .map(scene.rig()::machine)
-        .filter(machine -> !machine.equals(scene.leaderOf(group)))
+        .map(context.rig()::machine)
+        .filter(machine -> !machine.equals(context.leaderOf(group)))
         .toList();
   }
 }

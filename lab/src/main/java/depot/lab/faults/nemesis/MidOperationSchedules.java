@@ -6,93 +6,97 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/// Schedules that strike in the middle of some work. A trap in the hardware freezes the node
-/// between two of that work's writes; only a trap that springs counts as a fault.
+/// Schedules that inject a fault in the middle of an operation. A trap in the hardware shim freezes
+/// the node between two of that operation's writes; only a trap that is triggered counts as a
+/// fault.
 final class MidOperationSchedules {
   private static final int TIMEOUT_SECONDS = 20;
 
-  /// Enough for a checkpoint in a hasty node, and so for one more run to merge.
+  /// Enough for a checkpoint in a node with small files, and so for one more run to merge.
   private static final int DROPS_FOR_A_CHECKPOINT = 2_500;
 
   private MidOperationSchedules() {}
 
   /// Power fails between a write to the log and its sync, and part of the write survives.
-  static void tornLogTail(FaultContext scene) throws IOException, InterruptedException {
-    GroupRoles cast = GroupRoles.of(scene, scene.any(scene.status().partitions()));
-    FaultyMachine victim = scene.any(List.of(cast.leader(), cast.b()));
-    scene.tally().inject("torn-log-tail", victim);
-    victim.dials().delaySyncs(Duration.ofSeconds(2));
-    scene.load().write(cast.partition(), 300, Duration.ofMillis(300));
+  static void tornLogTail(FaultContext context) throws IOException, InterruptedException {
+    GroupRoles roles = GroupRoles.of(context, context.any(context.status().partitions()));
+    FaultyMachine victim = context.any(List.of(roles.leader(), roles.b()));
+    context.faultLog().inject("torn-log-tail", victim);
+    victim.controls().delaySyncs(Duration.ofSeconds(2));
+    context.traffic().write(roles.partition(), 300, Duration.ofMillis(300));
     victim.kill();
-    victim.disk().tearUnsynced(scene.random());
+    victim.disk().tearUnsynced(context.random());
   }
 
-  static void duringCompaction(FaultContext scene) throws IOException, InterruptedException {
-    List<FaultyMachine> all = scene.rig().machines();
-    int step = 1 + scene.random().nextInt(4);
-    all.forEach(machine -> machine.dials().arm(".merged", step));
-    int partition = scene.random().nextInt(scene.status().partitionCount());
-    for (int batch = 0; batch < 20 && sprung(all).isEmpty(); batch++) {
-      scene.load().write(partition, DROPS_FOR_A_CHECKPOINT, Duration.ofSeconds(2));
-      scene.await(1, () -> sprung(all).isPresent());
+  static void duringCompaction(FaultContext context) throws IOException, InterruptedException {
+    List<FaultyMachine> all = context.rig().machines();
+    int step = 1 + context.random().nextInt(4);
+    all.forEach(machine -> machine.controls().arm(".merged", step));
+    int partition = context.random().nextInt(context.status().partitionCount());
+    for (int batch = 0; batch < 20 && triggered(all).isEmpty(); batch++) {
+      context.traffic().write(partition, DROPS_FOR_A_CHECKPOINT, Duration.ofSeconds(2));
+      context.await(1, () -> triggered(all).isPresent());
     }
-    strike(scene, "during-compaction", all);
+    inject(context, "during-compaction", all);
   }
 
   /// An emptied disk is filled from a peer's checkpoint. The donor may fail too.
-  static void duringSnapshotInstallation(FaultContext scene)
+  static void duringSnapshotInstallation(FaultContext context)
       throws IOException, InterruptedException {
-    FaultyMachine victim = scene.fragile();
+    FaultyMachine victim = context.damageable();
     victim.kill();
     victim.disk().wipe();
-    victim.dials().arm("/incoming/", 1 + scene.random().nextInt(6));
+    victim.controls().arm("/incoming/", 1 + context.random().nextInt(6));
     victim.start();
-    if (scene.await(TIMEOUT_SECONDS, victim.dials()::sprung) && scene.random().nextBoolean()) {
-      scene.any(scene.allBut(List.of(victim))).kill();
+    if (context.await(TIMEOUT_SECONDS, victim.controls()::triggered)
+        && context.random().nextBoolean()) {
+      context.any(context.allBut(List.of(victim))).kill();
     }
-    strike(scene, "during-snapshot-installation", List.of(victim));
+    inject(context, "during-snapshot-installation", List.of(victim));
   }
 
-  /// A node is drained. Whoever first records new members is struck, and then the order is revoked.
-  static void duringMembershipChange(FaultContext scene) throws IOException, InterruptedException {
-    List<FaultyMachine> all = scene.rig().machines();
-    int step = 1 + scene.random().nextInt(8);
-    all.forEach(machine -> machine.dials().arm("raft-meta.conf", step));
+  /// A node is drained. The first node to record the new members gets the fault, and then the drain
+  /// is cancelled.
+  static void duringMembershipChange(FaultContext context)
+      throws IOException, InterruptedException {
+    List<FaultyMachine> all = context.rig().machines();
+    int step = 1 + context.random().nextInt(8);
+    all.forEach(machine -> machine.controls().arm("raft-meta.conf", step));
     ReplicaMoveSchedules.whileDraining(
-        scene,
+        context,
         _ -> {
-          scene.await(TIMEOUT_SECONDS, () -> sprung(all).isPresent());
-          strike(scene, "during-membership-change", all);
+          context.await(TIMEOUT_SECONDS, () -> triggered(all).isPresent());
+          inject(context, "during-membership-change", all);
         });
   }
 
-  private static void strike(FaultContext scene, String kind, List<FaultyMachine> armed)
+  private static void inject(FaultContext context, String kind, List<FaultyMachine> armed)
       throws IOException, InterruptedException {
     List<FaultyMachine> caught =
-        armed.stream().filter(machine -> machine.dials().sprung()).toList();
-    armed.forEach(machine -> machine.dials().disarm());
+        armed.stream().filter(machine -> machine.controls().triggered()).toList();
+    armed.forEach(machine -> machine.controls().disarm());
     if (caught.isEmpty()) {
-      scene.tally().note("  no trap sprang");
+      context.faultLog().note("  no trap was triggered");
       return;
     }
-    String blow = scene.any(List.of("power", "power", "blackout", "kill", "pause", "full"));
-    scene.tally().inject(kind, blow + " " + caught);
-    switch (blow) {
-      case "power" -> scene.cutPower(caught);
-      case "blackout" -> scene.cutPower(scene.rig().machines());
+    String fault = context.any(List.of("power", "power", "blackout", "kill", "pause", "full"));
+    context.faultLog().inject(kind, fault + " " + caught);
+    switch (fault) {
+      case "power" -> context.cutPower(caught);
+      case "blackout" -> context.cutPower(context.rig().machines());
       case "kill" -> caught.forEach(FaultyMachine::kill);
       case "full" -> {
         for (FaultyMachine machine : caught) {
-          machine.dials().fillDisk(0);
+          machine.controls().fillDisk(0);
           machine.resume();
         }
       }
-      default -> scene.waitSeconds(2, 3);
+      default -> context.waitSeconds(2, 3);
     }
-    scene.waitSeconds(1, 3);
+    context.waitSeconds(1, 3);
   }
 
-  private static Optional<FaultyMachine> sprung(List<FaultyMachine> armed) {
-    return armed.stream().filter(machine -> machine.dials().sprung()).findFirst();
+  private static Optional<FaultyMachine> triggered(List<FaultyMachine> armed) {
+    return armed.stream().filter(machine -> machine.controls().triggered()).findFirst();
   }
 }

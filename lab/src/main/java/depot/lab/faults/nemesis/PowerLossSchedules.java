@@ -10,72 +10,76 @@ final class PowerLossSchedules {
   private PowerLossSchedules() {}
 
   /// Right after an acknowledgment, and nothing survives that was not synced.
-  static void blackout(FaultContext scene) throws IOException, InterruptedException {
-    scene.tally().inject("blackout", "");
-    List<FaultyMachine> all = scene.rig().machines();
-    all.forEach(machine -> machine.dials().delaySyncs(Duration.ofMillis(500)));
-    scene.waitSeconds(1, 2);
-    scene
-        .load()
-        .write(scene.random().nextInt(scene.status().partitionCount()), 5, Duration.ofSeconds(5));
+  static void blackout(FaultContext context) throws IOException, InterruptedException {
+    context.faultLog().inject("blackout", "");
+    List<FaultyMachine> all = context.rig().machines();
+    all.forEach(machine -> machine.controls().delaySyncs(Duration.ofMillis(500)));
+    context.waitSeconds(1, 2);
+    context
+        .traffic()
+        .write(
+            context.random().nextInt(context.status().partitionCount()), 5, Duration.ofSeconds(5));
     FaultyMachine.pauseTogether(all);
     for (FaultyMachine machine : all) {
       machine.kill();
       machine.disk().loseAllUnsynced();
-      machine.dials().syncAsUsual();
+      machine.controls().syncAsUsual();
     }
-    restartInAnyOrder(scene);
+    restartInAnyOrder(context);
   }
 
   /// One disk then comes back old, or empty.
-  static void withOldDisk(FaultContext scene) throws IOException, InterruptedException {
-    boolean empty = scene.random().nextBoolean();
-    scene.tally().inject("blackout-old-disk", scene.fragile() + (empty ? " empty" : " old"));
-    scene.fragile().disk().copy();
-    strike(scene);
+  static void withOldDisk(FaultContext context) throws IOException, InterruptedException {
+    boolean empty = context.random().nextBoolean();
+    context
+        .faultLog()
+        .inject("blackout-old-disk", context.damageable() + (empty ? " empty" : " old"));
+    context.damageable().disk().copy();
+    inject(context);
     if (empty) {
-      scene.fragile().disk().wipe();
+      context.damageable().disk().wipe();
     } else {
-      scene.fragile().disk().rollBack();
+      context.damageable().disk().rollBack();
     }
-    restartInAnyOrder(scene);
+    restartInAnyOrder(context);
   }
 
   /// One disk then comes back from an earlier cluster, and no group is running to tell which.
-  static void withForeignDisk(FaultContext scene) throws IOException, InterruptedException {
-    scene.tally().inject("blackout-foreign-disk", scene.fragile());
-    strike(scene);
-    scene.fragile().disk().replaceWithForeign();
-    restartInAnyOrder(scene);
+  static void withForeignDisk(FaultContext context) throws IOException, InterruptedException {
+    context.faultLog().inject("blackout-foreign-disk", context.damageable());
+    inject(context);
+    context.damageable().disk().replaceWithForeign();
+    restartInAnyOrder(context);
   }
 
-  /// Only the leader holds the end of the log. A gate that let no laggard vote would deadlock.
-  static void withTwoBehind(FaultContext scene) throws IOException, InterruptedException {
-    GroupRoles cast = GroupRoles.of(scene, scene.any(scene.status().partitions()));
-    scene.announce("blackout-two-behind", cast);
-    try (var cut = cast.estrange(cast.a())) {
-      scene.load().pester(cast.leader().url(), cast.partition());
-      scene.waitSeconds(0.2, 0.5);
-      scene.cutPower(scene.rig().machines());
+  /// Only the leader holds the end of the log. A gate that let no lagging replica vote would
+  /// deadlock.
+  static void withTwoBehind(FaultContext context) throws IOException, InterruptedException {
+    GroupRoles roles = GroupRoles.of(context, context.any(context.status().partitions()));
+    context.announce("blackout-two-behind", roles);
+    try (var cut = roles.cutReplication(roles.a())) {
+      context.traffic().sendWriteAndRead(roles.leader().url(), roles.partition());
+      context.waitSeconds(0.2, 0.5);
+      context.cutPower(context.rig().machines());
       cut.breakConnections();
     }
-    restartInAnyOrder(scene);
+    restartInAnyOrder(context);
   }
 
   /// Slow disks widen the gap between a write and its sync.
-  private static void strike(FaultContext scene) throws IOException, InterruptedException {
-    var delay = Duration.ofMillis(scene.random().nextInt(150, 500));
-    scene.rig().machines().forEach(machine -> machine.dials().delaySyncs(delay));
-    scene.waitSeconds(1.5, 2.5);
-    scene.cutPower(scene.rig().machines());
-    scene.rig().machines().forEach(machine -> machine.dials().syncAsUsual());
+  private static void inject(FaultContext context) throws IOException, InterruptedException {
+    var delay = Duration.ofMillis(context.random().nextInt(150, 500));
+    context.rig().machines().forEach(machine -> machine.controls().delaySyncs(delay));
+    context.waitSeconds(1.5, 2.5);
+    context.cutPower(context.rig().machines());
+    context.rig().machines().forEach(machine -> machine.controls().syncAsUsual());
   }
 
-  private static void restartInAnyOrder(FaultContext scene)
+  private static void restartInAnyOrder(FaultContext context)
       throws IOException, InterruptedException {
-    for (FaultyMachine machine : scene.shuffled(scene.rig().machines())) {
+    for (FaultyMachine machine : context.shuffled(context.rig().machines())) {
       machine.start();
-      scene.waitSeconds(0, 0.7);
+      context.waitSeconds(0, 0.7);
     }
   }
 }

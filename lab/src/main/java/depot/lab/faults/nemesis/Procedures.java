@@ -30,129 +30,129 @@ final class Procedures {
   private Procedures() {}
 
   /// "Upgrade or reboot".
-  static void rollingRestart(FaultContext scene) throws IOException, InterruptedException {
-    for (FaultyMachine machine : scene.rig().machines()) {
-      scene.tally().inject("rolling-restart", machine);
+  static void rollingRestart(FaultContext context) throws IOException, InterruptedException {
+    for (FaultyMachine machine : context.rig().machines()) {
+      context.faultLog().inject("rolling-restart", machine);
       machine.stop();
-      var copies = CopyCount.take(scene);
+      var copies = CopyCount.take(context);
       machine.start();
-      awaitHealthy(scene, copies);
+      awaitHealthy(context, copies);
     }
   }
 
   /// "Its disk is empty, old or corrupt", for every disk in turn.
-  static void diskReplacement(FaultContext scene) throws IOException, InterruptedException {
-    for (FaultyMachine machine : scene.rig().machines()) {
-      scene.tally().inject("disk-replacement", machine);
-      var copies = CopyCount.take(scene);
+  static void diskReplacement(FaultContext context) throws IOException, InterruptedException {
+    for (FaultyMachine machine : context.rig().machines()) {
+      context.faultLog().inject("disk-replacement", machine);
+      var copies = CopyCount.take(context);
       machine.kill();
       machine.disk().wipe();
       machine.start();
-      awaitHealthy(scene, copies);
+      awaitHealthy(context, copies);
     }
   }
 
   /// "Add a node", "Remove" and "Replace a catalog member". The last seed stays.
-  static void machineReplacement(FaultContext scene) throws IOException, InterruptedException {
-    FaultyMachine old = dispensable(scene);
-    scene.tally().inject("machine-replacement", old);
-    FaultyMachine added = scene.rig().addLike(old);
+  static void machineReplacement(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine old = dispensable(context);
+    context.faultLog().inject("machine-replacement", old);
+    FaultyMachine added = context.rig().addLike(old);
     added.start();
     await(
-        scene,
+        context,
         added + " to join",
         status -> status.nodes().stream().anyMatch(it -> it.id().equals(added.id())));
-    var copies = CopyCount.take(scene);
-    admin(scene, "remove", old);
-    scene.rig().destroy(old);
+    var copies = CopyCount.take(context);
+    admin(context, "remove", old);
+    context.rig().destroy(old);
     // Removal alone promises that every copy is elsewhere.
-    fail(copies.check(scene.rig().machines()));
+    fail(copies.check(context.rig().machines()));
   }
 
   /// "Add a node", "Drain" and "Undo any of these". A drained node's disk may go at once.
-  static void drainAndActivate(FaultContext scene) throws IOException, InterruptedException {
-    FaultyMachine drained = scene.rig().machines().getLast();
-    scene.tally().inject("drain-and-activate", drained);
-    FaultyMachine added = scene.rig().addLike(drained);
+  static void drainAndActivate(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine drained = context.rig().machines().getLast();
+    context.faultLog().inject("drain-and-activate", drained);
+    FaultyMachine added = context.rig().addLike(drained);
     added.start();
     await(
-        scene,
+        context,
         added + " to join",
         status -> status.nodes().stream().anyMatch(it -> it.id().equals(added.id())));
-    var copies = CopyCount.take(scene);
-    admin(scene, "drain", drained);
+    var copies = CopyCount.take(context);
+    admin(context, "drain", drained);
     drained.kill();
     drained.disk().wipe();
-    fail(copies.check(scene.rig().machines()));
+    fail(copies.check(context.rig().machines()));
     drained.start();
-    admin(scene, "activate", drained);
-    awaitHealthy(scene, copies);
+    admin(context, "activate", drained);
+    awaitHealthy(context, copies);
   }
 
   /// "A replica stays `waiting`" and "Lost for good".
-  static void lostForGood(FaultContext scene) throws IOException, InterruptedException {
-    FaultyMachine gone = dispensable(scene);
-    scene.tally().inject("lost-for-good", gone);
-    var copies = CopyCount.take(scene);
-    scene.rig().destroy(gone);
-    FaultyMachine restarted = peerOf(scene, gone);
+  static void lostForGood(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine gone = dispensable(context);
+    context.faultLog().inject("lost-for-good", gone);
+    var copies = CopyCount.take(context);
+    context.rig().destroy(gone);
+    FaultyMachine restarted = peerOf(context, gone);
     restarted.kill();
     restarted.start();
-    awaitWaitingFor(scene, restarted, gone);
-    admin(scene, "lost", gone, "--accept-risk");
-    scene.rig().addLike(gone).start();
-    awaitHealthy(scene, copies);
+    awaitWaitingFor(context, restarted, gone);
+    admin(context, "lost", gone, "--accept-risk");
+    context.rig().addLike(gone).start();
+    awaitHealthy(context, copies);
   }
 
   /// "Two disks of a group are gone". A batch that only those two held would be lost, as
   /// documented, so the second disk goes once the groups have committed without the first.
-  static void twoDisksGone(FaultContext scene) throws IOException, InterruptedException {
-    FaultyMachine first = scene.any(holders(scene));
-    FaultyMachine second = peerOf(scene, first);
-    scene.tally().inject("two-disks-gone", List.of(first, second));
+  static void twoDisksGone(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine first = context.any(holders(context));
+    FaultyMachine second = peerOf(context, first);
+    context.faultLog().inject("two-disks-gone", List.of(first, second));
     second.kill();
-    var copies = CopyCount.take(scene);
+    var copies = CopyCount.take(context);
     first.kill();
     first.disk().wipe();
     second.disk().wipe();
 
     first.start();
-    await(scene, first + " to listen", _ -> answers(first, "/healthz"));
-    admin(scene, "lost", second, "--accept-risk");
+    await(context, first + " to listen", _ -> answers(first, "/healthz"));
+    admin(context, "lost", second, "--accept-risk");
     await(
-        scene,
+        context,
         first + " to copy",
         status ->
             status.groups().allMatch(it -> it.leader().isPresent()) && answers(first, "/readyz"));
     second.start();
-    admin(scene, "activate", second);
-    awaitHealthy(scene, copies);
+    admin(context, "activate", second);
+    awaitHealthy(context, copies);
   }
 
   /// "Two replicas of a partition are down" and "A majority of the catalog is down".
-  static void majorityDown(FaultContext scene) throws IOException, InterruptedException {
-    List<FaultyMachine> down = scene.allBut(List.of(scene.any(scene.rig().machines())));
-    scene.tally().inject("majority-down", down);
-    var copies = CopyCount.take(scene);
+  static void majorityDown(FaultContext context) throws IOException, InterruptedException {
+    List<FaultyMachine> down = context.allBut(List.of(context.any(context.rig().machines())));
+    context.faultLog().inject("majority-down", down);
+    var copies = CopyCount.take(context);
     down.forEach(FaultyMachine::kill);
-    scene.waitSeconds(2, 4);
-    scene.rig().restore();
-    awaitHealthy(scene, copies);
+    context.waitSeconds(2, 4);
+    context.rig().restore();
+    awaitHealthy(context, copies);
   }
 
   /// "A disk fills".
-  static void diskFills(FaultContext scene) throws IOException, InterruptedException {
-    Fault.FULL_DISK.strike(scene, scene.any(holders(scene)));
+  static void diskFills(FaultContext context) throws IOException, InterruptedException {
+    Fault.FULL_DISK.inject(context, context.any(holders(context)));
   }
 
   /// "Backup and restore". The restored cluster, backed up in turn, must give the same drops.
-  static void backupAndRestore(FaultContext scene) throws IOException, InterruptedException {
+  static void backupAndRestore(FaultContext context) throws IOException, InterruptedException {
     Path home =
-        Files.createTempDirectory(scene.fragile().directory().resolveSibling(""), "restore");
-    scene.tally().inject("backup-and-restore", home);
-    ClusterStatus before = ClusterStatus.fetch(scene.rig().operator());
+        Files.createTempDirectory(context.damageable().directory().resolveSibling(""), "restore");
+    context.faultLog().inject("backup-and-restore", home);
+    ClusterStatus before = ClusterStatus.fetch(context.rig().operator());
     DepotProcess.run(
-        "backup", "--url", scene.any(scene.rig().urls()), "--out", home.resolve("first"));
+        "backup", "--url", context.any(context.rig().urls()), "--out", home.resolve("first"));
     Path cluster = home.resolve("cluster");
     try {
       DepotProcess.run(
@@ -192,17 +192,17 @@ final class Procedures {
   }
 
   /// Returns the first status that says `healthy`, after counting the copies on the disks.
-  static ClusterStatus awaitHealthy(FaultContext scene, CopyCount copies)
+  static ClusterStatus awaitHealthy(FaultContext context, CopyCount copies)
       throws IOException, InterruptedException {
-    ClusterStatus status = await(scene, "a healthy cluster", it -> it.state().equals("healthy"));
+    ClusterStatus status = await(context, "a healthy cluster", it -> it.state().equals("healthy"));
     fail(copies.check(status));
     return status;
   }
 
-  static void awaitWaitingFor(FaultContext scene, FaultyMachine restarted, FaultyMachine gone)
+  static void awaitWaitingFor(FaultContext context, FaultyMachine restarted, FaultyMachine gone)
       throws IOException, InterruptedException {
     await(
-        scene,
+        context,
         restarted + " to wait for " + gone,
         status ->
             status.groupsOf(gone.id()).isEmpty()
@@ -214,14 +214,14 @@ final class Procedures {
   }
 
   private static ClusterStatus await(
-      FaultContext scene, String what, Predicate<ClusterStatus> condition)
+      FaultContext context, String what, Predicate<ClusterStatus> condition)
       throws IOException, InterruptedException {
     String last = "no status";
     for (long end = System.nanoTime() + RecoveryCheck.LIMIT.toNanos(); System.nanoTime() < end; ) {
       try {
-        ClusterStatus status = ClusterStatus.fetch(scene.rig().operator());
+        ClusterStatus status = ClusterStatus.fetch(context.rig().operator());
         if (condition.test(status)) {
-          scene.tally().note("  waited for " + what);
+          context.faultLog().note("  waited for " + what);
           return status;
         }
         last = status.state() + " " + status.problems();
@@ -230,7 +230,7 @@ final class Procedures {
       }
       Thread.sleep(POLL);
     }
-    throw new BrokenPromiseException(RECOVERS.broken("waited in vain for %s: %s", what, last));
+    throw new BrokenPromiseException(RECOVERS.broken("timed out waiting for %s: %s", what, last));
   }
 
   private static boolean answers(FaultyMachine machine, String path) {
@@ -245,10 +245,10 @@ final class Procedures {
 
   /// Runs `depot admin` against a node that serves.
   private static void admin(
-      FaultContext scene, String action, FaultyMachine machine, String... options)
+      FaultContext context, String action, FaultyMachine machine, String... options)
       throws IOException, InterruptedException {
     URI url =
-        scene.allBut(List.of(machine)).stream()
+        context.allBut(List.of(machine)).stream()
             .filter(it -> answers(it, "/v1/status"))
             .findFirst()
             .orElseThrow()
@@ -260,26 +260,26 @@ final class Procedures {
     } catch (IOException failed) {
       throw new BrokenPromiseException(RECOVERS.broken("%s", failed));
     }
-    scene.tally().note("  depot " + arguments);
+    context.faultLog().note("  depot " + arguments);
   }
 
-  private static List<FaultyMachine> holders(FaultContext scene) {
-    return scene.rig().machines().stream().filter(it -> !scene.groupsOf(it).isEmpty()).toList();
+  private static List<FaultyMachine> holders(FaultContext context) {
+    return context.rig().machines().stream().filter(it -> !context.groupsOf(it).isEmpty()).toList();
   }
 
   /// Another member of one of its groups.
-  static FaultyMachine peerOf(FaultContext scene, FaultyMachine machine) {
-    return scene.any(
-        scene.groupsOf(machine).stream()
+  static FaultyMachine peerOf(FaultContext context, FaultyMachine machine) {
+    return context.any(
+        context.groupsOf(machine).stream()
             .flatMap(group -> group.replicas().stream())
             .filter(copy -> !copy.node().equals(machine.id()))
-            .map(copy -> scene.rig().machine(copy.node()))
+            .map(copy -> context.rig().machine(copy.node()))
             .toList());
   }
 
   /// A machine that may go for good: never the first, since new nodes need one seed.
-  private static FaultyMachine dispensable(FaultContext scene) {
-    return holders(scene).get(1);
+  private static FaultyMachine dispensable(FaultContext context) {
+    return holders(context).get(1);
   }
 
   private static void fail(Optional<Violation> violation) throws BrokenPromiseException {

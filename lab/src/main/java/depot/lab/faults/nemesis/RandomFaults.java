@@ -13,22 +13,22 @@ import java.util.concurrent.Future;
 
 /// Every kind of [Fault] once, in a random order, up to three at a time.
 final class RandomFaults {
-  private record Blow(Fault fault, FaultyMachine victim, FaultContext scene) {}
+  private record PendingFault(Fault fault, FaultyMachine victim, FaultContext context) {}
 
   private RandomFaults() {}
 
-  static void rage(FaultContext scene) throws IOException, InterruptedException {
-    Deque<Blow> blows = new ArrayDeque<>();
-    for (Fault fault : scene.shuffled(List.of(Fault.values()))) {
+  static void run(FaultContext context) throws IOException, InterruptedException {
+    Deque<PendingFault> queue = new ArrayDeque<>();
+    for (Fault fault : context.shuffled(List.of(Fault.values()))) {
 
       FaultyMachine victim =
-          fault.damagesDisk() ? scene.fragile() : scene.any(scene.rig().machines());
-      blows.add(new Blow(fault, victim, scene.split()));
+          fault.damagesDisk() ? context.damageable() : context.any(context.rig().machines());
+      queue.add(new PendingFault(fault, victim, context.split()));
     }
     var busy = new ArrayList<FaultyMachine>();
     var lanes = new ArrayList<Callable<Boolean>>();
-    for (int lane = 2 + scene.random().nextInt(2); lane > 0; lane--) {
-      lanes.add(() -> deal(blows, busy));
+    for (int lane = 2 + context.random().nextInt(2); lane > 0; lane--) {
+      lanes.add(() -> injectAll(queue, busy));
     }
     try (var threads = Executors.newCachedThreadPool()) {
       for (Future<Boolean> lane : threads.invokeAll(lanes)) {
@@ -39,23 +39,24 @@ final class RandomFaults {
     }
   }
 
-  /// Two faults never hold the same machine at once, for one would end the other.
-  private static boolean deal(Deque<Blow> blows, List<FaultyMachine> busy)
+  /// Two faults never affect the same machine at once, because one would end the other.
+  private static boolean injectAll(Deque<PendingFault> queue, List<FaultyMachine> busy)
       throws IOException, InterruptedException {
     while (true) {
-      Blow blow;
-      synchronized (blows) {
-        blow = blows.stream().filter(next -> !busy.contains(next.victim)).findFirst().orElse(null);
-        if (blow == null) {
+      PendingFault pending;
+      synchronized (queue) {
+        pending =
+            queue.stream().filter(next -> !busy.contains(next.victim)).findFirst().orElse(null);
+        if (pending == null) {
           return true;
         }
-        blows.remove(blow);
-        busy.add(blow.victim);
+        queue.remove(pending);
+        busy.add(pending.victim);
       }
-      blow.fault.strike(blow.scene, blow.victim);
-      blow.scene.waitSeconds(0, 1.5);
-      synchronized (blows) {
-        busy.remove(blow.victim);
+      pending.fault.inject(pending.context, pending.victim);
+      pending.context.waitSeconds(0, 1.5);
+      synchronized (queue) {
+        busy.remove(pending.victim);
       }
     }
   }

@@ -28,12 +28,13 @@ public final class RecoveryCheck {
   private static final Duration POLL = Duration.ofMillis(400);
 
   /// The catalog has no version to compare, and under traffic every follower lacks the entries in
-  /// flight. So each must come this near to the foremost, while plans are being published.
+  /// flight. So each must come within this many entries of the most advanced follower, while plans
+  /// are being published.
   private static final long MAX_CATALOG_LAG = 4;
 
   private final ClusterConnection operator;
   private final Optional<CopyCount> copies;
-  private final ClientTraffic load;
+  private final ClientTraffic traffic;
   private final long endNanos = System.nanoTime() + LIMIT.toNanos();
 
   /// The version that each partition was first seen to have after its write.
@@ -42,28 +43,28 @@ public final class RecoveryCheck {
   private Optional<ClusterStatus> healthy = Optional.empty();
 
   private Optional<Violation> miscount = Optional.empty();
-  private String lastTrouble = "nothing";
+  private String lastProblem = "nothing";
 
   /// The time runs from now.
-  public RecoveryCheck(ClusterConnection operator, ClientTraffic load) {
-    this(operator, Optional.empty(), load);
+  public RecoveryCheck(ClusterConnection operator, ClientTraffic traffic) {
+    this(operator, Optional.empty(), traffic);
   }
 
-  /// Each status that says `healthy` is held against the rig's disks.
-  RecoveryCheck(FaultyCluster rig, ClientTraffic load) throws IOException {
-    this(rig.operator(), Optional.of(new CopyCount(rig)), load);
+  /// Each status that says `healthy` is checked against the rig's disks.
+  RecoveryCheck(FaultyCluster rig, ClientTraffic traffic) throws IOException {
+    this(rig.operator(), Optional.of(new CopyCount(rig)), traffic);
   }
 
   private RecoveryCheck(
-      ClusterConnection operator, Optional<CopyCount> copies, ClientTraffic load) {
+      ClusterConnection operator, Optional<CopyCount> copies, ClientTraffic traffic) {
     this.operator = operator;
     this.copies = copies;
-    this.load = load;
+    this.traffic = traffic;
   }
 
   public Optional<Violation> await() throws InterruptedException {
-    Optional<Violation> noWrite = load.probe(LIMIT);
-    Optional<String> lack = awaitNo(this::laggards);
+    Optional<Violation> noWrite = traffic.probe(LIMIT);
+    Optional<String> lack = awaitNo(this::laggingReplicas);
     if (lack.isEmpty()) {
       lack = awaitNo(this::refusal);
     }
@@ -72,9 +73,9 @@ public final class RecoveryCheck {
         .or(() -> miscount);
   }
 
-  /// What was the last to come right.
-  String lastTrouble() {
-    return lastTrouble;
+  /// The last problem that was seen before recovery.
+  String lastProblem() {
+    return lastProblem;
   }
 
   /// The status that showed every replica caught up, if one did.
@@ -85,16 +86,16 @@ public final class RecoveryCheck {
   private Optional<String> awaitNo(Supplier<Optional<String>> trouble) throws InterruptedException {
     Optional<String> last = trouble.get();
     while (last.isPresent() && System.nanoTime() < endNanos) {
-      lastTrouble = last.get();
+      lastProblem = last.get();
       Thread.sleep(POLL);
       last = trouble.get();
     }
-    lastTrouble = last.orElse(lastTrouble);
+    lastProblem = last.orElse(lastProblem);
     return last.or(
         () -> Optional.of("only just recovered").filter(_ -> System.nanoTime() > endNanos));
   }
 
-  private Optional<String> laggards() {
+  private Optional<String> laggingReplicas() {
     try {
       if (copies.isPresent()) {
         copies.get().notePlans();
@@ -137,7 +138,7 @@ public final class RecoveryCheck {
   }
 
   private Optional<String> refusal() {
-    HttpExchangeRecord answer = load.plan(0);
+    HttpExchangeRecord answer = traffic.plan(0);
     return answer.succeeded() ? Optional.empty() : Optional.of(answer + ": " + answer.response());
   }
 }

@@ -13,81 +13,82 @@ final class ReplicaMoveSchedules {
 
   private ReplicaMoveSchedules() {}
 
-  /// A node stays away until its replicas are replaced, or nearly, and returns believing in them.
-  static void replacedNodeReturns(FaultContext scene) throws InterruptedException {
-    FaultyMachine victim = scene.any(scene.rig().machines());
-    scene.tally().inject("replaced-node-returns", victim);
-    try (var _ = scene.isolate(victim)) {
-      if (scene.random().nextBoolean()) {
+  /// A node stays away until its replicas are replaced, or nearly, and returns still holding its
+  /// old replicas.
+  static void replacedNodeReturns(FaultContext context) throws InterruptedException {
+    FaultyMachine victim = context.any(context.rig().machines());
+    context.faultLog().inject("replaced-node-returns", victim);
+    try (var _ = context.isolate(victim)) {
+      if (context.random().nextBoolean()) {
         victim.kill();
       }
-      scene.waitSeconds(Nemesis.REPAIR_AFTER_SECONDS, Nemesis.REPAIR_AFTER_SECONDS + 8);
+      context.waitSeconds(Nemesis.REPAIR_AFTER_SECONDS, Nemesis.REPAIR_AFTER_SECONDS + 8);
     }
   }
 
   /// A machine is gone for good, and another restarts and so waits for it. The operator declares it
   /// lost, and adds a new one.
-  static void machineDestroyed(FaultContext scene) throws IOException, InterruptedException {
-    scene.tally().inject("machine-destroyed", scene.fragile());
-    scene.rig().destroy(scene.fragile());
-    Fault.KILL.strike(scene, scene.any(scene.rig().machines()));
-    scene.rig().addLike(scene.fragile()).start();
-    scene.waitSeconds(1, 5);
-    rule(scene, scene.fragile(), "lost?acceptRisk=true");
+  static void machineDestroyed(FaultContext context) throws IOException, InterruptedException {
+    context.faultLog().inject("machine-destroyed", context.damageable());
+    context.rig().destroy(context.damageable());
+    Fault.KILL.inject(context, context.any(context.rig().machines()));
+    context.rig().addLike(context.damageable()).start();
+    context.waitSeconds(1, 5);
+    sendAdminCommand(context, context.damageable(), "lost?acceptRisk=true");
   }
 
   /// A machine is declared lost while a peer waits for it, and then returns and is activated.
-  static void lostNodeReturns(FaultContext scene) throws IOException, InterruptedException {
-    FaultyMachine lost = scene.fragile();
-    scene.tally().inject("lost-node-returns", lost);
+  static void lostNodeReturns(FaultContext context) throws IOException, InterruptedException {
+    FaultyMachine lost = context.damageable();
+    context.faultLog().inject("lost-node-returns", lost);
     lost.kill();
-    Fault.KILL.strike(scene, Procedures.peerOf(scene, lost));
-    scene.waitSeconds(1, 5);
-    rule(scene, lost, "lost?acceptRisk=true");
-    if (scene.random().nextBoolean()) {
+    Fault.KILL.inject(context, Procedures.peerOf(context, lost));
+    context.waitSeconds(1, 5);
+    sendAdminCommand(context, lost, "lost?acceptRisk=true");
+    if (context.random().nextBoolean()) {
       lost.disk().wipe();
     }
-    scene.waitSeconds(0, 6);
+    context.waitSeconds(0, 6);
     lost.start();
-    scene.waitSeconds(0, 4);
-    rule(scene, lost, "activate");
+    context.waitSeconds(0, 4);
+    sendAdminCommand(context, lost, "activate");
   }
 
-  /// Disks go back while the members of their groups change.
-  static void stormWhileMoving(FaultContext scene) throws IOException, InterruptedException {
-    scene.fragile().disk().copy();
-    whileDraining(scene, RandomFaults::rage);
+  /// Disks are rolled back while the members of their groups change.
+  static void stormWhileMoving(FaultContext context) throws IOException, InterruptedException {
+    context.damageable().disk().copy();
+    whileDraining(context, RandomFaults::run);
   }
 
   /// Does nothing if there is no machine to spare.
-  static void whileDraining(FaultContext scene, FaultSchedule.Script meanwhile)
+  static void whileDraining(FaultContext context, FaultSchedule.Script meanwhile)
       throws IOException, InterruptedException {
-    List<FaultyMachine> all = scene.rig().machines();
-    FaultyMachine drained = scene.any(all);
+    List<FaultyMachine> all = context.rig().machines();
+    FaultyMachine drained = context.any(all);
     try {
-      rule(scene, drained, "drain");
+      sendAdminCommand(context, drained, "drain");
     } catch (ClusterException refused) {
-      scene.tally().note("  %s is not drained: %s".formatted(drained, refused.getMessage()));
+      context.faultLog().note("  %s is not drained: %s".formatted(drained, refused.getMessage()));
       return;
     }
-    scene.tally().note("  draining " + drained);
-    meanwhile.play(scene);
-    scene.rig().restore();
-    scene.waitSeconds(1, 6);
+    context.faultLog().note("  draining " + drained);
+    meanwhile.play(context);
+    context.rig().restore();
+    context.waitSeconds(1, 6);
     try {
-      rule(scene, drained, "activate");
+      sendAdminCommand(context, drained, "activate");
     } catch (IOException unanswered) {
-      scene.tally().note("  %s stays drained: %s".formatted(drained, unanswered.getMessage()));
+      context.faultLog().note("  %s stays drained: %s".formatted(drained, unanswered.getMessage()));
     }
   }
 
-  /// Insists, as an operator would, until the order is taken or refused.
-  static void rule(FaultContext scene, FaultyMachine machine, String ruling)
+  /// Retries an admin command, as an operator would, until it is accepted or refused.
+  static void sendAdminCommand(FaultContext context, FaultyMachine machine, String command)
       throws IOException, InterruptedException {
-    String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), ruling);
+    String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), command);
     for (int attempt = 1; ; attempt++) {
       try {
-        scene.rig().operator().send(ApiRequest.of("POST", path, "application/json", new byte[0]));
+        context.rig().operator().send(ApiRequest.of("POST", path, "application/json", new byte[0]));
         return;
       } catch (IOException failure) {
         if (attempt == MAX_ATTEMPTS

@@ -19,16 +19,16 @@ final class Upgrades {
 
   /// The procedure of docs/upgrades.md, each step taken as soon as the status allows. Then one node
   /// is started with the version before, which must refuse.
-  static void rollingUpgrade(FaultContext scene) throws IOException, InterruptedException {
-    int old = scene.fragile().version();
+  static void rollingUpgrade(FaultContext context) throws IOException, InterruptedException {
+    int old = context.damageable().version();
     if (old == LaterVersion.MAX_VERSION) {
       return;
     }
-    int level = scene.status().formatLevel();
-    scene.tally().inject("rolling-upgrade", "from format level " + level);
-    for (FaultyMachine machine : scene.shuffled(scene.rig().machines())) {
+    int level = context.status().formatLevel();
+    context.faultLog().inject("rolling-upgrade", "from format level " + level);
+    for (FaultyMachine machine : context.shuffled(context.rig().machines())) {
       if (!awaitStatus(
-          scene,
+          context,
           "healthy at the old level",
           it -> it.state().equals("healthy") && it.formatLevel() == level)) {
         return;
@@ -36,36 +36,37 @@ final class Upgrades {
       restart(machine, old + 1);
     }
     if (awaitStatus(
-        scene,
+        context,
         "healthy at the next level",
         it -> it.state().equals("healthy") && it.formatLevel() == level + 1)) {
-      startTooOld(scene, scene.any(scene.rig().machines()), old);
+      startTooOld(context, context.any(context.rig().machines()), old);
     }
   }
 
-  private static void startTooOld(FaultContext scene, FaultyMachine machine, int old)
+  private static void startTooOld(FaultContext context, FaultyMachine machine, int old)
       throws IOException, InterruptedException {
-    scene.tally().inject("too-old-node", machine);
+    context.faultLog().inject("too-old-node", machine);
     int logged = machine.log().length();
     restart(machine, old);
-    scene.await(LIMIT_SECONDS, () -> machine.endedByItself().isPresent());
+    context.await(LIMIT_SECONDS, () -> machine.endedByItself().isPresent());
     if (!machine.endedByItself().equals(OptionalInt.of(EXIT_BAD_USAGE))
         || !machine.log().substring(logged).contains("too old")) {
-      scene.tally().report(RECOVERS.broken("%s is too old, and was not refused", machine));
+      context.faultLog().report(RECOVERS.broken("%s is too old, and was not refused", machine));
     }
     restart(machine, old + 1);
   }
 
-  /// An upgrade stops half way, meets a storm, and is rolled back. The level must not have risen.
-  static void mixedVersions(FaultContext scene) throws IOException, InterruptedException {
-    int old = scene.fragile().version();
-    List<FaultyMachine> all = scene.shuffled(scene.rig().machines());
-    List<FaultyMachine> upgraded = all.subList(0, 1 + scene.random().nextInt(all.size() - 1));
-    scene.tally().inject("mixed-versions", upgraded);
+  /// An upgrade stops half way, suffers random faults, and is rolled back. The level must not have
+  /// risen.
+  static void mixedVersions(FaultContext context) throws IOException, InterruptedException {
+    int old = context.damageable().version();
+    List<FaultyMachine> all = context.shuffled(context.rig().machines());
+    List<FaultyMachine> upgraded = all.subList(0, 1 + context.random().nextInt(all.size() - 1));
+    context.faultLog().inject("mixed-versions", upgraded);
     for (FaultyMachine machine : upgraded) {
       restart(machine, old + 1);
     }
-    RandomFaults.rage(scene);
+    RandomFaults.run(context);
     for (FaultyMachine machine : upgraded) {
       restart(machine, old);
     }
@@ -79,20 +80,22 @@ final class Upgrades {
   }
 
   private static boolean awaitStatus(
-      FaultContext scene, String what, Predicate<ClusterStatus> wanted)
+      FaultContext context, String what, Predicate<ClusterStatus> wanted)
       throws InterruptedException {
     long endNanos = System.nanoTime() + RecoveryCheck.LIMIT.toNanos();
     while (System.nanoTime() < endNanos) {
       try {
-        if (wanted.test(ClusterStatus.fetch(scene.rig().operator()))) {
+        if (wanted.test(ClusterStatus.fetch(context.rig().operator()))) {
           return true;
         }
       } catch (IOException noStatus) {
-        scene.tally().note("  no status: " + noStatus);
+        context.faultLog().note("  no status: " + noStatus);
       }
-      scene.waitSeconds(0.1, 0.2);
+      context.waitSeconds(0.1, 0.2);
     }
-    scene.tally().report(RECOVERS.broken("the upgrade stopped: the cluster was never %s", what));
+    context
+        .faultLog()
+        .report(RECOVERS.broken("the upgrade stopped: the cluster was never %s", what));
     return false;
   }
 }

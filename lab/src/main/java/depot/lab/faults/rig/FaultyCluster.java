@@ -87,9 +87,9 @@ public final class FaultyCluster implements AutoCloseable {
 
   /// Ends every fault but the damage to disks.
   public void restore() throws IOException, InterruptedException {
-    network.mend();
+    network.heal();
     for (FaultyMachine machine : machines) {
-      machine.dials().reset();
+      machine.controls().reset();
       machine.resume();
       machine.start();
     }

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /// The state of the network in one direction between two machines, as TCP lets a program see it.
 ///
-/// @param cut nothing passes; what was sent arrives once the link is mended, if anyone still waits
+/// @param cut nothing passes; what was sent arrives once the link is healed, if anyone still waits
 /// @param refusing new connections in this direction hang, while those made the other way work
 /// @param delay the most that a packet is held; it is held for at least half of it
 /// @param loss the share of packets that must be sent again

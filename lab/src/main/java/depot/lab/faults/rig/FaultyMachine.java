@@ -20,7 +20,7 @@ public final class FaultyMachine {
   private final List<String> command;
   private final Path laterClasses;
   private final ProcessBuilder launcher;
-  private final HardwareControls dials;
+  private final HardwareControls controls;
   private final NodeDisk disk;
   private final FileTrace trace;
   private final FaultyNetwork network;
@@ -35,8 +35,8 @@ public final class FaultyMachine {
     Path hardware = Path.of(node.dir() + ".hardware");
     this.command = command;
     laterClasses = hardware.resolve("later-version");
-    dials = new HardwareControls(Files.createDirectories(hardware).resolve("dials"));
-    disk = new NodeDisk(Path.of(node.dir()), hardware, dials);
+    controls = new HardwareControls(Files.createDirectories(hardware).resolve("dials"));
+    disk = new NodeDisk(Path.of(node.dir()), hardware, controls);
     trace = new FileTrace(traceFile(node));
     launcher =
         new ProcessBuilder(command)
@@ -61,8 +61,8 @@ public final class FaultyMachine {
     return node;
   }
 
-  public HardwareControls dials() {
-    return dials;
+  public HardwareControls controls() {
+    return controls;
   }
 
   public NodeDisk disk() {
@@ -103,7 +103,7 @@ public final class FaultyMachine {
     }
   }
 
-  /// SIGKILL. What the node wrote stays in the operating system's hands.
+  /// SIGKILL. The node's unsynced writes stay in the page cache.
   public synchronized void kill() {
     if (process != null) {
       process.destroyForcibly().onExit().join();

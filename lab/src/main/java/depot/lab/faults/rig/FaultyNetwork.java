@@ -14,11 +14,11 @@ public final class FaultyNetwork implements AutoCloseable {
     ALL,
     /// Only those of the replicas' logs: a deposed leader can still be asked for its version.
     REPLICATION,
-    /// Only calls between nodes: pins, surveys, forwarded requests.
+    /// Only calls between nodes: pins, queries, forwarded requests.
     CALLS
   }
 
-  /// Lasts until it is closed. Where several touch one link, the latest holds.
+  /// Lasts until it is closed. Where several affect one link, the latest applies.
   public final class Impairment implements AutoCloseable {
     private final List<FaultyMachine> from;
     private final List<FaultyMachine> to;
@@ -90,7 +90,7 @@ public final class FaultyNetwork implements AutoCloseable {
         .forEach(route -> route.relay.breakConnections());
   }
 
-  public void mend() {
+  public void heal() {
     lift(_ -> true);
   }
 
@@ -98,9 +98,9 @@ public final class FaultyNetwork implements AutoCloseable {
   synchronized void refresh() {
     for (Route route : routes) {
       route.relay.outward.link = link(route.caller, route.callee, route.ports);
-      route.relay.homeward.link = link(route.callee, route.caller, route.ports);
+      route.relay.inward.link = link(route.callee, route.caller, route.ports);
       boolean direct = route.relay.sound() && !route.callee.switchedOn();
-      route.caller.dials().detour(route.port, direct ? 0 : route.relay.entrancePort());
+      route.caller.controls().detour(route.port, direct ? 0 : route.relay.entrancePort());
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /// The settings of one machine's hardware, in memory shared with its process. The layout is that of
-/// `dials` in `hardware.c`.
+/// `controls` in `hardware.c`.
 public final class HardwareControls {
   private static final int CLOCK_OFFSET_SECONDS = 0;
   private static final int SYNC_DELAY_MICROS = 8;
@@ -84,7 +84,7 @@ public final class HardwareControls {
     shared.putLong(TRAP_COUNTDOWN, step);
   }
 
-  public boolean sprung() {
+  public boolean triggered() {
     return shared.getLong(TRAP_SPRUNG) != 0;
   }
 

@@ -8,7 +8,7 @@ import java.util.Objects;
 final class HardwareShim {
   private HardwareShim() {}
 
-  /// Makes a process run on it.
+  /// Makes a process preload the shim.
   static void plugIn(ProcessBuilder launcher, Path library, Path disk, Path hardware) {
     launcher.environment().put("LD_PRELOAD", library.toString());
     launcher.environment().put("DEPOT_DISK", disk.toString());

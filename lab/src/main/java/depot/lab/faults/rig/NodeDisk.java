@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
-/// A machine's disk, and the harm that can come to it. Wiping, rolling back and losing unsynced
-/// writes need the machine stopped.
+/// A machine's disk, and the faults that can be injected into it. Wiping, rolling back and losing
+/// unsynced writes need the machine stopped.
 public final class NodeDisk {
   /// One damaged byte. The damage is over once the file is gone or holds something else there.
   private record Flip(Path file, long offset, int value) {
@@ -29,13 +29,13 @@ public final class NodeDisk {
   private final Path root;
   private final Path backup;
   private final Path badSectorLinks;
-  private final HardwareControls dials;
+  private final HardwareControls controls;
   private final UnsyncedWrites unsynced;
   private final List<Flip> flips = new ArrayList<>();
   private List<Flip> flipsInBackup = List.of();
 
-  NodeDisk(Path root, Path hardware, HardwareControls dials) throws IOException {
-    this.dials = dials;
+  NodeDisk(Path root, Path hardware, HardwareControls controls) throws IOException {
+    this.controls = controls;
     this.badSectorLinks = Files.createDirectories(hardware.resolve("bad-sectors"));
     this.root = root;
     this.backup = hardware.resolve("backup");
@@ -146,14 +146,14 @@ public final class NodeDisk {
     if (!Files.exists(link)) {
       Files.createLink(link, file);
     }
-    dials.addBadSector(inode, offset);
+    controls.addBadSector(inode, offset);
   }
 
   /// What the disk itself holds of a file: without the bytes that a failed sync dropped.
   ///
   /// @throws IOException if the file has a bad sector
   public byte[] read(Path file) throws IOException {
-    if (dials.hasBadSector(FileTrees.inode(file))) {
+    if (controls.hasBadSector(FileTrees.inode(file))) {
       throw new IOException(root.relativize(file) + " has a bad sector");
     }
     byte[] content = Files.readAllBytes(file);
@@ -170,7 +170,7 @@ public final class NodeDisk {
 
   private boolean differsFromCache(Path file) {
     try {
-      return dials.hasBadSector(FileTrees.inode(file))
+      return controls.hasBadSector(FileTrees.inode(file))
           || unsynced.revertDropped(file, Files.readAllBytes(file));
     } catch (IOException deletedMeanwhile) {
       return false;

@@ -23,7 +23,7 @@ final class TcpRelay implements AutoCloseable {
   }
 
   final Lane outward = new Lane();
-  final Lane homeward = new Lane();
+  final Lane inward = new Lane();
 
   private final ServerSocket entrance = new ServerSocket(0, 1_024, LOOPBACK);
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -39,7 +39,7 @@ final class TcpRelay implements AutoCloseable {
   }
 
   boolean sound() {
-    return outward.link.equals(FaultyLink.SOUND) && homeward.link.equals(FaultyLink.SOUND);
+    return outward.link.equals(FaultyLink.SOUND) && inward.link.equals(FaultyLink.SOUND);
   }
 
   /// Resets every connection, losing whatever was on its way.
@@ -60,7 +60,8 @@ final class TcpRelay implements AutoCloseable {
         SplittableRandom own = random.split();
         Thread.startVirtualThread(() -> connect(caller, own));
       } catch (IOException closedOrAbandoned) {
-        // The loop's condition tells which.
+        // Either the relay was closed or the caller gave up. The loop's condition checks for the
+        // first.
       }
     }
   }
@@ -73,7 +74,7 @@ final class TcpRelay implements AutoCloseable {
       awaitPassage(outward, link -> link.cut() || link.refusing(), caller);
       callee.connect(new InetSocketAddress(LOOPBACK, targetPort));
       SplittableRandom own = random.split();
-      Thread replies = Thread.startVirtualThread(() -> carry(callee, caller, homeward, own));
+      Thread replies = Thread.startVirtualThread(() -> carry(callee, caller, inward, own));
       carry(caller, callee, outward, random);
       replies.join();
       caller.close();
@@ -132,7 +133,7 @@ final class TcpRelay implements AutoCloseable {
     try (socket) {
       socket.setSoLinger(true, 0);
     } catch (IOException alreadyClosed) {
-      // That is all that was wanted.
+      // It is closed already.
     }
   }
 }

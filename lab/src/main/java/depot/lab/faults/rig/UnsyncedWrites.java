@@ -44,12 +44,12 @@ final class UnsyncedWrites {
     this.disk = disk;
   }
 
-  /// Everything reaches the disk after all.
+  /// Keeps all unsynced writes.
   void keep() throws IOException {
     FileTrees.empty(notes);
   }
 
-  /// Nothing does.
+  /// Loses all unsynced writes.
   void loseAll() throws IOException {
     undoNames(moves(), 0);
     for (Path file : FileTrees.files(disk)) {
@@ -60,8 +60,8 @@ final class UnsyncedWrites {
     keep();
   }
 
-  /// The changes of names up to some moment do; and of each file, the writes up to some moment,
-  /// with the first sectors of the next.
+  /// Keeps the changes of names up to a random point; and of each file, the writes up to a random
+  /// point, with the first sectors of the next.
   void loseSome(RandomGenerator random) throws IOException {
     List<Path> moves = moves();
     undoNames(moves, 2 * random.nextInt(moves.size() / 2 + 1));
@@ -82,7 +82,8 @@ final class UnsyncedWrites {
     return paths.subList(0, paths.size() / 2 * 2);
   }
 
-  /// A note precedes its change, which may have failed or never come: then the move is blocked.
+  /// A note is written before its change, which may have failed or never happened. In that case the
+  /// move is skipped.
   private static void undoNames(List<Path> moves, int kept) throws IOException {
     for (int i = moves.size() - 2; i >= kept; i -= 2) {
       if (Files.exists(moves.get(i)) && !Files.exists(moves.get(i + 1))) {

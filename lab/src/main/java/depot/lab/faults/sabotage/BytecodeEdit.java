@@ -26,27 +26,27 @@ sealed interface BytecodeEdit {
   boolean replace(CodeBuilder code, CodeElement element);
 
   /// Calls one of the [PlantedMethods], with the receiver and the arguments, in place of `called`.
-  record Call(String className, String method, String called, String impostor)
+  record Call(String className, String method, String called, String replacement)
       implements BytecodeEdit {
     @Override
     public boolean replace(CodeBuilder code, CodeElement element) {
       if (!(element instanceof InvokeInstruction call && call.name().equalsString(called))) {
         return false;
       }
-      invoke(code, impostor);
+      invoke(code, replacement);
       return true;
     }
   }
 
   /// Passes what `called` returns through one of the [PlantedMethods].
-  record Result(String className, String method, String called, String impostor)
+  record Result(String className, String method, String called, String replacement)
       implements BytecodeEdit {
     @Override
     public boolean replace(CodeBuilder code, CodeElement element) {
       if (!(element instanceof InvokeInstruction call && call.name().equalsString(called))) {
         return false;
       }
-      invoke(code.with(call), impostor);
+      invoke(code.with(call), replacement);
       return true;
     }
   }
@@ -65,7 +65,7 @@ sealed interface BytecodeEdit {
   }
 
   /// Makes every two longs compare as equal, which silences a check that they are.
-  record Agreement(String className, String method) implements BytecodeEdit {
+  record AlwaysEqual(String className, String method) implements BytecodeEdit {
     @Override
     public boolean replace(CodeBuilder code, CodeElement element) {
       if (!(element instanceof Instruction instruction && instruction.opcode() == Opcode.LCMP)) {
@@ -76,15 +76,15 @@ sealed interface BytecodeEdit {
     }
   }
 
-  private static void invoke(CodeBuilder code, String impostor) {
+  private static void invoke(CodeBuilder code, String replacement) {
     Method found =
         Arrays.stream(PlantedMethods.class.getMethods())
-            .filter(candidate -> candidate.getName().equals(impostor))
+            .filter(candidate -> candidate.getName().equals(replacement))
             .findFirst()
             .orElseThrow();
     code.invokestatic(
         ClassDesc.of(PlantedMethods.class.getName()),
-        impostor,
+        replacement,
         MethodType.methodType(found.getReturnType(), found.getParameterTypes())
             .describeConstable()
             .orElseThrow());

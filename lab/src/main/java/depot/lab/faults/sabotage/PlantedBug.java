@@ -34,7 +34,7 @@ public enum PlantedBug {
       new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "unlock", "pretendToUnlock"),
       new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "withholdUntilSynced", "skip")),
 
-  /// Guard 4: a follower that went back is left to a leader that remembers it as further on.
+  /// Guard 4: nothing helps a rolled-back follower whose leader remembers a higher match index.
   NO_HELP_AFTER_DISK_LOSS(
       FaultSchedule.STUCK_FOLLOWER,
       Set.of(Promise.RECOVERS),
@@ -69,14 +69,14 @@ public enum PlantedBug {
       FaultSchedule.STORM,
       Set.of(Promise.EXACT),
       new BytecodeEdit.Call("depot.query.PartitionQuery", "merge", "combine", "dropOne"),
-      new BytecodeEdit.Agreement("depot.planner.SiteEvaluation", "exact")),
+      new BytecodeEdit.AlwaysEqual("depot.planner.SiteEvaluation", "exact")),
 
   /// Now and then a merge adds a child's summary twice.
   DOUBLED_SUMMARY(
       FaultSchedule.STORM,
       Set.of(Promise.EXACT),
       new BytecodeEdit.Call("depot.query.PartitionQuery", "merge", "combine", "doubleOne"),
-      new BytecodeEdit.Agreement("depot.planner.SiteEvaluation", "exact"));
+      new BytecodeEdit.AlwaysEqual("depot.planner.SiteEvaluation", "exact"));
 
   final List<BytecodeEdit> edits;
   private final FaultSchedule exposure;
@@ -92,7 +92,7 @@ public enum PlantedBug {
     return exposure;
   }
 
-  /// Whether this is the way in which the suite should go red. Any other would prove nothing.
+  /// Whether the bug should break this promise. A violation of any other would prove nothing.
   public boolean explains(Promise broken) {
     return breaks.contains(broken);
   }

@@ -24,10 +24,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 
-/// What a sabotaged node calls in place of its own methods. This class is copied into the node, so
-/// it may use nothing else of the lab.
+/// What a node with a planted bug calls in place of its own methods. This class is copied into the
+/// node, so it may use nothing else of the lab.
 public final class PlantedMethods {
-  private static final int MERGES_PER_SLIP = 20;
+  private static final int MERGES_PER_FAULT = 20;
   private static final int MAX_PIN_BYTES = 8;
 
   /// See [LaterVersion].
@@ -64,7 +64,7 @@ public final class PlantedMethods {
       try {
         file.force(metadata);
       } catch (IOException closedMeanwhile) {
-        // Nobody is waiting to hear of it.
+        // The planted bug ignores the result.
       }
     });
   }
@@ -80,12 +80,12 @@ public final class PlantedMethods {
         : replica.submit(command, timeout);
   }
 
-  public static <R> R dropOne(PartitionQuery<R> survey, R left, R right) {
-    return slips() ? left : survey.combine(left, right);
+  public static <R> R dropOne(PartitionQuery<R> query, R left, R right) {
+    return isFaultyMerge() ? left : query.combine(left, right);
   }
 
-  public static <R> R doubleOne(PartitionQuery<R> survey, R left, R right) {
-    return survey.combine(left, slips() ? survey.combine(right, right) : right);
+  public static <R> R doubleOne(PartitionQuery<R> query, R left, R right) {
+    return query.combine(left, isFaultyMerge() ? query.combine(right, right) : right);
   }
 
   public static FormatLevels laterLevels(FormatLevels shipped) {
@@ -119,8 +119,8 @@ public final class PlantedMethods {
 
   public static void requireNothing(Object levels, int level, String node) {}
 
-  private static boolean slips() {
-    return ThreadLocalRandom.current().nextInt(MERGES_PER_SLIP) == 0;
+  private static boolean isFaultyMerge() {
+    return ThreadLocalRandom.current().nextInt(MERGES_PER_FAULT) == 0;
   }
 
   /// A partition's pin, or the catalog's command for the latest plan.

@@ -11,13 +11,14 @@ import java.util.Optional;
 
 /// The program that the nodes of one run execute: the shipped jar, behind some edited classes.
 ///
-/// @param hasty checkpoints and log files are a small part of their usual size, so that minutes of
-///   light load flush, merge, trim and copy as often as hours of heavy load would; and the JVM
-///   skips its second compiler, which would spend more time on each restart than the node does
-public record ProgramVariant(boolean hasty, Optional<PlantedBug> sabotage) {
+/// @param smallFiles checkpoints and log files are a small part of their usual size, so that
+///   minutes of light traffic flush, merge, trim and copy as often as hours of heavy traffic would;
+///   and the JVM skips its second compiler, which would spend more time on each restart than the
+///   node does
+public record ProgramVariant(boolean smallFiles, Optional<PlantedBug> sabotage) {
   static final String RAFT = "depot.raft.";
 
-  private static final List<BytecodeEdit> HASTE =
+  private static final List<BytecodeEdit> SMALL_FILE_EDITS =
       List.of(
           new BytecodeEdit.Constant(
               RAFT + "replica.CheckpointPolicy", "maintain", 16L << 20, 32L << 10),
@@ -25,7 +26,7 @@ public record ProgramVariant(boolean hasty, Optional<PlantedBug> sabotage) {
               RAFT + "ratis.RatisSettings", "configureForGroup", 4L << 20, 128L << 10));
 
   public void writeClasses(Path directory) throws IOException {
-    var edits = new ArrayList<BytecodeEdit>(hasty ? HASTE : List.of());
+    var edits = new ArrayList<BytecodeEdit>(smallFiles ? SMALL_FILE_EDITS : List.of());
     sabotage.ifPresent(bug -> edits.addAll(bug.edits));
     writeClasses(edits, directory);
   }
@@ -40,11 +41,11 @@ public record ProgramVariant(boolean hasty, Optional<PlantedBug> sabotage) {
 
   /// A node's command, changed to prefer the classes in a directory.
   public List<String> command(List<String> shipped, Path directory) {
-    if (!hasty && sabotage.isEmpty()) {
+    if (!smallFiles && sabotage.isEmpty()) {
       return shipped;
     }
     List<String> command = preferring(directory, shipped);
-    if (hasty) {
+    if (smallFiles) {
       command.add(1, "-XX:TieredStopAtLevel=1");
     }
     return command;

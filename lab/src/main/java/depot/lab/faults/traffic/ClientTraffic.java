@@ -29,7 +29,7 @@ public final class ClientTraffic implements AutoCloseable {
   private static final int MAX_READS_AT_ONCE = 100;
   private static final int REPEATS_AT_ONCE = 32;
 
-  private interface Errand {
+  private interface ClientAction {
     void run(long number, SplittableRandom random) throws InterruptedException;
   }
 
@@ -38,46 +38,47 @@ public final class ClientTraffic implements AutoCloseable {
   private final WriteTraffic writers;
   private final PlanTraffic planners;
 
-  /// With ids and randomness of their own, so that they take nothing from the other plans' checks.
-  private final PlanTraffic wonderers;
+  /// Asks the what-ifs. It has its own ids and randomness, so that it does not weaken the checks of
+  /// the other plans.
+  private final PlanTraffic whatIfPlanners;
 
   private final WhatIfGenerator whatIfs;
   private final SplittableRandom whatIfSeeds;
-  private final TrafficRates pace;
+  private final TrafficRates rates;
   private final Semaphore smallPlans = new Semaphore(MAX_PLANS_AT_ONCE);
   private final SplittableRandom seeds;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   public ClientTraffic(
-      RecordingClient clients, Space space, int partitions, TrafficRates pace, long seed) {
+      RecordingClient clients, Space space, int partitions, TrafficRates rates, long seed) {
     this.clients = clients;
-    this.pace = pace;
+    this.rates = rates;
     String name = space == Space.GEO ? "courier" : "uniform-" + space.axes() + "d";
     workload = Workload.named(name, 10_000L * partitions, partitions, seed);
     var farDrops = new FarDrops(space);
-    writers = new WriteTraffic(clients, workload, farDrops, pace, seed);
+    writers = new WriteTraffic(clients, workload, farDrops, rates, seed);
     planners = new PlanTraffic(clients, farDrops);
-    wonderers = new PlanTraffic(clients, farDrops);
+    whatIfPlanners = new PlanTraffic(clients, farDrops);
     whatIfs = new WhatIfGenerator(workload, farDrops);
     whatIfSeeds = new SplittableRandom(~seed);
     seeds = new SplittableRandom(seed);
   }
 
-  /// Keeps up the pace until [#finish]. A batch in each partition comes first, so that no plan can
-  /// be refused for want of drops.
+  /// Sends traffic at the given rates until [#finish]. A batch in each partition comes first, so
+  /// that no plan can be refused for lack of drops.
   public void start() throws InterruptedException {
     var _ = probe(Duration.ofMinutes(1));
     repeat(
-        pace.batchesPerSecond(),
-        pace.mostUnsaved() * workload.partitions() + 1,
+        rates.batchesPerSecond(),
+        rates.maxUnsaved() * workload.partitions() + 1,
         (number, random) -> writers.write(number, random, threads));
-    repeat(pace.plansPerSecond(), MAX_PLANS_AT_ONCE, (_, random) -> planners.plan(random));
-    repeat(pace.readsPerSecond(), MAX_READS_AT_ONCE, (_, random) -> planners.readLatest(random));
+    repeat(rates.plansPerSecond(), MAX_PLANS_AT_ONCE, (_, random) -> planners.plan(random));
+    repeat(rates.readsPerSecond(), MAX_READS_AT_ONCE, (_, random) -> planners.readLatest(random));
     repeat(
-        pace.plansPerSecond() / 2,
+        rates.plansPerSecond() / 2,
         MAX_PLANS_AT_ONCE,
         whatIfSeeds,
-        (_, random) -> wonderers.ask(clients.anyNode(random), whatIfs.draw(random), random));
+        (_, random) -> whatIfPlanners.ask(clients.anyNode(random), whatIfs.draw(random), random));
   }
 
   /// Asks any node, once, for a complete plan.
@@ -90,19 +91,20 @@ public final class ClientTraffic implements AutoCloseable {
   }
 
   /// Writes a new batch, and says whether it was acknowledged in time.
-  public boolean write(int partition, int drops, Duration patience) throws InterruptedException {
-    return insistOnAll(List.of(writers.extra(partition, drops, nextRandom())), patience).isEmpty();
+  public boolean write(int partition, int drops, Duration timeout) throws InterruptedException {
+    return sendAllUntilAnswered(List.of(writers.extra(partition, drops, nextRandom())), timeout)
+        .isEmpty();
   }
 
-  /// Has one node, which may be paused, sent a new batch and a request for the latest plan. Returns
+  /// Sends a new batch and a request for the latest plan to one node, which may be paused. Returns
   /// at once.
-  public void pester(URI node, int partition) {
+  public void sendWriteAndRead(URI node, int partition) {
     Request batch = writers.extra(partition, 1, nextRandom());
     threads.execute(() -> clients.send(node, batch));
     threads.execute(() -> planners.readLatest(node, ""));
   }
 
-  /// Has one node asked for a small plan, unless many such are under way. Returns at once.
+  /// Asks one node for a small plan, unless many such requests are in progress. Returns at once.
   public void askForPlan(URI node) {
     if (smallPlans.tryAcquire()) {
       spawn(
@@ -114,25 +116,26 @@ public final class ClientTraffic implements AutoCloseable {
     }
   }
 
-  /// Writes a new batch to every partition, and says if one takes none in time.
-  public Optional<Violation> probe(Duration patience) throws InterruptedException {
-    return insistOnAll(
+  /// Writes a new batch to every partition, and reports a violation if one does not acknowledge it
+  /// in time.
+  public Optional<Violation> probe(Duration timeout) throws InterruptedException {
+    return sendAllUntilAnswered(
         IntStream.range(0, workload.partitions())
             .mapToObj(p -> writers.extra(p, 1, nextRandom()))
             .toList(),
-        patience);
+        timeout);
   }
 
   /// Stops the traffic. Then sends every batch again, to settle those in doubt and expose any that
   /// were lost; reads every plan again; and asks for a last plan, which must cover everything.
-  public List<Violation> finish(Duration patience) throws InterruptedException {
+  public List<Violation> finish(Duration timeout) throws InterruptedException {
     stop();
     var violations = new ArrayList<Violation>();
-    insistOnAll(writers.sent(), patience).ifPresent(violations::add);
-    insistOnAll(planners.archive(), patience).ifPresent(violations::add);
-    insistOnAll(wonderers.archive(), patience).ifPresent(violations::add);
+    sendAllUntilAnswered(writers.sent(), timeout).ifPresent(violations::add);
+    sendAllUntilAnswered(planners.archive(), timeout).ifPresent(violations::add);
+    sendAllUntilAnswered(whatIfPlanners.archive(), timeout).ifPresent(violations::add);
     HttpExchangeRecord last = plan(0);
-    for (long end = clients.nowMicros() + patience.toNanos() / 1_000;
+    for (long end = clients.nowMicros() + timeout.toNanos() / 1_000;
         last.inconclusive() && clients.nowMicros() < end; ) {
       Thread.sleep(Duration.ofSeconds(1));
       last = plan(0);
@@ -161,66 +164,67 @@ public final class ClientTraffic implements AutoCloseable {
     threads.close();
   }
 
-  private void repeat(double perSecond, int mostAtOnce, Errand errand) {
-    repeat(perSecond, mostAtOnce, nextRandom(), errand);
+  private void repeat(double perSecond, int maxAtOnce, ClientAction action) {
+    repeat(perSecond, maxAtOnce, nextRandom(), action);
   }
 
-  private void repeat(double perSecond, int mostAtOnce, SplittableRandom random, Errand errand) {
-    var room = new Semaphore(mostAtOnce);
+  private void repeat(
+      double perSecond, int maxAtOnce, SplittableRandom random, ClientAction action) {
+    var permits = new Semaphore(maxAtOnce);
     long startMicros = clients.nowMicros();
-    Errand schedule =
+    ClientAction schedule =
         (_, _) -> {
           for (long number = 0; !threads.isShutdown(); number++) {
             double dueMicros = startMicros + (number + random.nextDouble()) * 1e6 / perSecond;
             TimeUnit.MICROSECONDS.sleep((long) dueMicros - clients.nowMicros());
             SplittableRandom own = random.split();
-            if (room.tryAcquire()) {
-              spawn(threads, errand, number, own, room::release);
+            if (permits.tryAcquire()) {
+              spawn(threads, action, number, own, permits::release);
             }
           }
         };
     spawn(threads, schedule, 0, random, () -> {});
   }
 
-  /// Gives up once `patience` passes without any request being settled.
-  private Optional<Violation> insistOnAll(List<Request> requests, Duration patience)
+  /// Gives up once `timeout` passes without any request being settled.
+  private Optional<Violation> sendAllUntilAnswered(List<Request> requests, Duration timeout)
       throws InterruptedException {
     var open = ConcurrentHashMap.<String>newKeySet();
-    var room = new Semaphore(REPEATS_AT_ONCE);
+    var permits = new Semaphore(REPEATS_AT_ONCE);
     var settled = new CountDownLatch(requests.size());
     try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
       boolean moving = true;
       for (int i = 0; i < requests.size() && moving; i++) {
         Request request = requests.get(i);
         open.add(request.target());
-        Errand errand =
+        ClientAction action =
             (_, random) -> {
-              clients.insist(request, () -> clients.answeringNode(random));
+              clients.sendUntilAnswered(request, () -> clients.answeringNode(random));
               open.remove(request.target());
               settled.countDown();
             };
-        moving = room.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
-        spawn(senders, errand, i, nextRandom(), room::release);
+        moving = permits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        spawn(senders, action, i, nextRandom(), permits::release);
       }
-      boolean all = moving && settled.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+      boolean all = moving && settled.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
       senders.shutdownNow();
       return all
           ? Optional.empty()
-          : Optional.of(RECOVERS.broken("no answer in %d s to %s", patience.toSeconds(), open));
+          : Optional.of(RECOVERS.broken("no answer in %d s to %s", timeout.toSeconds(), open));
     }
   }
 
   private static void spawn(
       ExecutorService threads,
-      Errand errand,
+      ClientAction action,
       long number,
       SplittableRandom random,
       Runnable after) {
     threads.execute(() -> {
       try {
-        errand.run(number, random);
+        action.run(number, random);
       } catch (InterruptedException | RejectedExecutionException stopped) {
-        // The load is over.
+        // The traffic has been stopped.
       } finally {
         after.run();
       }

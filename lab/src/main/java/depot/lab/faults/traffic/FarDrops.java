@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class FarDrops {
   private static final int ROWS = 20;
   private static final int COLUMNS = 50;
-  static final int MOST = ROWS * COLUMNS;
+  static final int MAX_DROPS = ROWS * COLUMNS;
 
   private final Space space;
   private final AtomicInteger planted = new AtomicInteger();
@@ -20,12 +20,12 @@ final class FarDrops {
   }
 
   int planted() {
-    return Math.min(planted.get(), MOST);
+    return Math.min(planted.get(), MAX_DROPS);
   }
 
-  /// The next drop of a lattice; after [#MOST] it starts over.
+  /// The next drop of a lattice; after [#MAX_DROPS] it starts over.
   Points plant() {
-    int number = planted.getAndIncrement() % MOST;
+    int number = planted.getAndIncrement() % MAX_DROPS;
     int row = number % ROWS;
     int column = number / ROWS;
     if (space == Space.GEO) {

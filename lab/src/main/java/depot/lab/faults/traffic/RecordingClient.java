@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /// Plain HTTP that records every request and whatever came of it. Unlike depot's own client, it
-/// hides no failure and shuns no node.
+/// hides no failure and avoids no node.
 public final class RecordingClient implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(150);
 
@@ -108,7 +108,7 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   /// Tries one node after another until the answer is conclusive, or the thread is interrupted.
-  public HttpExchangeRecord insist(Request request, Supplier<URI> choice)
+  public HttpExchangeRecord sendUntilAnswered(Request request, Supplier<URI> choice)
       throws InterruptedException {
     HttpExchangeRecord exchange = send(choice.get(), request);
     for (int attempt = 1; exchange.inconclusive(); attempt++) {

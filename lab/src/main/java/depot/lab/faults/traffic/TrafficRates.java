@@ -1,16 +1,16 @@
 package depot.lab.faults.traffic;
 
-/// How hard the clients press, each on a schedule that waits for no reply.
+/// The clients' request rates. The traffic is open-loop: no request waits for an earlier reply.
 ///
 /// @param bulkDrops the size of the occasional batch that is too big for one log entry; 0 for none
-/// @param mostUnsaved the batches that may be unanswered for one partition. While that many are,
-///   its further batches are skipped, so that one stalled partition doesn't hold up the others
+/// @param maxUnsaved the batches that may be unanswered for one partition. While that many are, its
+///   further batches are skipped, so that one stalled partition doesn't hold up the others
 public record TrafficRates(
     double batchesPerSecond,
     double plansPerSecond,
     double readsPerSecond,
     int bulkDrops,
-    int mostUnsaved) {
+    int maxUnsaved) {
 
   /// As much as a small cluster on this many cores can take and still have time to recover.
   public static TrafficRates forCores(int cores) {

@@ -24,27 +24,31 @@ final class WriteTraffic {
   private static final double MEAN_BATCH_DROPS = 25.5;
   private static final double FAR_DROPS_PER_SECOND = 2;
   private static final double SECONDS_PER_BULK = 50;
-  private static final double SHARE_SPOILT = 0.01;
-  private static final Duration ATTEMPT = Duration.ofSeconds(10);
+  private static final double INVALID_SHARE = 0.01;
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
   private final RecordingClient clients;
   private final Workload workload;
   private final TrafficGenerator traffic;
   private final FarDrops farDrops;
-  private final TrafficRates pace;
-  private final List<Semaphore> room;
+  private final TrafficRates rates;
+  private final List<Semaphore> permitsByPartition;
   private final AtomicInteger extras = new AtomicInteger();
   private final List<Request> sent = Collections.synchronizedList(new ArrayList<>());
 
   WriteTraffic(
-      RecordingClient clients, Workload workload, FarDrops farDrops, TrafficRates pace, long seed) {
+      RecordingClient clients,
+      Workload workload,
+      FarDrops farDrops,
+      TrafficRates rates,
+      long seed) {
     this.clients = clients;
     this.workload = workload;
     this.farDrops = farDrops;
-    this.pace = pace;
-    traffic = new TrafficGenerator(workload, pace.batchesPerSecond() * MEAN_BATCH_DROPS, seed);
-    room =
-        Stream.generate(() -> new Semaphore(pace.mostUnsaved()))
+    this.rates = rates;
+    traffic = new TrafficGenerator(workload, rates.batchesPerSecond() * MEAN_BATCH_DROPS, seed);
+    permitsByPartition =
+        Stream.generate(() -> new Semaphore(rates.maxUnsaved()))
             .limit(workload.partitions())
             .toList();
   }
@@ -52,20 +56,20 @@ final class WriteTraffic {
   /// Sends one batch of the schedule.
   void write(long number, SplittableRandom random, Executor senders) throws InterruptedException {
     TrafficGenerator.Batch batch = traffic.batch(number);
-    Semaphore permits = room.get(batch.partition());
+    Semaphore permits = permitsByPartition.get(batch.partition());
     if (!permits.tryAcquire()) {
       return;
     }
     try {
-      Request request = put(batch.partition(), batch.id(), seasoned(batch, random));
+      Request request = put(batch.partition(), batch.id(), withExtraDrops(batch, random));
       sent.add(request);
       if (batch.sentTwice()) {
         var node = clients.anyNode(random);
         senders.execute(() -> clients.send(node, request));
       }
-      clients.insist(request, () -> clients.anyNode(random));
-      if (random.nextDouble() < SHARE_SPOILT) {
-        sendSpoilt(request, batch.drops(), random);
+      clients.sendUntilAnswered(request, () -> clients.anyNode(random));
+      if (random.nextDouble() < INVALID_SHARE) {
+        sendInvalidVariants(request, batch.drops(), random);
       }
     } finally {
       permits.release();
@@ -80,18 +84,18 @@ final class WriteTraffic {
     return request;
   }
 
-  /// Every sound batch so far.
+  /// Every valid batch so far.
   List<Request> sent() {
     return List.copyOf(sent);
   }
 
-  private Points seasoned(TrafficGenerator.Batch batch, SplittableRandom random) {
+  private Points withExtraDrops(TrafficGenerator.Batch batch, SplittableRandom random) {
     Points drops = batch.drops();
-    if (random.nextDouble() * pace.batchesPerSecond() < FAR_DROPS_PER_SECOND) {
+    if (random.nextDouble() * rates.batchesPerSecond() < FAR_DROPS_PER_SECOND) {
       drops = drops.concat(farDrops.plant());
     }
-    if (random.nextDouble() * pace.batchesPerSecond() * SECONDS_PER_BULK < 1) {
-      drops = drops.concat(repeated(batch.partition(), pace.bulkDrops(), random));
+    if (random.nextDouble() * rates.batchesPerSecond() * SECONDS_PER_BULK < 1) {
+      drops = drops.concat(repeated(batch.partition(), rates.bulkDrops(), random));
     }
     return drops;
   }
@@ -102,14 +106,15 @@ final class WriteTraffic {
     return pool.select(random.ints(count, 0, pool.size()).toArray());
   }
 
-  private void sendSpoilt(Request saved, Points drops, SplittableRandom random) {
+  private void sendInvalidVariants(Request saved, Points drops, SplittableRandom random) {
     String longer = saved.body() + row(drops.at(0));
-    clients.send(clients.anyNode(random), new Request("PUT", saved.target(), longer, ATTEMPT));
+    clients.send(
+        clients.anyNode(random), new Request("PUT", saved.target(), longer, ATTEMPT_TIMEOUT));
     double[] bad = drops.at(0);
     bad[0] = Double.NaN;
     clients.send(
         clients.anyNode(random),
-        new Request("PUT", saved.target() + "-bad", saved.body() + row(bad), ATTEMPT));
+        new Request("PUT", saved.target() + "-bad", saved.body() + row(bad), ATTEMPT_TIMEOUT));
   }
 
   private static Request put(int partition, String id, Points drops) {
@@ -117,7 +122,10 @@ final class WriteTraffic {
     String rows =
         IntStream.range(0, drops.size()).mapToObj(i -> row(drops.at(i))).collect(joining());
     return new Request(
-        "PUT", "/v1/partitions/%d/batches/%s".formatted(partition, id), header + rows, ATTEMPT);
+        "PUT",
+        "/v1/partitions/%d/batches/%s".formatted(partition, id),
+        header + rows,
+        ATTEMPT_TIMEOUT);
   }
 
   private static String row(double[] coordinates) {

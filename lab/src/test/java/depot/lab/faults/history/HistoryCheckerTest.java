@@ -97,7 +97,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void holdsAPlanToItsTimeOfIssueOnlyIfClocksWereRight() {
+  void checksAPlansTimeOfIssueOnlyIfClocksWereRight() {
     story.ask(PlanJson.toTree(story.plan(1, 1, 2))).askedLongAgo();
     assertThat(story.broken()).containsExactly(INCLUDED);
 

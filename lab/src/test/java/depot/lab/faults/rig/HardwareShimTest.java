@@ -30,13 +30,13 @@ class HardwareShimTest {
   @TempDir Path hardware;
   private Path root;
   private NodeDisk disk;
-  private HardwareControls dials;
+  private HardwareControls controls;
 
   @BeforeEach
   void build() throws IOException {
     root = Files.createDirectory(hardware.resolve("disk"));
-    dials = new HardwareControls(hardware.resolve("dials"));
-    disk = new NodeDisk(root, hardware, dials);
+    controls = new HardwareControls(hardware.resolve("dials"));
+    disk = new NodeDisk(root, hardware, controls);
   }
 
   @Test
@@ -64,15 +64,15 @@ class HardwareShimTest {
 
   @Test
   void theDiskFillsAndTheClockJumps() throws IOException, InterruptedException {
-    dials.fillDisk(0);
-    dials.offsetClock(Duration.ofDays(365 * 100));
+    controls.fillDisk(0);
+    controls.offsetClock(Duration.ofDays(365 * 100));
 
     assertThat(run()).startsWith("21").contains("free: 0", "No space left on device");
   }
 
   @Test
   void aFailedSyncDropsItsBytesThoughLaterSyncsSucceed() throws IOException, InterruptedException {
-    BooleanSupplier failed = dials.failNextSync("/log");
+    BooleanSupplier failed = controls.failNextSync("/log");
     assertThat(run(SyncRetry.class)).contains("Input/output error");
     assertThat(failed.getAsBoolean()).isTrue();
     Path log = root.resolve("log");
