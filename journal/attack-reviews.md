@@ -32,3 +32,28 @@ The third fix has a price: if the only seed that answers has a foreign disk, a r
 
 **What held:** the 5 s rule and `latest` across leaders and pauses; the sweep against a late publication; declared losses across restarts and activation; the counts behind `healthy`; the raising of the
 format level. `anUnknownEntryIsNeverAppendedAndNeverSkipped` keeps the three inputs of the test that it replaced and adds two, and `SecuredClusterIT` keeps every assertion and adds one.
+
+## Replicas, the store and loads
+
+**Read:** the restart gate, recovery, catching up and lending, the log's files, checkpoints, repair markers, the scrub and changes of members; a partition's state machine, receipts
+and table of loads; `ingest`, `loads`, `backup` and `restore`. Not read: the formats of runs, merges, pins and the transport. Each finding was shown by a failing test before its fix.
+
+| Finding | Schedule | Fix | Test |
+|---|---|---|---|
+| **An old disk under a running replica lost acknowledged entries** | The copy dates from when it had a long uncommitted tail. Later only it and one peer hold three entries, and that peer is cut off. The copy is put back. The replica compared only indexes, decided that it had forgotten nothing, and elected the lagging third | A run remembers the term as well as the index of what it began with, acknowledged and applied | `RepairFaultsTest.anOldDiskWithALongerLog…` |
+| **So did a log file that vanished during a start** | It goes after the last check, while the state machine is restored. Ratis reads a shorter log, and the replica votes with it | What Ratis loaded is compared with what was checked, before any call is answered | `RepairFaultsTest.aLogFileThatIsLost…` |
+| **A partition whose only copy was deleted began again, empty** | With `--single-copy` a node still named itself as a founder. The partition led at version 0 | No node names itself for a group that has been founded. The replica is `failed`, and says why | `ComingBackIT.aPartitionWhoseOnlyCopy…` |
+| **A restore after an opened load doubled rows** | `ingest` opens a load in the new cluster and saves nothing. The backup has a part of that load, cut into other batches. The restore kept the new cut: 3 drops from 2 rows | A restore needs a partition with no load | `LoadsInStoreTest`, `BackupManifestIT` |
+| **`loads --close` on a restore doubled rows** | The restore is interrupted, and shows as an open load. Once it is closed, its drops are there without their batch ids | The command refuses, and names `restore --resume` | `BackupManifestIT` |
+
+**Suspicions, not shown.**
+- A restore that began between a backup's check and its export would leave drops without batch ids. The backup now checks before and after; no test forces that order.
+- The close route still ends any restore, since `restore` itself uses it and a partition does not know how many batch ids are due.
+- Ratis may stand for election 150 ms after it starts. A replica whose log was damaged during its start is stopped at once, but a stall of that one thread could let it ask for votes first.
+- A partition with no drops is not restored, so its open loads, which have saved nothing, are no longer listed.
+
+**What held,** by reading: a crash between any two steps of catching up or of installing a checkpoint; a donor that truncates meanwhile; two damaged or emptied disks; an old list of members; late
+acknowledgments and votes; concurrent senders of one load; a backup during a load.
+
+**Changes to existing tests** of the cluster, the store, the fault suite and the independent check were read too. Two had become looser, and are strict again: the placement test took any refused join for a right one, and
+`StoredLogTest` overlooked files that are neither log files nor set aside.

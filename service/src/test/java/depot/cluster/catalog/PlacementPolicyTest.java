@@ -187,10 +187,19 @@ class PlacementPolicyTest {
       try {
         return new MapChange.Join(node).applyTo(map);
       } catch (IllegalArgumentException refused) {
+        assertThat(machinesOfPeers(map, node)).as("%s", refused).contains(node.machine());
         map = settled(away(map, node.id()));
       }
     }
     return new MapChange.Join(map.requireNode(node.id()).member()).applyTo(map);
+  }
+
+  private static List<String> machinesOfPeers(CatalogMap map, Member node) {
+    return map.assignmentsOf(node.id()).stream()
+        .flatMap(group -> group.hosts().stream())
+        .filter(peer -> !peer.equals(node.id()))
+        .map(peer -> map.requireNode(peer).member().machine())
+        .toList();
   }
 
   private static void assertApart(CatalogMap map) {

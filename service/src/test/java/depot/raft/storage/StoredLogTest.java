@@ -37,8 +37,12 @@ class StoredLogTest {
     return log;
   }
 
+  /// Every file but those that were set aside.
   private List<String> names() throws IOException {
-    return LogFile.all(directory).stream().map(file -> DurableFiles.name(file.path())).toList();
+    return DurableFiles.list(directory).stream()
+        .map(DurableFiles::name)
+        .filter(name -> !name.startsWith("replaced-"))
+        .toList();
   }
 
   /// The old file's pages may be in the cache only, if its last sync failed.
@@ -48,7 +52,7 @@ class StoredLogTest {
     Files.move(LogFile.write(directory, entries(2, 1, 4)).path(), open);
     Path old = Files.createLink(directory.resolve("old"), open);
     assertThat(open(LogPosition.GENESIS).last()).isEqualTo(new LogPosition(2, 4));
-    assertThat(names()).containsExactly("log_1-4");
+    assertThat(names()).containsExactly("log_1-4", "old");
     assertThat(Files.isSameFile(old, directory.resolve("log_1-4"))).isFalse();
   }
 
@@ -81,7 +85,7 @@ class StoredLogTest {
     StoredLog log = open(new LogPosition(2, 8));
     assertThat(log.last()).isEqualTo(new LogPosition(3, 11));
     assertThat(log.corrupt()).isTrue();
-    assertThat(names()).containsExactly("log_7-9", "log_10-11");
+    assertThat(names()).containsExactly("log_10-11", "log_7-9");
   }
 
   @Test
