@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/// Fuzzing of segments, and of the walks over them, with every checksum made good.
+/// Fuzzing of segments, and of the walks over them, with every checksum recomputed.
 public final class SegmentTargets {
   private SegmentTargets() {}
 

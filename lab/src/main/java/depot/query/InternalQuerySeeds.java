@@ -7,7 +7,7 @@ import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import java.util.List;
 
-/// Seeds for fuzzing, of the surveys that only the planner makes.
+/// Seeds for fuzzing, of the queries that only the planner makes.
 public final class InternalQuerySeeds {
   private InternalQuerySeeds() {}
 

@@ -28,7 +28,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/// Fuzzing of a replica's log files and checkpoints, with checksums made good, and of its calls.
+/// Fuzzing of a replica's log files and checkpoints, with checksums recomputed, and of its calls.
 public final class ReplicationTargets {
   private static final int LOG_HEADER_BYTES = 8;
   private static final RaftMember PEER = new RaftMember("n0", "127.0.0.1:7401");
@@ -134,7 +134,7 @@ public final class ReplicationTargets {
     try {
       NullnessCheck.require(CheckpointManifest.decode(sealed));
     } catch (UnknownFormatException unknown) {
-      // The right digest makes any JSON look intended.
+      // The digest is recomputed, so that any JSON passes the checksum.
       throw new IOException(unknown);
     }
     try (var scratch = ScratchDirectory.open()) {

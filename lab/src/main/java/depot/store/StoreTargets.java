@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/// Fuzzing of a partition's files, with every checksum made good.
+/// Fuzzing of a partition's files, with every checksum recomputed.
 public final class StoreTargets {
   private static final Space SPACE = Space.GEO;
   private static final int BATCHES = 3;
@@ -57,7 +57,7 @@ public final class StoreTargets {
         run.release();
       }
     } catch (UnknownFormatException unknown) {
-      // The resealed checksum makes a changed format byte look intended.
+      // The checksum is recomputed, so that a changed format byte is not detected as damage.
       throw new DamagedSegmentException(unknown.toString());
     }
   }

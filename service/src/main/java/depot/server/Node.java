@@ -94,7 +94,7 @@ public final class Node implements AutoCloseable {
         "{} serves, from epoch {} of {}",
         self.id(),
         parts.cache().map().epoch(),
-        parts.cache().map().charter());
+        parts.cache().map().config());
   }
 
   private Optional<SSLContext> tls(ProbeRoutes probes) throws IOException {
@@ -115,7 +115,7 @@ public final class Node implements AutoCloseable {
             wire,
             settings.self(),
             settings.seeds(),
-            settings.charter(),
+            settings.config(),
             directory.storedCluster(),
             directory.storedMap());
     problem = () -> Optional.of(bootstrap.waitingFor());

@@ -16,7 +16,7 @@ import java.util.Optional;
 ///
 /// @param cluster a name; nodes ignore callers that give another
 /// @param bindHost the address to listen on
-/// @param charter the configuration with which to found a cluster, or to expect of an existing one
+/// @param config the configuration with which to found a cluster, or to expect of an existing one
 /// @param repairDelay how long a node may be silent before it is replaced
 /// @param schedule run only by a planner
 /// @param maxSeconds the longest time limit that a client's question may ask for
@@ -26,7 +26,7 @@ public record NodeSettings(
     Path directory,
     String bindHost,
     List<RpcEndpoint> seeds,
-    Optional<ClusterConfig> charter,
+    Optional<ClusterConfig> config,
     Credentials credentials,
     AllowedHosts allowedHosts,
     Optional<TlsFiles> tls,

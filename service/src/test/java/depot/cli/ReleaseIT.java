@@ -67,7 +67,7 @@ class ReleaseIT {
     }
   }
 
-  /// A node that has accepted its settings fails on the example's host, which is nobody's.
+  /// A node that has accepted its settings fails on the example's host, which does not exist.
   @Test
   void theUnitsCommandReadsTheExampleAndPicksTheJvmByItsRoles()
       throws IOException, InterruptedException {

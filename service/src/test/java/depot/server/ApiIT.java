@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Calls every operation of `/openapi.json` on a real node, and holds each reply against it: the
+/// Calls every operation of `/openapi.json` on a real node, and checks each reply against it: the
 /// status, the media type, and a body with no field missing and none undescribed.
 class ApiIT {
   private static final String NODE = "node-00";

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The main job on five real processes, which are treated worse from test to test. Every plan is
+/// The main job on five real processes, with more severe faults from test to test. Every plan is
 /// verified against the drops that were sent: batch v of each partition comes from seed v.
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)

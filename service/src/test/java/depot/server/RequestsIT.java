@@ -142,7 +142,7 @@ class RequestsIT {
     awaitStates();
   }
 
-  /// A planner of this size has at most four seats for long plans.
+  /// A planner of this size runs at most four long plans at once.
   @Test
   void theNightlyPlanIsMadeThoughWhatIfsOccupyEveryPlanner() throws IOException {
     for (int whatIf = 0; whatIf < 20; whatIf++) {

@@ -44,7 +44,7 @@ final class FleetPlans implements Callable<Integer> {
     static final String ENDING = ".sitting";
   }
 
-  /// Outlasts an election. A batch for a partition that has lost its majority is given up.
+  /// Longer than an election. A batch for a partition that has lost its majority is given up.
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
 
   @ParentCommand private FleetCommand fleet = new FleetCommand();

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
-/// What a starting node makes of a replica's directory, before it has heard from any peer.
+/// What a starting node finds in a replica's directory, before it has heard from any peer.
 ///
 /// @param lastIndex of the last entry that it finds, or 0
 /// @param damage why it distrusts the directory, if it does

@@ -202,7 +202,7 @@ public final class NodeCommand implements Callable<Integer> {
         directory.toAbsolutePath(),
         bindHost,
         seedEndpoints,
-        charter(),
+        config(),
         access,
         new AllowedHosts(
             Stream.concat(clusterHosts.stream(), allowedHosts.stream()).collect(Collectors.toSet()),
@@ -225,7 +225,7 @@ public final class NodeCommand implements Callable<Integer> {
         PartitionRanges.parse("--home", homes, ClusterConfig.MAX_PARTITIONS));
   }
 
-  private Optional<ClusterConfig> charter() {
+  private Optional<ClusterConfig> config() {
     int replicas = singleCopy ? 1 : 3;
     int nodes = Objects.requireNonNullElse(nodesToForm, replicas);
     return Optional.ofNullable(partitions)

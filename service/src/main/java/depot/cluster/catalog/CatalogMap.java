@@ -30,27 +30,27 @@ public final class CatalogMap implements ClusterMap {
       List<GroupAssignment> assignments) {}
 
   private final String identity;
-  private final ClusterConfig charter;
+  private final ClusterConfig config;
   private final int formatLevel;
   private final long epoch;
-  private final SortedMap<String, NodeRecord> enrolments;
+  private final SortedMap<String, NodeRecord> nodeRecords;
   private final SortedMap<Integer, GroupAssignment> assignments;
 
   private CatalogMap(
       Update update,
-      SortedMap<String, NodeRecord> enrolments,
+      SortedMap<String, NodeRecord> nodeRecords,
       SortedMap<Integer, GroupAssignment> assignments) {
     this.identity = update.identity();
-    this.charter = update.charter();
+    this.config = update.charter();
     this.formatLevel = update.formatLevel();
     this.epoch = update.epoch();
-    this.enrolments = new TreeMap<>(enrolments);
+    this.nodeRecords = new TreeMap<>(nodeRecords);
     this.assignments = new TreeMap<>(assignments);
-    update.enrolments().forEach(record -> this.enrolments.put(record.member().id(), record));
+    update.enrolments().forEach(record -> this.nodeRecords.put(record.member().id(), record));
     update.assignments().forEach(record -> this.assignments.put(record.group(), record));
     for (GroupAssignment record : update.assignments()) {
-      if (record.group() >= charter.partitions()
-          || !this.enrolments.keySet().containsAll(record.hosts())) {
+      if (record.group() >= config.partitions()
+          || !this.nodeRecords.keySet().containsAll(record.hosts())) {
         throw new IllegalArgumentException(
             "%s names a group or a node that is not on the map".formatted(record));
       }
@@ -68,17 +68,17 @@ public final class CatalogMap implements ClusterMap {
   public CatalogMap updatedBy(Update update) {
     boolean follows =
         update.identity().equals(identity) && update.since() <= epoch && epoch < update.epoch();
-    return follows ? new CatalogMap(update, enrolments, assignments) : this;
+    return follows ? new CatalogMap(update, nodeRecords, assignments) : this;
   }
 
   public Update since(long known) {
     return new Update(
         identity,
-        charter,
+        config,
         formatLevel,
         known,
         epoch,
-        enrolments.values().stream().filter(record -> record.epoch() > known).toList(),
+        nodeRecords.values().stream().filter(record -> record.epoch() > known).toList(),
         assignments.values().stream().filter(record -> record.epoch() > known).toList());
   }
 
@@ -90,7 +90,7 @@ public final class CatalogMap implements ClusterMap {
       return this;
     }
     CatalogMap next =
-        updatedBy(new Update(identity, charter, formatLevel, epoch, epoch + 1, records, assigned));
+        updatedBy(new Update(identity, config, formatLevel, epoch, epoch + 1, records, assigned));
     assigned.forEach(next::requireDistinctMachines);
     records.forEach(
         record -> assignmentsOf(record.member().id()).forEach(next::requireDistinctMachines));
@@ -111,7 +111,7 @@ public final class CatalogMap implements ClusterMap {
   /// Whether no single machine holds a majority of these nodes. Every configuration through which a
   /// group passes during a move must satisfy this, unless the cluster keeps single copies.
   public boolean majoritySpansMachines(List<String> nodes) {
-    return charter.replicas() == 1
+    return config.replicas() == 1
         || nodes.stream()
             .collect(
                 Collectors.groupingBy(
@@ -123,7 +123,7 @@ public final class CatalogMap implements ClusterMap {
 
   /// The next epoch's map, at another format level.
   CatalogMap atFormatLevel(int level) {
-    return updatedBy(new Update(identity, charter, level, epoch, epoch + 1, List.of(), List.of()));
+    return updatedBy(new Update(identity, config, level, epoch, epoch + 1, List.of(), List.of()));
   }
 
   @Override
@@ -135,22 +135,22 @@ public final class CatalogMap implements ClusterMap {
     return identity;
   }
 
-  public ClusterConfig charter() {
-    return charter;
+  public ClusterConfig config() {
+    return config;
   }
 
   /// Whether every partition has been placed.
   public boolean formed() {
-    return assignments.size() == charter.partitions() + 1;
+    return assignments.size() == config.partitions() + 1;
   }
 
   /// The records of all nodes, including removed ones.
-  public Collection<NodeRecord> enrolments() {
-    return Collections.unmodifiableCollection(enrolments.values());
+  public Collection<NodeRecord> nodeRecords() {
+    return Collections.unmodifiableCollection(nodeRecords.values());
   }
 
   public Optional<NodeRecord> nodeRecord(String id) {
-    return Optional.ofNullable(enrolments.get(id));
+    return Optional.ofNullable(nodeRecords.get(id));
   }
 
   /// The assignments of all groups, starting with the catalog's.
@@ -171,7 +171,7 @@ public final class CatalogMap implements ClusterMap {
 
   /// The record of a node that an assignment names.
   public NodeRecord requireNode(String id) {
-    return Objects.requireNonNull(enrolments.get(id), id);
+    return Objects.requireNonNull(nodeRecords.get(id), id);
   }
 
   @Override
@@ -181,22 +181,22 @@ public final class CatalogMap implements ClusterMap {
 
   @Override
   public Space space() {
-    return charter.space();
+    return config.space();
   }
 
   @Override
   public int partitions() {
-    return charter.partitions();
+    return config.partitions();
   }
 
   @Override
   public int copiesToSave() {
-    return charter.replicas() / 2 + 1;
+    return config.replicas() / 2 + 1;
   }
 
   @Override
   public List<Member> members() {
-    return enrolments.values().stream()
+    return nodeRecords.values().stream()
         .filter(record -> record.standing().member())
         .map(NodeRecord::member)
         .toList();
@@ -204,7 +204,7 @@ public final class CatalogMap implements ClusterMap {
 
   @Override
   public List<Member> membersWith(NodeRole role) {
-    return enrolments.values().stream()
+    return nodeRecords.values().stream()
         .filter(record -> record.usable() && record.member().has(role))
         .map(NodeRecord::member)
         .toList();

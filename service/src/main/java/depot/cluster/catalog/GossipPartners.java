@@ -70,7 +70,7 @@ public final class GossipPartners {
   private List<Member> partnersIn(CatalogMap map) {
     List<Member> present =
         others(
-            map.enrolments().stream().filter(NodeRecord::usable).map(NodeRecord::member).toList());
+            map.nodeRecords().stream().filter(NodeRecord::usable).map(NodeRecord::member).toList());
     List<Member> candidates = present.isEmpty() ? others(map.members()) : present;
     return IntStream.range(0, RINGS)
         .mapToObj(ring -> next(candidates, ring))

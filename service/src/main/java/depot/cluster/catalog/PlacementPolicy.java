@@ -21,10 +21,10 @@ public final class PlacementPolicy {
     }
     List<Member> nodes = map.membersWith(NodeRole.DATA);
     // A node that has joined and died counts, or the cluster would wait for it for ever.
-    long joined = map.enrolments().stream().filter(it -> it.member().has(NodeRole.DATA)).count();
+    long joined = map.nodeRecords().stream().filter(it -> it.member().has(NodeRole.DATA)).count();
     boolean enough =
-        joined >= map.charter().nodesToForm()
-            && nodes.stream().map(Member::machine).distinct().count() >= map.charter().replicas();
+        joined >= map.config().nodesToForm()
+            && nodes.stream().map(Member::machine).distinct().count() >= map.config().replicas();
     return enough ? initialPlacement(map) : List.of();
   }
 
@@ -41,7 +41,7 @@ public final class PlacementPolicy {
     }
     var order = new ArrayList<>(assigned.entrySet());
     order.sort((a, b) -> counts.homes(b.getKey()).size() - counts.homes(a.getKey()).size());
-    for (int round = 0; round < map.charter().replicas(); round++) {
+    for (int round = 0; round < map.config().replicas(); round++) {
       for (var entry : order) {
         List<String> nodes = entry.getValue();
         counts.count(entry.getKey(), nodes, -1);
@@ -76,7 +76,7 @@ public final class PlacementPolicy {
     for (GroupAssignment held : map.assignmentsOf(node)) {
       List<String> staying = held.target().stream().filter(id -> !id.equals(node)).toList();
       if (held.target().contains(node)
-          && staying.size() < map.charter().replicas()
+          && staying.size() < map.config().replicas()
           && counts.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
         throw new IllegalArgumentException(
             "no machine can take the place of %s beside %s: add a node first"

@@ -28,7 +28,7 @@ final class ReplicaCounts {
     this.map = map;
     this.dataNodes = map.membersWith(NodeRole.DATA);
     this.suspectMachines =
-        map.enrolments().stream()
+        map.nodeRecords().stream()
             .filter(record -> record.away() && record.standing().member())
             .map(record -> record.member().machine())
             .collect(Collectors.toSet());
@@ -88,7 +88,7 @@ final class ReplicaCounts {
             .thenComparingInt(node -> heldByMachine.getOrDefault(node.machine(), 0))
             .thenComparingLong(node -> node.saltedHash(group));
     if (group == GroupAssignment.CATALOG) {
-      return map.enrolments().stream()
+      return map.nodeRecords().stream()
           .filter(NodeRecord::usable)
           .map(NodeRecord::member)
           .filter(fits)

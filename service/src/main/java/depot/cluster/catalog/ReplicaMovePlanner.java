@@ -121,19 +121,19 @@ final class ReplicaMovePlanner {
     if (unusableReplica.isPresent()) {
       return unusableReplica
           .filter(leaving ->
-              size > map.charter().replicas()
+              size > map.config().replicas()
                   && chooseReplacement(catalog, leaving, Integer.MAX_VALUE).isEmpty())
           .map(leaving -> without(catalog, leaving));
     }
     long machines =
-        map.enrolments().stream()
+        map.nodeRecords().stream()
             .filter(NodeRecord::usable)
             .map(it -> it.member().machine())
             .distinct()
             .count();
     if (size >= TARGET_CATALOG_SIZE
         || machines < TARGET_CATALOG_SIZE
-        || map.charter().replicas() == 1) {
+        || map.config().replicas() == 1) {
       return Optional.empty();
     }
     return counts

@@ -41,30 +41,30 @@ public final class Bootstrap {
   private final RpcTransport wire;
   private final Member self;
   private final List<RpcEndpoint> seeds;
-  private final Optional<ClusterConfig> charter;
+  private final Optional<ClusterConfig> config;
   private final List<RpcEndpoint> groupPeers;
   private volatile Supplier<BootstrapMessage> own;
   private volatile String waitingFor = "starting";
   private List<RpcEndpoint> catalogMembers;
   private boolean isSeed;
 
-  /// @param charter the configuration to use if this node founds the cluster
+  /// @param config the configuration to use if this node founds the cluster
   /// @param storedCluster the identity on the disk
   /// @param storedMap the map of that cluster on the disk
   public Bootstrap(
       RpcTransport wire,
       Member self,
       List<RpcEndpoint> seeds,
-      Optional<ClusterConfig> charter,
+      Optional<ClusterConfig> config,
       Optional<UUID> storedCluster,
       Optional<CatalogMap> storedMap) {
     this.wire = wire;
     this.self = self;
     this.seeds = seeds;
-    this.charter = charter;
+    this.config = config;
     Optional<BootstrapMessage.MapSummary> summary =
         storedMap.map(map -> summary(map, Member::endpoint));
-    var stored = new BootstrapMessage(self, charter, storedCluster, summary, false, List.of());
+    var stored = new BootstrapMessage(self, config, storedCluster, summary, false, List.of());
     this.own = () -> stored;
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
@@ -137,7 +137,7 @@ public final class Bootstrap {
         () ->
             new BootstrapMessage(
                 self,
-                charter,
+                config,
                 Optional.of(cluster),
                 cache.known().map(map -> summary(map, announcements::endpoint)),
                 replicas
@@ -166,10 +166,10 @@ public final class Bootstrap {
       pause(round);
     }
     self.formatLevels().require(cache.map().formatLevel(), self.id());
-    ClusterConfig actual = cache.map().charter();
-    if (charter.filter(given -> !actual.admits(given)).isPresent()) {
+    ClusterConfig actual = cache.map().config();
+    if (config.filter(given -> !actual.admits(given)).isPresent()) {
       throw new IllegalArgumentException(
-          "the cluster has %s, but this node was given %s".formatted(actual, charter.get()));
+          "the cluster has %s, but this node was given %s".formatted(actual, config.get()));
     }
     refuseDuplicateName(cache.map());
   }
@@ -257,21 +257,21 @@ public final class Bootstrap {
       return "waiting for all the seeds to take the identity %s and found the cluster"
           .formatted(cluster);
     }
-    if (charter.isEmpty() || !messages.stream().allMatch(seed -> seed.charter().equals(charter))) {
+    if (config.isEmpty() || !messages.stream().allMatch(seed -> seed.charter().equals(config))) {
       return "to found a cluster, every seed needs the same --space, --partitions and --nodes";
     }
-    if (founders.size() < charter.get().replicas()
+    if (founders.size() < config.get().replicas()
         || founders.stream().map(Member::machine).distinct().count() < founders.size()
         || founders.stream().map(Member::id).distinct().count() < founders.size()) {
       return "to found a cluster, give at least %s seeds, each with its own name and machine"
-          .formatted(charter.get().replicas());
+          .formatted(config.get().replicas());
     }
     if (replicas.get(GroupAssignment.CATALOG).isEmpty()) {
       replicas.host(
           GroupAssignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
     Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
-    var found = new MapChange.Found(cluster.toString(), charter.get(), founders);
+    var found = new MapChange.Found(cluster.toString(), config.get(), founders);
     // Only the leader's submission has an effect. The resulting map ends the wait.
     replica.submit(CatalogState.founding(found), TIMEOUT).join();
     return "founding the cluster with the other seeds";

@@ -167,7 +167,7 @@ public record ClusterStatus(
       Function<RpcEndpoint, String> urls) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, copies)).toList();
     List<Node> nodes =
-        map.enrolments().stream()
+        map.nodeRecords().stream()
             .filter(record -> record.standing().member())
             .map(record -> node(record, copies.report(record.member().id()), urls))
             .toList();
@@ -183,7 +183,7 @@ public record ClusterStatus(
         groups.stream().mapToLong(group -> group.drops().orElse(0L)).sum(),
         map.assignments().stream().flatMap(it -> openLoads(it, copies).stream()).toList(),
         nodes,
-        map.enrolments().stream()
+        map.nodeRecords().stream()
             .filter(record -> !record.standing().member())
             .map(record -> record.member().id())
             .toList(),

@@ -62,7 +62,7 @@ public final class MembershipService implements AutoCloseable {
             new PeriodicTask("joining", ROUND, registration::check),
             new PeriodicTask("announcing-address", ROUND, parts.announcements()::announce),
             new PeriodicTask("gossip", ROUND, new GossipPartners(cache, new Random())::round),
-            new PeriodicTask("saving-the-map", saveInterval(cache.map().charter()), cache::save));
+            new PeriodicTask("saving-the-map", saveInterval(cache.map().config()), cache::save));
     cache.onChange(() -> wokenByMapChanges.forEach(PeriodicTask::wake));
     tasks = Stream.concat(wokenByMapChanges.stream(), periodicOnly.stream()).toList();
   }
@@ -70,9 +70,9 @@ public final class MembershipService implements AutoCloseable {
   /// A save costs in proportion to the map, and a large map changes more often. With 3,000 nodes,
   /// saving it every second took half of their processor time. An old map on disk costs only some
   /// gossip.
-  private static Duration saveInterval(ClusterConfig charter) {
+  private static Duration saveInterval(ClusterConfig config) {
     return ROUND.multipliedBy(
-        1 + (charter.nodesToForm() + charter.partitions()) / RECORDS_SAVED_PER_SECOND);
+        1 + (config.nodesToForm() + config.partitions()) / RECORDS_SAVED_PER_SECOND);
   }
 
   public NodeReporter reports() {

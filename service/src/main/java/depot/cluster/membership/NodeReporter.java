@@ -80,16 +80,16 @@ public final class NodeReporter {
   public Optional<String> problem() {
     CatalogMap map = cache.map();
     String self = cache.self().id();
-    Optional<NodeRecord> nodeRecord = map.nodeRecord(self);
+    Optional<NodeRecord> record = map.nodeRecord(self);
     Optional<String> unsupported = cache.self().formatLevels().objection(map.formatLevel(), self);
     if (unsupported.isPresent()) {
       return unsupported;
     }
-    if (nodeRecord.isEmpty()) {
+    if (record.isEmpty()) {
       return Optional.of("waiting for the catalog to admit this node");
     }
-    if (!nodeRecord.get().standing().member()) {
-      return Optional.of("this node has been declared " + nodeRecord.get().standing());
+    if (!record.get().standing().member()) {
+      return Optional.of("this node has been declared " + record.get().standing());
     }
     Optional<String> formerMachine = formerMachine();
     if (formerMachine.isPresent()) {
@@ -100,16 +100,16 @@ public final class NodeReporter {
               .formatted(formerMachine.get(), cache.self().machine()));
     }
     // Otherwise an upgrade could go on, and raise the level, past a node that was just rolled back.
-    if (!nodeRecord.get().member().formatLevels().equals(cache.self().formatLevels())) {
+    if (!record.get().member().formatLevels().equals(cache.self().formatLevels())) {
       return Optional.of("waiting for the catalog to record this node's format levels");
     }
     if (!map.formed()) {
       return Optional.of(
           "the cluster is forming: %s of %s data nodes have joined, and they must span %s machines"
               .formatted(
-                  map.enrolments().stream().filter(it -> it.member().has(NodeRole.DATA)).count(),
-                  map.charter().nodesToForm(),
-                  map.charter().replicas()));
+                  map.nodeRecords().stream().filter(it -> it.member().has(NodeRole.DATA)).count(),
+                  map.config().nodesToForm(),
+                  map.config().replicas()));
     }
     return map.assignmentsOf(self).stream()
         .filter(group -> group.replicas().contains(self) && group.target().contains(self))

@@ -49,7 +49,7 @@ class NodeOptionsTest {
     assertThat(settings.self().port()).isEqualTo(9000);
     assertThat(settings.self().has(NodeRole.CATALOG)).isFalse();
     assertThat(settings.seeds()).hasSize(2);
-    assertThat(settings.charter().orElseThrow().replicas()).isEqualTo(1);
+    assertThat(settings.config().orElseThrow().replicas()).isEqualTo(1);
     assertThat(settings.credentials().tokens())
         .isEqualTo(Map.of(Permission.PLAN, "the-token-for-plans"));
     assertThat(settings.toString()).doesNotContain(SECRET, "the-token-for-plans");

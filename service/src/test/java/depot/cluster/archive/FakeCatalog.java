@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
-/// The plan chain at its least obliging: every command applies twice, to a state that has been
+/// The plan chain under the worst conditions: every command applies twice, to a state that has been
 /// through a checkpoint in between. Its leader's clock moves a microsecond with each command, and
 /// otherwise only when told to.
 public final class FakeCatalog implements Catalog {

@@ -98,7 +98,7 @@ class MapCacheTest {
   void anUpdateThatLeavesAGapOrIsForeignIsIgnored() {
     CatalogMap map = Maps.formed(Maps.nodes(4), 2);
     CatalogMap later = Maps.away(Maps.away(map, "n0"), "n1");
-    var foreign = new CatalogMap.Update("other", map.charter(), 1, 0, 99, List.of(), List.of());
+    var foreign = new CatalogMap.Update("other", map.config(), 1, 0, 99, List.of(), List.of());
 
     assertThat(map.updatedBy(later.since(map.epoch() + 1))).isSameAs(map);
     assertThat(map.updatedBy(foreign)).isSameAs(map);

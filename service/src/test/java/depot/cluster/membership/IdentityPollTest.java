@@ -42,7 +42,7 @@ class IdentityPollTest {
     "yyx, y",
     "xxy, x",
     "xYyy?, y",
-    // The word of a single peer moves no disk.
+    // A single peer's claim does not cause a disk to be set aside.
     "yx?, wait",
     "xy?, wait",
     "xY?, wait",

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/// The cluster changes shape, by itself and at an operator's word, and loses nothing.
+/// The cluster's membership changes, automatically and by an operator's commands, and loses
+/// nothing.
 @Execution(ExecutionMode.CONCURRENT)
 class RepairIT {
   private static final int PARTITIONS = 5;

@@ -9,7 +9,8 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/// Were states missing from the enumeration, the power-loss test would pass without them.
+/// If states were missing from the enumeration, the power-loss test would pass without checking
+/// them.
 class CrashStatesTest {
   private static final long ROOT = 1;
   private static final long OLD = 2;

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/// Runs a small program on the unreliable hardware. Were the faults not real, the suite would pass.
+/// Runs a small program on the unreliable hardware. If the faults had no effect, the suite would
+/// pass without testing anything.
 @EnabledOnOs(OS.LINUX)
 class HardwareShimTest {
   @TempDir Path hardware;

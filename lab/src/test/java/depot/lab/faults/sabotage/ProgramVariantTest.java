@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ProgramVariantTest {
-  /// If this fails after a refactoring, aim the edit at the guard's new place.
+  /// If this fails after a refactoring, update the edit to the guard's new class and method.
   @ParameterizedTest
   @EnumSource
   void everyEditStillFitsTheCode(PlantedBug bug, @TempDir Path classes) throws IOException {
