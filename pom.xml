@@ -16,6 +16,7 @@
   <modules>
     <module>core</module>
     <module>client</module>
+    <module>files</module>
     <module>service</module>
     <module>lab</module>
   </modules>

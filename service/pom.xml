@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>depot</groupId>
-      <artifactId>depot-client</artifactId>
+      <artifactId>depot-files</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

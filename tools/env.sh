@@ -40,7 +40,7 @@ maven() {
 
 # build MODULE JAR: packages the module unless its jar is newer than every source.
 build() {
-  local stamp=$root/$1/target/built sources=("$root"/pom.xml "$root"/{core,client,service,"$1"}/{pom.xml,src/main})
+  local stamp=$root/$1/target/built sources=("$root"/pom.xml "$root"/{core,client,files,service,"$1"}/{pom.xml,src/main})
   if [ ! -f "$2" ] || [ ! -f "$stamp" ] || [ -n "$(find "${sources[@]}" -newer "$stamp" -print -quit 2>/dev/null)" ]; then
     echo "Building depot..." >&2
     maven --quiet -Dquick -Dmaven.test.skip --projects "$1" --also-make package >&2 </dev/null

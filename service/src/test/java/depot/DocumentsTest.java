@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /// What the documents point at exists.
 class DocumentsTest {
   private static final Path ROOT = Path.of(System.getProperty("depot.root")).toAbsolutePath();
-  private static final List<String> MODULES = List.of("core", "client", "service", "lab");
+  private static final List<String> MODULES = List.of("core", "client", "files", "service", "lab");
 
   @Test
   void everyPromiseNamesATest() throws IOException {

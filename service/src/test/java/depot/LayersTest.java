@@ -50,6 +50,7 @@ class LayersTest {
           "cluster",
           "raft",
           "store",
+          "files",
           "client",
           "formats",
           "verify",
@@ -172,7 +173,7 @@ class LayersTest {
 
   @Test
   void theStoreKnowsNoNetworkAndTheClusterNoSolver() {
-    forbid(List.of("store"), "java.net..", "depot.client..", "depot.formats..");
+    forbid(List.of("store"), "java.net..", "depot.client..", "depot.files..", "depot.formats..");
     forbid(List.of("cluster"), "depot.solver..");
   }
 

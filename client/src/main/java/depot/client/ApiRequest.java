@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 ///
 /// @param path from the root, with any query
 /// @param timeout for one attempt
-/// @param preferredNode is tried first, unless it has lately failed
-/// @param worthRetrying which problems are retried; a missing reply always is
+/// @param preferredNode is tried first, unless it has failed recently
+/// @param retryable which problems are retried; a missing reply always is
 public record ApiRequest(
     String method,
     String path,
@@ -20,8 +20,8 @@ public record ApiRequest(
     byte[] body,
     Duration timeout,
     Optional<URI> preferredNode,
-    Predicate<ClusterException> worthRetrying) {
-  private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(15);
+    Predicate<ClusterException> retryable) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
 
   public static ApiRequest get(String path) {
     return of("GET", path, new byte[0]);
@@ -37,7 +37,7 @@ public record ApiRequest(
         path,
         new TreeMap<>(),
         body,
-        USUAL_TIMEOUT,
+        DEFAULT_TIMEOUT,
         Optional.empty(),
         ClusterException::isTransient);
   }
@@ -45,18 +45,18 @@ public record ApiRequest(
   public ApiRequest withHeader(String name, String value) {
     var more = new TreeMap<>(headers);
     more.put(name, value);
-    return new ApiRequest(method, path, more, body, timeout, preferredNode, worthRetrying);
+    return new ApiRequest(method, path, more, body, timeout, preferredNode, retryable);
   }
 
   public ApiRequest withTimeout(Duration timeout) {
-    return new ApiRequest(method, path, headers, body, timeout, preferredNode, worthRetrying);
+    return new ApiRequest(method, path, headers, body, timeout, preferredNode, retryable);
   }
 
   public ApiRequest preferring(URI node) {
-    return new ApiRequest(method, path, headers, body, timeout, Optional.of(node), worthRetrying);
+    return new ApiRequest(method, path, headers, body, timeout, Optional.of(node), retryable);
   }
 
-  public ApiRequest retryingOnly(Predicate<ClusterException> worthRetrying) {
-    return new ApiRequest(method, path, headers, body, timeout, preferredNode, worthRetrying);
+  public ApiRequest retryingOnly(Predicate<ClusterException> retryable) {
+    return new ApiRequest(method, path, headers, body, timeout, preferredNode, retryable);
   }
 }

@@ -8,34 +8,34 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
-/// Saves many batches at once, in no order. A batch that the cluster turns away waits in its place,
-/// so pressure slows the whole backfill down. Safe for any number of threads.
+/// Saves many batches at once, in no order. A batch that the cluster throttles keeps its permit
+/// while it is retried, so backpressure slows the whole upload. Safe for any number of threads.
 public final class BatchUploader implements AutoCloseable {
   /// Saves one batch, by [PartitionClient#save] or [LoadClient#save].
   public interface Upload {
     BatchAcknowledgment send() throws IOException;
   }
 
-  private final int mostInFlight;
+  private final int maxInFlight;
   private final Consumer<BatchAcknowledgment> onSaved;
-  private final Semaphore places;
+  private final Semaphore permits;
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
 
   /// @param onSaved is called from many threads
-  public BatchUploader(int mostInFlight, Consumer<BatchAcknowledgment> onSaved) {
-    if (mostInFlight < 1) {
-      throw new IllegalArgumentException("at least 1 batch must be in flight, not " + mostInFlight);
+  public BatchUploader(int maxInFlight, Consumer<BatchAcknowledgment> onSaved) {
+    if (maxInFlight < 1) {
+      throw new IllegalArgumentException("at least 1 batch must be in flight, not " + maxInFlight);
     }
-    this.mostInFlight = mostInFlight;
+    this.maxInFlight = maxInFlight;
     this.onSaved = onSaved;
-    this.places = new Semaphore(mostInFlight);
+    this.permits = new Semaphore(maxInFlight);
   }
 
-  /// Waits for a place, and returns once the batch is on its way.
+  /// Waits until fewer than the maximum are in flight, and then starts the upload.
   ///
   /// @param upload is called on a thread of its own
-  /// @throws IOException if an earlier batch has failed for good
+  /// @throws IOException if an earlier batch has failed and will not be retried
   public void add(Upload upload) throws IOException {
     acquire(1);
     senders.execute(() -> {
@@ -44,15 +44,15 @@ public final class BatchUploader implements AutoCloseable {
       } catch (IOException | RuntimeException | Error failure) {
         firstFailure.compareAndSet(null, failure);
       } finally {
-        places.release();
+        permits.release();
       }
     });
   }
 
   /// Returns once every batch added so far is acknowledged.
   public void finish() throws IOException {
-    acquire(mostInFlight);
-    places.release(mostInFlight);
+    acquire(maxInFlight);
+    permits.release(maxInFlight);
   }
 
   /// Abandons whatever is still in flight; it may or may not be saved.
@@ -63,14 +63,14 @@ public final class BatchUploader implements AutoCloseable {
 
   private void acquire(int count) throws IOException {
     try {
-      places.acquire(count);
+      permits.acquire(count);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while batches were in flight");
     }
     Throwable failure = firstFailure.get();
     if (failure != null) {
-      places.release(count);
+      permits.release(count);
       throw failure instanceof IOException known ? known : new IOException(failure);
     }
   }

@@ -22,14 +22,14 @@ import javax.net.ssl.SSLContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// HTTP to a cluster: chooses a node, turns to another when one fails, and backs off when told to.
+/// HTTP to a cluster: chooses a node, tries another when one fails, and backs off when told to.
 /// Safe for any number of threads.
 public final class ClusterConnection implements AutoCloseable {
   /// Outlasts an election, a restart and most repairs.
-  public static final Duration USUAL_TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final long FIRST_PAUSE_MILLIS = 25;
-  private static final long MAX_PAUSE_MILLIS = 2_000;
+  private static final long FIRST_BACKOFF_MILLIS = 25;
+  private static final long MAX_BACKOFF_MILLIS = 2_000;
 
   /// A cluster that has never answered is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
@@ -37,21 +37,21 @@ public final class ClusterConnection implements AutoCloseable {
   private final HttpClient http;
   private final NodeRotation nodes;
   private final Optional<String> token;
-  private final Duration patience;
+  private final Duration retryTimeout;
   private volatile boolean everAnswered;
 
   /// For `http`, or for `https` with a certificate that the JDK trusts.
-  public ClusterConnection(List<URI> urls, Optional<String> token, Duration patience) {
-    this(urls, token, Optional.empty(), patience);
+  public ClusterConnection(List<URI> urls, Optional<String> token, Duration retryTimeout) {
+    this(urls, token, Optional.empty(), retryTimeout);
   }
 
   /// Connects lazily.
   ///
   /// @param urls any nodes of the cluster, such as `http://127.0.0.1:7400`
-  /// @param tls whom to believe over `https`, as from [TlsContexts#in]
-  /// @param patience how long to keep retrying one request
+  /// @param tls the certificate authorities to trust over `https`, as from [TlsContexts#trusting]
+  /// @param retryTimeout how long to keep retrying one request
   public ClusterConnection(
-      List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration patience) {
+      List<URI> urls, Optional<String> token, Optional<SSLContext> tls, Duration retryTimeout) {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("the URL of at least one node is needed");
     }
@@ -61,13 +61,13 @@ public final class ClusterConnection implements AutoCloseable {
             "'%s' is not a URL like http://127.0.0.1:7400".formatted(url));
       }
     }
-    // The JDK's own complaint about such a header would quote it.
+    // The JDK's own error message for such a header would reveal the token.
     if (!token.stream().allMatch(text -> text.matches("[!-~]+"))) {
       throw new IllegalArgumentException("a token is one word of printable ASCII characters");
     }
     this.nodes = new NodeRotation(urls, System::nanoTime, new SplittableRandom());
     this.token = token;
-    this.patience = patience;
+    this.retryTimeout = retryTimeout;
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -80,21 +80,22 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   public static ClusterConnection to(URI... urls) {
-    return new ClusterConnection(List.of(urls), Optional.empty(), USUAL_TIMEOUT);
+    return new ClusterConnection(List.of(urls), Optional.empty(), DEFAULT_RETRY_TIMEOUT);
   }
 
   /// Sends a request until it succeeds.
   ///
-  /// @throws ClusterException for a problem that is not worth retrying, or that outlasted patience
+  /// @throws ClusterException for a problem that is not worth retrying, or that outlasted the retry
+  ///   timeout
   /// @throws IOException if no node answered; the request may or may not have taken effect
   public HttpResponse<byte[]> send(ApiRequest request) throws IOException {
     long startNanos = System.nanoTime();
     Duration timeout = request.timeout();
-    for (long pauseMillis = FIRST_PAUSE_MILLIS;
+    for (long backoffMillis = FIRST_BACKOFF_MILLIS;
         ;
-        pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS)) {
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
       URI node = nodes.choose(request.preferredNode());
-      long askedMillis = 0;
+      long retryAfterMillis = 0;
       IOException failure;
       try {
         HttpResponse<byte[]> response = attempt(node, request, timeout);
@@ -102,23 +103,24 @@ public final class ClusterConnection implements AutoCloseable {
         if (response.statusCode() < 400) {
           return response;
         }
-        askedMillis = retryAfterMillis(response);
+        retryAfterMillis = retryAfterMillis(response);
         failure = ClusterException.of(response);
       } catch (InterruptedIOException interrupted) {
         throw interrupted;
       } catch (IOException noReply) {
         failure = new IOException(describe(node, noReply), noReply);
-        // If the whole cluster is slow, giving up as soon again would only add to its load.
+        // If the whole cluster is slow, retrying with the same timeout would only add to its
+        // traffic.
         timeout = noReply instanceof HttpTimeoutException ? timeout.multipliedBy(2) : timeout;
       }
       if (!mayRetry(request, failure, Duration.ofNanos(System.nanoTime() - startNanos))) {
         throw failure;
       }
-      // A busy node is still the right one; any other trouble may be this node's alone.
+      // Keep using a node that is only busy. Any other failure may be particular to this node.
       if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
-        nodes.shun(node, failure.getCause() instanceof HttpTimeoutException);
+        nodes.markFailed(node, failure.getCause() instanceof HttpTimeoutException);
       }
-      pause(Math.max(askedMillis, pauseMillis));
+      backOff(Math.max(retryAfterMillis, backoffMillis));
     }
   }
 
@@ -133,14 +135,14 @@ public final class ClusterConnection implements AutoCloseable {
 
   private static String describe(URI node, IOException noReply) {
     return TlsErrorMessages.explain(noReply)
-        .map(trouble -> "cannot use %s: %s".formatted(node, trouble))
+        .map(reason -> "cannot use %s: %s".formatted(node, reason))
         .orElseGet(() -> "no reply from %s: %s".formatted(node, noReply));
   }
 
   private boolean mayRetry(ApiRequest request, IOException failure, Duration spent) {
-    return spent.compareTo(patience) < 0
+    return spent.compareTo(retryTimeout) < 0
         && (everAnswered || spent.compareTo(FIRST_CONTACT_TIMEOUT) < 0)
-        && !(failure instanceof ClusterException problem && !request.worthRetrying().test(problem));
+        && !(failure instanceof ClusterException problem && !request.retryable().test(problem));
   }
 
   private HttpResponse<byte[]> attempt(URI node, ApiRequest request, Duration timeout)
@@ -181,8 +183,8 @@ public final class ClusterConnection implements AutoCloseable {
         .orElse(0L);
   }
 
-  /// Waits up to half as long again, so that clients refused together do not return together.
-  private static void pause(long millis) throws InterruptedIOException {
+  /// Adds up to 50% of jitter, so that clients refused together do not return together.
+  private static void backOff(long millis) throws InterruptedIOException {
     try {
       Thread.sleep(millis + ThreadLocalRandom.current().nextLong(millis / 2));
     } catch (InterruptedException interruption) {

@@ -13,52 +13,54 @@ import java.util.random.RandomGenerator;
 
 /// The nodes that a client knows of, and which to ask next.
 final class NodeRotation {
-  private static final int MAX_KNOWN = 10_000;
-  private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long SILENT_SHUN_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int MAX_NODES = 10_000;
+  private static final long AVOID_AFTER_ERROR_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long AVOID_AFTER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
 
-  /// Those that the user gave come first. Each maps to when it may be trusted again.
-  private final Map<URI, Long> trustedFromNanos = new LinkedHashMap<>();
+  /// Those that the user gave come first. Each maps to when it may be tried again.
+  private final Map<URI, Long> avoidUntilNanos = new LinkedHashMap<>();
 
   NodeRotation(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
     this.random = random;
     this.nanoClock = nanoClock;
-    given.forEach(this::learn);
+    given.forEach(this::add);
   }
 
-  synchronized void learn(URI node) {
-    if (trustedFromNanos.size() < MAX_KNOWN) {
-      trustedFromNanos.putIfAbsent(node, nanoClock.getAsLong());
+  synchronized void add(URI node) {
+    if (avoidUntilNanos.size() < MAX_NODES) {
+      avoidUntilNanos.putIfAbsent(node, nanoClock.getAsLong());
     }
   }
 
-  /// Trying a silent node again costs a whole timeout, so it is left alone for longer.
-  synchronized void shun(URI node, boolean silent) {
-    long until = nanoClock.getAsLong() + (silent ? SILENT_SHUN_NANOS : SHUN_NANOS);
-    trustedFromNanos.computeIfPresent(node, (_, from) -> from - until > 0 ? from : until);
+  /// Retrying a node that timed out may cost another timeout, so it is avoided for longer.
+  synchronized void markFailed(URI node, boolean timedOut) {
+    long until =
+        nanoClock.getAsLong() + (timedOut ? AVOID_AFTER_TIMEOUT_NANOS : AVOID_AFTER_ERROR_NANOS);
+    avoidUntilNanos.computeIfPresent(node, (_, from) -> from - until > 0 ? from : until);
   }
 
-  /// The preferred node, or without one the first known, unless it has lately failed. Then any that
-  /// has not, so that no one node takes over all its load; or else the one that failed longest ago.
+  /// The preferred node, or without one the first known, unless it has failed recently. Then any
+  /// that has not, so that no one node takes over all its traffic; or else the one that failed
+  /// longest ago.
   synchronized URI choose(Optional<URI> preferred) {
-    preferred.ifPresent(this::learn);
+    preferred.ifPresent(this::add);
     long now = nanoClock.getAsLong();
-    if (preferred.isPresent() && trustedFromNanos.getOrDefault(preferred.get(), now) - now <= 0) {
+    if (preferred.isPresent() && avoidUntilNanos.getOrDefault(preferred.get(), now) - now <= 0) {
       return preferred.get();
     }
-    List<URI> trusted =
-        trustedFromNanos.entrySet().stream()
+    List<URI> usable =
+        avoidUntilNanos.entrySet().stream()
             .filter(node -> node.getValue() - now <= 0)
             .map(Map.Entry::getKey)
             .toList();
-    if (trusted.isEmpty()) {
+    if (usable.isEmpty()) {
       return Collections.min(
-              trustedFromNanos.entrySet(), Comparator.comparingLong(node -> node.getValue() - now))
+              avoidUntilNanos.entrySet(), Comparator.comparingLong(node -> node.getValue() - now))
           .getKey();
     }
-    return trusted.get(preferred.isPresent() ? random.nextInt(trusted.size()) : 0);
+    return usable.get(preferred.isPresent() ? random.nextInt(usable.size()) : 0);
   }
 }

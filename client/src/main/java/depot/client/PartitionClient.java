@@ -31,7 +31,7 @@ public final class PartitionClient {
   /// By then a paused leader has been replaced, and another node can do better.
   private static final Duration SMALL_BATCH_TIMEOUT = Duration.ofMillis(2500);
 
-  private static final int SLOWEST_BYTES_A_MILLISECOND = 50;
+  private static final int MIN_BYTES_PER_MILLISECOND = 50;
 
   /// What never changes about a cluster. Its partitions are numbered from 0.
   public record Shape(Space space, int partitions) {}
@@ -57,7 +57,7 @@ public final class PartitionClient {
   /// Saves a batch exactly once, however often it has to be sent, now or by a later call.
   ///
   /// @param id of the caller's choosing, and never used for other drops in this partition
-  /// @throws ClusterException with status 409 if it was
+  /// @throws ClusterException with status 409 if the id was used for other drops
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public BatchAcknowledgment save(int partition, String id, Points drops) throws IOException {
     return put(
@@ -68,8 +68,7 @@ public final class PartitionClient {
     byte[] block = DropBinary.encode(drops);
     ApiRequest request =
         ApiRequest.of("PUT", path, DropBinary.MEDIA_TYPE, block)
-            .withTimeout(
-                SMALL_BATCH_TIMEOUT.plusMillis(block.length / SLOWEST_BYTES_A_MILLISECOND));
+            .withTimeout(SMALL_BATCH_TIMEOUT.plusMillis(block.length / MIN_BYTES_PER_MILLISECOND));
     URI leader = leaders.get(partition);
     HttpResponse<byte[]> reply =
         connection.send(leader == null ? request : request.preferring(leader));
@@ -97,14 +96,14 @@ public final class PartitionClient {
     return JsonMapper.shared().treeToValue(info, VersionInfo.class);
   }
 
-  /// Hands over the drops of a partition at a version that a recent plan named, page by page.
+  /// Passes on the drops of a partition at a version that a recent plan named, page by page.
   ///
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
     var _ = export("/v1/partitions/%s/drops?version=%s".formatted(partition, version), pages);
   }
 
-  /// Hands over the drops of a partition, with every batch acknowledged before this call, and
+  /// Passes on the drops of a partition, with every batch acknowledged before this call, and
   /// returns their version.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
     return export("/v1/partitions/%s/drops".formatted(partition), pages);

@@ -26,8 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class PlanClient {
   private static final Duration FILE_TIMEOUT = Duration.ofMinutes(1);
 
-  /// A node holds a question about a request for a quarter of a second, unless it is paused.
-  private static final Duration FOLLOW_TIMEOUT = Duration.ofSeconds(3);
+  /// A node answers a poll within a quarter of a second, unless it is paused.
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClusterConnection connection;
   private final AtomicLong newestSeen = new AtomicLong();
@@ -45,25 +45,25 @@ public final class PlanClient {
       this.path = path;
     }
 
-    /// Waits for the plan, and tells of progress a few times a second.
+    /// Waits for the plan, and reports progress a few times a second.
     ///
     /// @throws ClusterException if the request was refused; a 503 lists the `missing` partitions
     public Plan await(Consumer<PlanProgress> progress) throws IOException {
-      ApiRequest follow =
-          ApiRequest.get(path).withTimeout(FOLLOW_TIMEOUT).retryingOnly(PlanClient::isPassing);
+      ApiRequest poll =
+          ApiRequest.get(path).withTimeout(POLL_TIMEOUT).retryingOnly(PlanClient::isRetryable);
       while (true) {
-        JsonNode standing = json(connection.send(follow));
-        if (standing.has("plan")) {
-          return get(standing.get("plan").asLong());
+        JsonNode status = json(connection.send(poll));
+        if (status.has("plan")) {
+          return get(status.get("plan").asLong());
         }
-        if (standing.has("radius")) {
+        if (status.has("radius")) {
           progress.accept(
               new PlanProgress(
-                  standing.get("seconds").asDouble(),
-                  standing.get("radius").asDouble(),
-                  standing.path("lowerBound").asDouble(0),
-                  standing.path("k").asInt(0),
-                  standing.path("leastSites").asInt(0)));
+                  status.get("seconds").asDouble(),
+                  status.get("radius").asDouble(),
+                  status.path("lowerBound").asDouble(0),
+                  status.path("k").asInt(0),
+                  status.path("leastSites").asInt(0)));
         }
       }
     }
@@ -85,7 +85,7 @@ public final class PlanClient {
         ApiRequest.of("POST", "/v1/plans", "application/json", QuestionJson.write(question))
             .withHeader("Prefer", "respond-async")
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
-            .retryingOnly(problem -> isPassing(problem) || problem.status() == 429);
+            .retryingOnly(problem -> isRetryable(problem) || problem.status() == 429);
     return new Pending("/v1/requests/" + json(connection.send(request)).get("request").asString());
   }
 
@@ -147,8 +147,8 @@ public final class PlanClient {
     }
   }
 
-  /// A refusal is the request's end, and asking about it again would only repeat it.
-  private static boolean isPassing(ClusterException problem) {
+  /// A problem with a `state` is the request's final refusal, which a retry would only repeat.
+  private static boolean isRetryable(ClusterException problem) {
     return problem.isTransient() && !problem.problem().has("state");
   }
 

@@ -7,7 +7,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /// The SHA-256 of a load's rows: every coordinate in order, as a big-endian IEEE double, with -0.0
-/// as 0.0. Nothing else of the file counts. Not safe for threads.
+/// as 0.0. Nothing else of the file counts. Not thread-safe.
 public final class RowHasher {
   private static final int BUFFER_BYTES = 4096;
 

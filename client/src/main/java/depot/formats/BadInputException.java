@@ -8,7 +8,7 @@ import java.util.zip.ZipException;
 
 /// Input that its author must correct. The message is one line that says where, and what is there.
 public final class BadInputException extends IllegalArgumentException {
-  private static final int MAX_QUOTATION = 80;
+  private static final int MAX_QUOTED_CHARS = 80;
 
   private final long line;
   private final String reason;
@@ -45,8 +45,9 @@ public final class BadInputException extends IllegalArgumentException {
   }
 
   /// Text from the input, made short and safe enough for one line of a terminal.
-  static String quote(String text) {
-    String start = text.length() <= MAX_QUOTATION ? text : text.substring(0, MAX_QUOTATION) + "...";
+  public static String quote(String text) {
+    String start =
+        text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
     return "'" + start.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", "?") + "'";
   }
 }

@@ -86,7 +86,7 @@ public final class CertificateCsv {
     CsvFile(String name, Function<String, byte[]> files, Space space) {
       CsvBlock whole = CsvBlock.whole(files.apply(name));
       this(
-          ColumnHeader.parse(name, whole.bytes(), ColumnMapping.USUAL)
+          ColumnHeader.parse(name, whole.bytes(), ColumnMapping.DEFAULT)
               .requireSpace(space, "the plan"),
           whole);
     }

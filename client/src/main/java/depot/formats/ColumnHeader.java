@@ -18,14 +18,14 @@ import java.util.Optional;
 ///
 /// A row is read into *slots*: one for each axis, and then one for its partition.
 ///
-/// @param names each column's name, with spellings made one
+/// @param names each column's name, in its canonical spelling
 /// @param slotByColumn -1 for a column that fills no slot
-record ColumnHeader(String source, Space space, List<String> names, int[] slotByColumn) {
+public record ColumnHeader(String source, Space space, List<String> names, int[] slotByColumn) {
   static final int MAX_BYTES = 1 << 16;
   private static final int MAX_PARTITIONS = 1_000_000;
 
   /// The first space whose columns are all there is the file's.
-  private static final List<Space> PREFERENCE =
+  private static final List<Space> SPACES_BY_PRIORITY =
       List.of(Space.GEO, Space.EUCLIDEAN_4, Space.EUCLIDEAN_3, Space.EUCLIDEAN_2);
 
   /// @param start a CSV file from its beginning, at least to the end of the header
@@ -38,30 +38,31 @@ record ColumnHeader(String source, Space space, List<String> names, int[] slotBy
     }
   }
 
-  static ColumnHeader of(String source, List<String> written, ColumnMapping columns) {
+  public static ColumnHeader of(String source, List<String> written, ColumnMapping columns) {
     Space space =
         columns
             .space()
-            .or(() -> usualSpace(written))
-            .orElseThrow(() -> objection(source, written, "names neither lat,lon nor x,y[,z[,w]]"));
-    List<String> names = written.stream().map(ColumnHeader::usualSpelling).toList();
+            .or(() -> inferSpace(written))
+            .orElseThrow(
+                () -> headerError(source, written, "names neither lat,lon nor x,y[,z[,w]]"));
+    List<String> names = written.stream().map(ColumnHeader::canonicalName).toList();
     var wanted = new ArrayList<String>();
     space.axisNames().forEach(axis -> wanted.add(columns.byAxis().getOrDefault(axis, axis)));
     columns.partition().ifPresent(wanted::add);
     var slotByColumn = new int[names.size()];
     Arrays.fill(slotByColumn, -1);
     for (int slot = 0; slot < wanted.size(); slot++) {
-      // A name that was given beats other spellings of it; among usual names none is preferred.
+      // If the user named the column, an exact match is preferred to other spellings of it.
       boolean exact =
           (slot == space.axes() || columns.space().isPresent())
               && written.contains(wanted.get(slot));
       List<String> among = exact ? written : names;
-      String name = exact ? wanted.get(slot) : usualSpelling(wanted.get(slot));
+      String name = exact ? wanted.get(slot) : canonicalName(wanted.get(slot));
       int column = among.indexOf(name);
       if (column < 0) {
-        throw objection(source, written, "has no column " + quote(wanted.get(slot)));
+        throw headerError(source, written, "has no column " + quote(wanted.get(slot)));
       } else if (column != among.lastIndexOf(name)) {
-        throw objection(source, written, "names %s twice".formatted(wanted.get(slot)));
+        throw headerError(source, written, "names %s twice".formatted(wanted.get(slot)));
       } else if (slotByColumn[column] >= 0) {
         throw new BadInputException(
             source, "the column %s is given two uses".formatted(quote(name)));
@@ -71,42 +72,44 @@ record ColumnHeader(String source, Space space, List<String> names, int[] slotBy
     return new ColumnHeader(source, space, names, slotByColumn);
   }
 
-  private static BadInputException objection(String source, List<String> written, String fault) {
+  private static BadInputException headerError(String source, List<String> written, String fault) {
     return new BadInputException(
         source, "the header %s %s".formatted(quote(String.join(",", written)), fault));
   }
 
   /// The space that columns of these names are taken to be of.
-  static Optional<Space> usualSpace(List<String> written) {
-    List<String> names = written.stream().map(ColumnHeader::usualSpelling).toList();
-    return PREFERENCE.stream().filter(space -> names.containsAll(space.axisNames())).findFirst();
+  public static Optional<Space> inferSpace(List<String> written) {
+    List<String> names = written.stream().map(ColumnHeader::canonicalName).toList();
+    return SPACES_BY_PRIORITY.stream()
+        .filter(space -> names.containsAll(space.axisNames()))
+        .findFirst();
   }
 
   int slots() {
     return Arrays.stream(slotByColumn).max().orElseThrow() + 1;
   }
 
-  boolean allows(int slot, double value) {
+  public boolean allows(int slot, double value) {
     return slot < space.axes()
         ? space.allows(slot, value)
         : value >= 0 && value < MAX_PARTITIONS && value == Math.rint(value);
   }
 
   /// Why a slot does not take a value, which the file gave as `text`.
-  String objection(int slot, double value, String text) {
+  public String describeError(int slot, double value, String text) {
     if (slot == space.axes()) {
       return "partition %s is not a whole number from 0 to %s"
           .formatted(quote(text), MAX_PARTITIONS - 1);
     }
     String name = space.axisNames().get(slot);
     return space
-        .objection(slot, value)
+        .describeError(slot, value)
         .orElseThrow()
         .replace(name + " " + value, name + " " + quote(text));
   }
 
   /// @param holder what is in the expected space, such as another file
-  ColumnHeader requireSpace(Space expected, String holder) {
+  public ColumnHeader requireSpace(Space expected, String holder) {
     if (space != expected) {
       throw new BadInputException(
           source,
@@ -118,7 +121,7 @@ record ColumnHeader(String source, Space space, List<String> names, int[] slotBy
   }
 
   /// The bytes after the byte order mark, which some spreadsheets put first.
-  static byte[] withoutMark(byte[] start) {
+  static byte[] withoutByteOrderMark(byte[] start) {
     byte[] mark = "\uFEFF".getBytes(UTF_8);
     boolean marked = Arrays.equals(Arrays.copyOf(start, mark.length), mark);
     return marked ? Arrays.copyOfRange(start, mark.length, start.length) : start;
@@ -137,7 +140,7 @@ record ColumnHeader(String source, Space space, List<String> names, int[] slotBy
     }
   }
 
-  static String usualSpelling(String name) {
+  static String canonicalName(String name) {
     String bare =
         name.toLowerCase(Locale.ROOT)
             .replaceAll("[\\s_()°-]", "")

@@ -10,12 +10,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/// Which columns of a file matter, where their usual names don't tell.
+/// Which columns of a file to read, if they do not have the usual names.
 ///
 /// @param byAxis the column of each of a space's axes; empty to go by the usual names
 /// @param partition the column that gives each row's partition, if a file is not one partition
 public record ColumnMapping(SortedMap<String, String> byAxis, Optional<String> partition) {
-  public static final ColumnMapping USUAL = new ColumnMapping(new TreeMap<>(), Optional.empty());
+  public static final ColumnMapping DEFAULT = new ColumnMapping(new TreeMap<>(), Optional.empty());
 
   public ColumnMapping {
     byAxis = Collections.unmodifiableSortedMap(new TreeMap<>(byAxis));
@@ -31,7 +31,7 @@ public record ColumnMapping(SortedMap<String, String> byAxis, Optional<String> p
     var byAxis = new TreeMap<String, String>();
     for (String pair : coordinates.isEmpty() ? new String[0] : coordinates.split(",", -1)) {
       String[] sides = pair.split("=", 2);
-      if (sides.length < 2 || byAxis.put(ColumnHeader.usualSpelling(sides[0]), sides[1]) != null) {
+      if (sides.length < 2 || byAxis.put(ColumnHeader.canonicalName(sides[0]), sides[1]) != null) {
         throw new IllegalArgumentException(
             "name each axis's column once, as in lat=north,lon=east, not " + quote(coordinates));
       }
@@ -40,7 +40,7 @@ public record ColumnMapping(SortedMap<String, String> byAxis, Optional<String> p
   }
 
   /// Empty if no coordinates are named.
-  Optional<Space> space() {
+  public Optional<Space> space() {
     return spaceOf(byAxis.keySet());
   }
 

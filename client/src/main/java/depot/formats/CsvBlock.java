@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 
 /// Whole rows of a CSV file, at the start of a buffer. The block at line 1 begins with the header.
-record CsvBlock(byte[] bytes, int length, long firstLine) {
+public record CsvBlock(byte[] bytes, int length, long firstLine) {
   static CsvBlock whole(byte[] csv) {
-    byte[] bytes = ColumnHeader.withoutMark(csv);
+    byte[] bytes = ColumnHeader.withoutByteOrderMark(csv);
     return new CsvBlock(bytes, bytes.length, 1);
   }
 

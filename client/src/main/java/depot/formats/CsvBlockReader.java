@@ -9,8 +9,8 @@ import java.util.Optional;
 ///
 /// Only a pass from the start can tell a line break between rows from one inside quotes, so the
 /// cutting is sequential. It does nothing else, and so keeps many parsers busy.
-final class CsvBlockReader implements AutoCloseable {
-  static final int BLOCK_BYTES = 4 << 20;
+public final class CsvBlockReader implements AutoCloseable {
+  public static final int BLOCK_BYTES = 4 << 20;
 
   private final InputStream in;
   private final ColumnHeader header;
@@ -18,18 +18,18 @@ final class CsvBlockReader implements AutoCloseable {
   private long nextLine = 1;
   private boolean finished;
 
-  CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
+  public CsvBlockReader(String source, InputStream in, ColumnMapping columns) throws IOException {
     this.in = in;
-    unread = ColumnHeader.withoutMark(in.readNBytes(ColumnHeader.MAX_BYTES));
+    unread = ColumnHeader.withoutByteOrderMark(in.readNBytes(ColumnHeader.MAX_BYTES));
     header = ColumnHeader.parse(source, unread, columns);
   }
 
-  ColumnHeader header() {
+  public ColumnHeader header() {
     return header;
   }
 
   /// Fills the caller's buffer with the next rows; empty once there are none, or after [#close].
-  synchronized Optional<CsvBlock> next(byte[] buffer) throws IOException {
+  public synchronized Optional<CsvBlock> next(byte[] buffer) throws IOException {
     if (finished) {
       return Optional.empty();
     }
@@ -40,8 +40,8 @@ final class CsvBlockReader implements AutoCloseable {
       close();
       return Optional.of(new CsvBlock(buffer, filled, firstLine));
     }
-    // The last block keeps enough rows to judge a cut-off end by.
-    int length = passWholeRows(buffer, filled - TruncationCheck.EVIDENCE_BYTES);
+    // Leave enough rows for the last block, which TruncationCheck compares with the final row.
+    int length = endOfWholeRows(buffer, filled - TruncationCheck.MIN_LAST_BLOCK_BYTES);
     if (length == 0) {
       close();
       throw new BadInputException(
@@ -79,7 +79,7 @@ final class CsvBlockReader implements AutoCloseable {
   }
 
   /// Returns the end of the last whole row before `limit`, and counts the lines up to there.
-  private int passWholeRows(byte[] bytes, int limit) {
+  private int endOfWholeRows(byte[] bytes, int limit) {
     int end = 0;
     long line = nextLine;
     boolean quoted = false;

@@ -18,46 +18,46 @@ import tools.jackson.core.io.NumberInput;
 
 /// Turns the rows of a block into points. It reads each field where it lies in the CSV parser's
 /// buffer, so a row makes no garbage.
-final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
+public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   /// More line breaks than an address or a note is likely to have.
-  private static final int MANY_LINES = 10;
+  private static final int SUSPICIOUS_LINE_BREAKS = 10;
 
   private final ColumnHeader header;
   private final CsvBlock block;
   private final int extraColumn;
   private final Consumer<String> extras;
-  private final ParsedRows table;
+  private final ParsedRows parsed;
   private final double[] slots;
   private boolean inHeader;
   private long line;
   private int fields;
-  private @Nullable String fault;
+  private @Nullable String error;
 
-  /// Split once a row is bad.
+  /// The block's lines, split only when a message needs one.
   private @Nullable List<String> lines;
 
-  /// Those inside the fields of this row, which only quoted ones can have.
+  /// The line breaks inside the fields of this row, which only quoted ones can have.
   private int lineBreaks;
 
   private CsvRowParser(
       ColumnHeader header,
       CsvBlock block,
-      boolean setsAside,
+      boolean keepRejects,
       int extraColumn,
       Consumer<String> extras) {
     this.header = header;
     this.block = block;
     this.extraColumn = extraColumn;
     this.extras = extras;
-    table = new ParsedRows(header, block.length() / (10 * header.names().size()), setsAside);
+    parsed = new ParsedRows(header, block.length() / (10 * header.names().size()), keepRejects);
     slots = new double[header.slots()];
     inHeader = block.firstLine() == 1;
   }
 
   /// @throws BadInputException at the first row that is not a point of the header's space, unless
-  ///   such rows are set aside; and always at broken quotes, which hide where rows end
-  static ParsedRows parse(ColumnHeader header, CsvBlock block, boolean setsAside) {
-    return parse(new CsvRowParser(header, block, setsAside, -1, _ -> {}), block);
+  ///   `keepRejects` is set; and always at broken quotes, which hide where rows end
+  public static ParsedRows parse(ColumnHeader header, CsvBlock block, boolean keepRejects) {
+    return parse(new CsvRowParser(header, block, keepRejects, -1, _ -> {}), block);
   }
 
   /// @param extras gets the text of `extraColumn` in each row, and may throw
@@ -78,12 +78,13 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     } catch (CsvParseException e) {
       throw switch (e.getCause()) {
         case BadInputException bad -> bad;
-        case NumberFormatException bad -> rows.bad(String.valueOf(bad.getMessage()));
+        case NumberFormatException bad -> rows.errorAtLine(String.valueOf(bad.getMessage()));
         case Error error -> throw error;
-        case null, default -> rows.bad("the quotes are broken in " + quote(block.line(rows.line)));
+        case null, default ->
+            rows.errorAtLine("the quotes are broken in " + quote(block.line(rows.line)));
       };
     }
-    return rows.table;
+    return rows.parsed;
   }
 
   @Override
@@ -91,7 +92,7 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     line = block.firstLine() + lineInBlock - 1;
     fields = 0;
     lineBreaks = 0;
-    fault = null;
+    error = null;
   }
 
   @Override
@@ -105,9 +106,9 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
     int slot = header.slotByColumn()[column];
     if (slot >= 0) {
-      slots[slot] = decimal(text, offset, length);
-      if (!header.allows(slot, slots[slot]) && fault == null) {
-        fault = header.objection(slot, slots[slot], new String(text, offset, length));
+      slots[slot] = parseDecimal(text, offset, length);
+      if (!header.allows(slot, slots[slot]) && error == null) {
+        error = header.describeError(slot, slots[slot], new String(text, offset, length));
       }
     } else if (column == extraColumn) {
       extras.accept(new String(text, offset, length));
@@ -119,19 +120,19 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     if (fields == 0) {
       return this;
     }
-    if (fault != null) {
-      table.reject(line, fault, text());
+    if (error != null) {
+      parsed.reject(line, error, text());
     } else if (fields != header.slotByColumn().length) {
       String reason =
           "expected %s columns, as in the header, but found %s in %s"
               .formatted(header.names().size(), fields, quote(text()));
       if (inHeader) {
-        throw bad(reason);
+        throw errorAtLine(reason);
       }
-      table.reject(line, reason, text());
+      parsed.reject(line, reason, text());
     } else if (!inHeader) {
-      table.add(slots);
-      warnOfSwallowedRows();
+      parsed.add(slots);
+      warnOfStrayQuote();
     }
     inHeader = false;
     return this;
@@ -157,10 +158,10 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   /// A stray quote, closed by an inch mark further down, makes one legal field of all the rows
   /// between.
-  private void warnOfSwallowedRows() {
-    if (lineBreaks >= MANY_LINES
+  private void warnOfStrayQuote() {
+    if (lineBreaks >= SUSPICIOUS_LINE_BREAKS
         || (lineBreaks > 0 && text().lines().filter(this::looksLikeRow).count() > 1)) {
-      table.warn(
+      parsed.warn(
           "%s:%s: a quoted field runs on to line %s, so these %s lines count as one row; if they are rows, remove the stray quote"
               .formatted(header.source(), line, line + lineBreaks, lineBreaks + 1));
     }
@@ -173,7 +174,8 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
         && IntStream.range(0, values.length)
             .filter(column -> slotByColumn[column] >= 0)
             .allMatch(column ->
-                !Double.isNaN(decimal(values[column].toCharArray(), 0, values[column].length())));
+                !Double.isNaN(
+                    parseDecimal(values[column].toCharArray(), 0, values[column].length())));
   }
 
   private String text() {
@@ -195,7 +197,7 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
   }
 
   /// NaN unless the text is a number. Java's parser would also take "12f" and "0x1p3".
-  static double decimal(char[] text, int offset, int length) {
+  public static double parseDecimal(char[] text, int offset, int length) {
     for (int i = offset; i < offset + length; i++) {
       if (text[i] > '9' && text[i] != 'e' && text[i] != 'E') {
         return Double.NaN;
@@ -208,7 +210,7 @@ final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     }
   }
 
-  private BadInputException bad(String reason) {
+  private BadInputException errorAtLine(String reason) {
     return new BadInputException(header.source(), line, reason);
   }
 }

@@ -7,7 +7,7 @@ import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// A radius as a person writes it: `30km`, `500 m`, `12mi`, or a bare number off the map.
+/// A radius as a person writes it: `30km`, `500 m`, `12mi`, or a bare number in a Euclidean space.
 ///
 /// @param value in metres if it had a unit
 public record DistanceLiteral(String text, double value, boolean hasUnit) {

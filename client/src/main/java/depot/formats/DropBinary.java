@@ -19,7 +19,7 @@ public final class DropBinary {
   public static final int HEADER_BYTES = 10;
 
   private static final int MAGIC_AND_FORMAT = 'D' | 'R' << 8 | 'P' << 16 | 1 << 24;
-  private static final double UNITS = 1e7;
+  private static final double UNITS_PER_ONE = 1e7;
 
   private final Space space;
   private final ByteBuffer values;
@@ -87,9 +87,11 @@ public final class DropBinary {
       for (int axis = 0; axis < axes; axis++) {
         int offset = (drop * axes + axis) * width;
         double value =
-            width == Integer.BYTES ? values.getInt(offset) / UNITS : values.getDouble(offset);
+            width == Integer.BYTES
+                ? values.getInt(offset) / UNITS_PER_ONE
+                : values.getDouble(offset);
         if (!space.allows(axis, value)) {
-          throw new BadRowException(drop + 1, space.objection(axis, value).orElseThrow());
+          throw new BadRowException(drop + 1, space.describeError(axis, value).orElseThrow());
         }
         coordinates[next++] = value;
       }
@@ -99,7 +101,7 @@ public final class DropBinary {
 
   private static boolean areTenMillionths(double[] coordinates) {
     for (double coordinate : coordinates) {
-      if (units(coordinate) / UNITS != coordinate) {
+      if (units(coordinate) / UNITS_PER_ONE != coordinate) {
         return false;
       }
     }
@@ -107,6 +109,6 @@ public final class DropBinary {
   }
 
   private static int units(double coordinate) {
-    return (int) Math.rint(coordinate * UNITS);
+    return (int) Math.rint(coordinate * UNITS_PER_ONE);
   }
 }

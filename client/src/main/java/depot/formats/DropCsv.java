@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
-/// Drops as CSV, for text that fits in memory; [DropFiles] reads any amount.
+/// Drops as CSV, for text that fits in memory.
 ///
 /// The header names `lat,lon` or `x,y[,z[,w]]`, in any order and in their common spellings; other
 /// columns are ignored. A byte order mark, any line ending, quotes and blank lines are understood.
@@ -24,7 +24,7 @@ public final class DropCsv {
   public static Points read(String source, byte[] csv) {
     CsvBlock block = CsvBlock.whole(csv);
     return CsvRowParser.parse(
-            ColumnHeader.parse(source, block.bytes(), ColumnMapping.USUAL), block, false)
+            ColumnHeader.parse(source, block.bytes(), ColumnMapping.DEFAULT), block, false)
         .drops();
   }
 
@@ -33,7 +33,7 @@ public final class DropCsv {
   /// @throws BadInputException also if the header is not of the cluster's space
   public static void read(String source, byte[] csv, Space space, Consumer<Points> sink) {
     try (var blocks =
-        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.USUAL)) {
+        new CsvBlockReader(source, new ByteArrayInputStream(csv), ColumnMapping.DEFAULT)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {

@@ -103,7 +103,7 @@ public final class DropJson {
     for (String name; (name = json.nextName()) != null; json.skipChildren()) {
       json.nextToken();
       int axis =
-          axisNames.indexOf(axisNames.contains(name) ? name : ColumnHeader.usualSpelling(name));
+          axisNames.indexOf(axisNames.contains(name) ? name : ColumnHeader.canonicalName(name));
       if (axis >= 0) {
         readCoordinate(axis);
       }
@@ -116,7 +116,7 @@ public final class DropJson {
     }
     drop[axis] = json.getDoubleValue();
     if (!space.allows(axis, drop[axis])) {
-      throw new BadRowException(row, space.objection(axis, drop[axis]).orElseThrow());
+      throw new BadRowException(row, space.describeError(axis, drop[axis]).orElseThrow());
     }
   }
 

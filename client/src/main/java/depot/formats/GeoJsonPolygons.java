@@ -17,10 +17,11 @@ public final class GeoJsonPolygons {
   private GeoJsonPolygons() {}
 
   /// @param source what to call the document in an error
+  /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
   /// @throws BadInputException naming the place in the document
-  public static List<Polygon> read(String source, byte[] json) {
+  public static List<Polygon> read(String source, byte[] json, Consumer<Polygon> validator) {
     try {
-      return read(JsonValue.parse(json), new PolygonValidator()::requireValid);
+      return read(JsonValue.parse(json), validator);
     } catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }

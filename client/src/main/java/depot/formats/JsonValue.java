@@ -20,7 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// @param name in its parent, if that is an object
 /// @param index in its parent, if that is an array
-record JsonValue(@Nullable JsonValue parent, @Nullable String name, int index, JsonNode node) {
+public record JsonValue(
+    @Nullable JsonValue parent, @Nullable String name, int index, JsonNode node) {
   /// Several times what a plan with a collection of polygons needs.
   private static final int MAX_DEPTH = 64;
 
@@ -33,7 +34,7 @@ record JsonValue(@Nullable JsonValue parent, @Nullable String name, int index, J
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 
-  static JsonValue parse(byte[] json) {
+  public static JsonValue parse(byte[] json) {
     try {
       JsonNode root = JSON.readTree(json);
       if (root == null || !root.isObject()) {

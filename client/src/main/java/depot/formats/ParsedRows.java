@@ -9,34 +9,34 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/// What became of consecutive rows of a file.
-final class ParsedRows {
+/// The drops, rejected rows and warnings from consecutive rows of a file.
+public final class ParsedRows {
   private final ColumnHeader header;
-  private final boolean setsAside;
+  private final boolean keepRejects;
   private final Points.Builder drops;
   private final IntStream.Builder partitions = IntStream.builder();
   private final List<RejectedRow> rejects = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
   private final boolean partitioned;
 
-  /// @param setsAside whether a bad row is kept apart, or is an error
-  ParsedRows(ColumnHeader header, int expectedRows, boolean setsAside) {
+  /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
+  public ParsedRows(ColumnHeader header, int expectedRows, boolean keepRejects) {
     this.header = header;
-    this.setsAside = setsAside;
+    this.keepRejects = keepRejects;
     this.drops = new Points.Builder(header.space(), expectedRows);
     this.partitioned = header.slots() > header.space().axes();
   }
 
   /// @param slots all of which the header allows
-  void add(double[] slots) {
+  public void add(double[] slots) {
     drops.add(slots, 0);
     if (partitioned) {
       partitions.add((int) slots[header.space().axes()]);
     }
   }
 
-  void reject(long line, String reason, String row) {
-    if (!setsAside) {
+  public void reject(long line, String reason, String row) {
+    if (!keepRejects) {
       throw new BadInputException(header.source(), line, reason);
     }
     rejects.add(new RejectedRow(header.source(), line, reason, row));
@@ -46,24 +46,24 @@ final class ParsedRows {
     warnings.add(warning);
   }
 
-  List<String> warnings() {
+  public List<String> warnings() {
     return warnings;
   }
 
-  List<RejectedRow> rejects() {
+  public List<RejectedRow> rejects() {
     return rejects;
   }
 
-  Points drops() {
+  public Points drops() {
     return drops.build();
   }
 
-  /// Deals out [#drops], in their order. Call this once.
+  /// Splits [#drops] by partition, keeping their order. Call this once.
   ///
-  /// @param usual the partition of rows that name none
-  SortedMap<Integer, Points> byPartition(Points all, int usual) {
+  /// @param defaultPartition the partition of rows that name none
+  public SortedMap<Integer, Points> byPartition(Points all, int defaultPartition) {
     if (!partitioned) {
-      return new TreeMap<>(Map.of(usual, all));
+      return new TreeMap<>(Map.of(defaultPartition, all));
     }
     int[] partitionByDrop = partitions.build().toArray();
     var builders = new HashMap<Integer, Points.Builder>();
@@ -72,8 +72,8 @@ final class ParsedRows {
           .computeIfAbsent(partitionByDrop[drop], _ -> new Points.Builder(all.space(), 1))
           .add(all, drop);
     }
-    var dealt = new TreeMap<Integer, Points>();
-    builders.forEach((partition, builder) -> dealt.put(partition, builder.build()));
-    return dealt;
+    var split = new TreeMap<Integer, Points>();
+    builders.forEach((partition, builder) -> split.put(partition, builder.build()));
+    return split;
   }
 }

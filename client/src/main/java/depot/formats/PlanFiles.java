@@ -51,8 +51,8 @@ public final class PlanFiles {
     Files.createDirectories(directory);
     try {
       for (Map.Entry<String, byte[]> file : files.entrySet()) {
-        Path draft = Files.write(draft(directory, file.getKey()), file.getValue());
-        try (FileChannel channel = FileChannel.open(draft, WRITE)) {
+        Path temporary = Files.write(temporaryFile(directory, file.getKey()), file.getValue());
+        try (FileChannel channel = FileChannel.open(temporary, WRITE)) {
           channel.force(false);
         }
       }
@@ -60,11 +60,11 @@ public final class PlanFiles {
         Files.deleteIfExists(directory.resolve(name));
       }
       for (String name : files.keySet()) {
-        Files.move(draft(directory, name), directory.resolve(name), ATOMIC_MOVE);
+        Files.move(temporaryFile(directory, name), directory.resolve(name), ATOMIC_MOVE);
       }
     } finally {
       for (String name : files.keySet()) {
-        Files.deleteIfExists(draft(directory, name));
+        Files.deleteIfExists(temporaryFile(directory, name));
       }
     }
   }
@@ -85,15 +85,15 @@ public final class PlanFiles {
   }
 
   /// The names of the files of sites that are in the directory but are not this plan's.
-  public static List<String> foreignSiteFiles(Plan plan, Path directory) throws IOException {
-    var foreign = new ArrayList<String>();
+  public static List<String> mismatchedSiteFiles(Plan plan, Path directory) throws IOException {
+    var mismatched = new ArrayList<String>();
     for (Map.Entry<String, byte[]> file : siteFiles(plan).entrySet()) {
       Path path = directory.resolve(file.getKey());
       if (Files.exists(path) && !Arrays.equals(Files.readAllBytes(path), file.getValue())) {
-        foreign.add(file.getKey());
+        mismatched.add(file.getKey());
       }
     }
-    return foreign;
+    return mismatched;
   }
 
   private static SequencedMap<String, byte[]> siteFiles(Plan plan) {
@@ -105,7 +105,7 @@ public final class PlanFiles {
     return files;
   }
 
-  private static Path draft(Path directory, String name) {
+  private static Path temporaryFile(Path directory, String name) {
     return directory.resolve(".%s.%s.draft".formatted(name, ProcessHandle.current().pid()));
   }
 }

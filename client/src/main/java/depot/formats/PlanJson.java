@@ -40,9 +40,10 @@ public final class PlanJson {
         .getBytes(UTF_8);
   }
 
-  /// Gives a plan that was written before its publication its place in the archive, without parsing
-  /// its thousands of sites.
-  public static byte[] listed(byte[] written, long id, boolean superseded, Instant publishedAt) {
+  /// Adds the id, `superseded` and `publishedAt` to a plan that was written before its publication,
+  /// without parsing its thousands of sites.
+  public static byte[] withPublication(
+      byte[] written, long id, boolean superseded, Instant publishedAt) {
     byte[] opening = "{\n  \"id\": ".getBytes(UTF_8);
     if (!Arrays.equals(written, 0, opening.length, opening, 0, opening.length)) {
       throw new IllegalArgumentException("a written plan begins with its id");

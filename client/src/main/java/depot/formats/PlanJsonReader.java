@@ -37,7 +37,7 @@ record PlanJsonReader(JsonValue json) {
             ? QuestionJson.read(
                 json.get("question"), () -> space, _ -> candidates.apply(places.build()))
             : Question.of(json.get("k").integer(), Question.DEFAULT_SECONDS);
-    question.requireSuits(space, Set.copyOf(question.scope().only()));
+    question.requireCompatible(space, Set.copyOf(question.scope().only()));
     Question.Kind kind = question.kind();
     var plan =
         new Plan(

@@ -35,7 +35,9 @@ final class PointJson {
     for (int i = 0; i < coordinates.length; i++) {
       if (!space.allows(i % space.axes(), coordinates[i])) {
         throw new IllegalArgumentException(
-            path.get() + ": " + space.objection(i % space.axes(), coordinates[i]).orElseThrow());
+            path.get()
+                + ": "
+                + space.describeError(i % space.axes(), coordinates[i]).orElseThrow());
       }
     }
     return coordinates;

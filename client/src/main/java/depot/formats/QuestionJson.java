@@ -60,8 +60,10 @@ public final class QuestionJson {
     return read(rest, () -> Space.named(rest.get("space").text()), body::candidates);
   }
 
-  /// Reads a user's question about drops of a known space, and validates its polygons.
-  public static Question read(byte[] json, Space space) {
+  /// Reads a user's question about drops of a known space.
+  ///
+  /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
+  public static Question read(byte[] json, Space space, Consumer<Polygon> validator) {
     var body = new StreamingQuestionParser(json);
     JsonValue rest = body.rest();
     if (rest.has("space") && Space.named(rest.get("space").text()) != space) {
@@ -69,7 +71,7 @@ public final class QuestionJson {
           "the question's points are of space %s, but the drops are of space %s"
               .formatted(rest.get("space").text(), space));
     }
-    return read(rest, () -> space, body::candidates, new PolygonValidator()::requireValid);
+    return read(rest, () -> space, body::candidates, validator);
   }
 
   /// Without the candidate sites themselves.

@@ -7,27 +7,29 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/// Judges a file that does not end with a line break.
+/// Decides whether a file that does not end with a line break was truncated.
 ///
-/// Most cuts leave too few columns or half a number, which no parser accepts. But `-74.0060152` cut
-/// to `-7` is still a number, and one that would take a depot. RFC 4180 makes the last line break
-/// optional, so its absence alone proves nothing. The file is refused if its last coordinate also
-/// has fewer decimals than that of every row just before it; otherwise it is read, with a warning.
-final class TruncationCheck {
-  static final int EVIDENCE_BYTES = 8 << 10;
+/// Most truncations leave too few columns or half a number, which no parser accepts. But
+/// `-74.0060152` cut to `-7` is still a number, and so far from the rest that it would get a site
+/// of its own. RFC 4180 makes the last line break optional, so its absence alone proves nothing.
+/// The file is refused if its last coordinate also has fewer decimals than that of every row just
+/// before it; otherwise it is read, with a warning.
+public final class TruncationCheck {
+  static final int MIN_LAST_BLOCK_BYTES = 8 << 10;
 
-  private static final int EVIDENCE_ROWS = 100;
+  private static final int COMPARED_ROWS = 100;
   private static final Pattern LAST_DECIMALS = Pattern.compile("\\.(\\d*)[^,.]*$");
 
   private TruncationCheck() {}
 
-  static void check(ColumnHeader header, CsvBlock last, Consumer<String> warnings) {
+  public static void check(ColumnHeader header, CsvBlock last, Consumer<String> warnings) {
     if (last.endsWithLineBreak()) {
       return;
     }
     List<String> lines = last.lines();
     long line = last.firstLine() + lines.size() - 1;
-    if (header.slotByColumn()[header.slotByColumn().length - 1] >= 0 && endsShort(lines)) {
+    if (header.slotByColumn()[header.slotByColumn().length - 1] >= 0
+        && lastRowHasFewerDecimals(lines)) {
       throw new BadInputException(
           header.source(),
           line,
@@ -40,10 +42,10 @@ final class TruncationCheck {
   }
 
   /// The first line is left out, as it may be the header.
-  private static boolean endsShort(List<String> lines) {
+  private static boolean lastRowHasFewerDecimals(List<String> lines) {
     int last = lines.size() - 1;
     return last > 1
-        && lines.subList(Math.max(1, last - EVIDENCE_ROWS), last).stream()
+        && lines.subList(Math.max(1, last - COMPARED_ROWS), last).stream()
                 .filter(line -> !line.isEmpty())
                 .mapToInt(TruncationCheck::decimals)
                 .min()

@@ -1,3 +1,3 @@
-/// The formats that users see: drops ([DropFiles], [DropBinary], [DropJson]), questions
+/// The formats that users see: drops ([DropCsv], [DropBinary], [DropJson]), questions
 /// ([QuestionJson]) and plans ([PlanFiles]).
 package depot.formats;

@@ -39,7 +39,7 @@ class PlanFormatsTest {
       assertThat(read).usingRecursiveComparison().isEqualTo(plan);
       assertThat(read.sites()).isEqualTo(plan.sites());
       assertThat(DropCsv.read("sites", SiteFormats.csv(plan))).isEqualTo(plan.sites());
-      assertThat(PlanFiles.foreignSiteFiles(read, directory)).isEmpty();
+      assertThat(PlanFiles.mismatchedSiteFiles(read, directory)).isEmpty();
     }
   }
 
@@ -51,7 +51,7 @@ class PlanFormatsTest {
     assertThat(directory.toFile().list())
         .containsExactlyInAnyOrder("plan.json", "certificate.csv", "sites.csv");
     Files.writeString(directory.resolve("sites.csv"), "x,y\n");
-    assertThat(PlanFiles.foreignSiteFiles(PlanFiles.read(directory), directory))
+    assertThat(PlanFiles.mismatchedSiteFiles(PlanFiles.read(directory), directory))
         .containsExactly("sites.csv");
   }
 

@@ -7,10 +7,10 @@ import depot.spatial.Vectors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Sites to hold against the drops, and what to find out.
+/// The sites of an audit, and whether it finds the drops beyond a distance or counts all drops.
 public final class AuditRequest {
   /// Below any distance: every drop is of interest, and is counted.
-  private static final double EVERYTHING = -1;
+  private static final double NO_THRESHOLD = -1;
 
   private final Points sites;
   private final Vectors vectors;
@@ -34,9 +34,10 @@ public final class AuditRequest {
     return new AuditRequest(sites, Math.max(distance, 0));
   }
 
-  /// Finds each site's farthest drop, and counts its drops.
+  /// A *tally* is an audit that finds each site's farthest drop, and counts the drops nearest to
+  /// it.
   public static AuditRequest tally(Points sites) {
-    return new AuditRequest(sites, EVERYTHING);
+    return new AuditRequest(sites, NO_THRESHOLD);
   }
 
   public Points sites() {
@@ -47,14 +48,14 @@ public final class AuditRequest {
     return beyond;
   }
 
-  public AuditResult of(int partition, List<Segment> segments) {
+  public AuditResult run(int partition, List<Segment> segments) {
     var farthest = new FarthestDrops(this);
-    var walk = new AuditTraversal(this, farthest);
-    segments.forEach(walk::visit);
-    return farthest.verdict(partition);
+    var traversal = new AuditTraversal(this, farthest);
+    segments.forEach(traversal::visit);
+    return farthest.result(partition);
   }
 
-  /// Over the sites' vectors. Built once, by whoever needs it first.
+  /// A k-d tree of the sites' vectors, built on first use.
   synchronized KdTree tree() {
     if (tree == null) {
       tree = new KdTree(vectors);

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Optional;
 
 /// What an audit found in some partitions, in order of site and then of sector. Sites that found
-/// nothing take no room, so a regional partition's verdict is small.
+/// nothing take no room, so a regional partition's result is small.
 public record AuditResult(List<Finding> findings) {
   public static final AuditResult NONE = new AuditResult(List.of());
 
-  /// Ties go to the lower partition, so that the order of merging cannot show.
+  /// Ties go to the lower partition, so that the result does not depend on the order of merging.
   private static final Comparator<Finding> BY_DISTANCE =
       Comparator.comparingDouble(Finding::distance)
           .thenComparingInt(finding -> -finding.partition());
@@ -53,10 +53,10 @@ public record AuditResult(List<Finding> findings) {
     return farthest().map(Finding::distance).orElse(0.0);
   }
 
-  public Points worst(Space space) {
-    var worst = new Points.Builder(space, findings.size());
-    findings.forEach(finding -> worst.add(finding.drop(), 0));
-    return worst.build();
+  public Points drops(Space space) {
+    var drops = new Points.Builder(space, findings.size());
+    findings.forEach(finding -> drops.add(finding.drop(), 0));
+    return drops.build();
   }
 
   private static Finding combine(Finding a, Finding b) {

@@ -15,8 +15,8 @@ record BoundingBall(double[] middle, double[] centre, double chord) {
     for (int axis = 0; axis < middle.length; axis++) {
       middle[axis] = (node.low(axis) + node.high(axis)) / 2;
       double half = Math.max(middle[axis] - node.low(axis), node.high(axis) - middle[axis]);
-      double reach = half * greatestScale(node, axis, space);
-      squares += reach * reach;
+      double halfLength = half * maxLengthPerUnit(node, axis, space);
+      squares += halfLength * halfLength;
     }
     var centre = new double[space.components()];
     space.embed(middle, 0, centre, 0);
@@ -24,8 +24,8 @@ record BoundingBall(double[] middle, double[] centre, double chord) {
         middle, centre, Math.sqrt(squares) * (1 + 1e-12) + 4 * space.embeddingError());
   }
 
-  /// The most length that one unit of an axis has anywhere in the box.
-  private static double greatestScale(SegmentNode node, int axis, Space space) {
+  /// The greatest length of one unit of an axis anywhere in the box.
+  private static double maxLengthPerUnit(SegmentNode node, int axis, Space space) {
     if (space != Space.GEO) {
       return 1;
     }

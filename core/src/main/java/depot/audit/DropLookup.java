@@ -22,17 +22,17 @@ public final class DropLookup {
   }
 
   public static BitSet of(Points points, List<Segment> segments) {
-    var call = new DropLookup(points);
+    var lookup = new DropLookup(points);
     int[] all = IntStream.range(0, points.size()).toArray();
     for (Segment segment : segments) {
       SegmentReader reader = segment.reader();
-      reader.root().ifPresent(root -> call.visit(reader, root, all));
+      reader.root().ifPresent(root -> lookup.visit(reader, root, all));
     }
-    return call.present;
+    return lookup.present;
   }
 
-  private void visit(SegmentReader reader, SegmentNode node, int[] called) {
-    int[] inside = IntStream.of(called).filter(point -> isInBox(point, node)).toArray();
+  private void visit(SegmentReader reader, SegmentNode node, int[] candidates) {
+    int[] inside = IntStream.of(candidates).filter(point -> isInBox(point, node)).toArray();
     if (inside.length == 0) {
       return;
     }

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/// The running records of one audit in one partition: for each site and sector, the farthest drop
-/// so far. Sectors are the orthants around a site, each halved again when there are two axes.
+/// The state of one audit in one partition: for each site and sector, the farthest drop so far.
+/// Sectors are the orthants around a site, each halved again when there are two axes.
 final class FarthestDrops {
   private final Points sites;
   private final Space space;
@@ -15,10 +15,10 @@ final class FarthestDrops {
   private final int sectors;
 
   /// The squared chord that a drop must exceed to be of interest.
-  private final double floor;
+  private final double threshold;
 
   /// For each site that has any: per sector, a squared chord and then the drop's coordinates.
-  private final double[] @Nullable [] records;
+  private final double[] @Nullable [] farthestBySite;
 
   private final long[] drops;
 
@@ -27,30 +27,30 @@ final class FarthestDrops {
     space = sites.space();
     axes = space.axes();
     sectors = audit.counts() ? 1 : Math.max(8, 1 << axes);
-    floor = audit.counts() ? -1 : Math.pow(space.toChord(audit.beyond()), 2);
-    records = new double[sites.size()][];
+    threshold = audit.counts() ? -1 : Math.pow(space.toChord(audit.beyond()), 2);
+    farthestBySite = new double[sites.size()][];
     drops = new long[audit.counts() ? sites.size() : 0];
   }
 
-  double floor() {
-    return floor;
+  double threshold() {
+    return threshold;
   }
 
   /// The squared chord to beat in the direction of a point.
-  double record(int site, double[] point, int offset) {
-    double[] ofSite = records[site];
-    return ofSite == null ? floor : ofSite[sector(site, point, offset) * (1 + axes)];
+  double farthestSoFar(int site, double[] point, int offset) {
+    double[] ofSite = farthestBySite[site];
+    return ofSite == null ? threshold : ofSite[sector(site, point, offset) * (1 + axes)];
   }
 
   void offer(int site, double squaredChord, double[] drop, int offset) {
-    if (squaredChord <= record(site, drop, offset)) {
+    if (squaredChord <= farthestSoFar(site, drop, offset)) {
       return;
     }
-    double[] ofSite = records[site];
+    double[] ofSite = farthestBySite[site];
     if (ofSite == null) {
       ofSite = new double[sectors * (1 + axes)];
-      Arrays.fill(ofSite, floor);
-      records[site] = ofSite;
+      Arrays.fill(ofSite, threshold);
+      farthestBySite[site] = ofSite;
     }
     int at = sector(site, drop, offset) * (1 + axes);
     ofSite[at] = squaredChord;
@@ -63,13 +63,13 @@ final class FarthestDrops {
     }
   }
 
-  AuditResult verdict(int partition) {
+  AuditResult result(int partition) {
     var findings = new ArrayList<AuditResult.Finding>();
-    for (int site = 0; site < records.length; site++) {
-      double[] ofSite = records[site];
+    for (int site = 0; site < farthestBySite.length; site++) {
+      double[] ofSite = farthestBySite[site];
       for (int sector = 0; ofSite != null && sector < sectors; sector++) {
         int at = sector * (1 + axes);
-        if (ofSite[at] > floor) {
+        if (ofSite[at] > threshold) {
           double[] drop = Arrays.copyOfRange(ofSite, at + 1, at + 1 + axes);
           double distance = space.distance(drop, 0, sites.coordinates(), sites.offset(site));
           findings.add(

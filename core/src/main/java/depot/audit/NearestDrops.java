@@ -12,34 +12,34 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/// Finds the nearest drop in each orthant around some points, as far as a *reach*. Those are the
-/// drops that a site could stand at instead of the point.
+/// Finds the nearest drop in each orthant around some points, within a given distance. Those are
+/// the drops that a site could stand at instead of the point.
 ///
-/// A finding's distance is how far it lies *inside* the reach, as a chord. So [AuditResult#merge],
-/// which keeps the greatest, keeps the nearest.
+/// A finding's distance is the limit minus its true distance, both as chords. So
+/// [AuditResult#merge], which keeps the greatest, keeps the nearest.
 public final class NearestDrops {
   private final Points points;
   private final Space space;
   private final Vectors vectors;
-  private final double reach;
+  private final double maxChord;
   private final int axes;
   private final double[] place;
 
   /// For each point and orthant: the squared chord to beat, and the drop that set it.
-  private final double[] squares;
+  private final double[] squaredChords;
 
   private final double[] drops;
 
-  private NearestDrops(Points points, double reach) {
+  private NearestDrops(Points points, double maxChord) {
     this.points = points;
     this.space = points.space();
     this.vectors = Vectors.of(points);
-    this.reach = reach;
+    this.maxChord = maxChord;
     this.axes = space.axes();
     this.place = new double[space.components()];
-    this.squares = new double[points.size() << axes];
-    this.drops = new double[squares.length * axes];
-    Arrays.fill(squares, reach * reach);
+    this.squaredChords = new double[points.size() << axes];
+    this.drops = new double[squaredChords.length * axes];
+    Arrays.fill(squaredChords, maxChord * maxChord);
   }
 
   public static AuditResult of(
@@ -50,7 +50,7 @@ public final class NearestDrops {
       SegmentReader reader = segment.reader();
       reader.root().ifPresent(root -> nearest.visit(reader, root, all));
     }
-    return nearest.verdict(partition);
+    return nearest.result(partition);
   }
 
   private void visit(SegmentReader reader, SegmentNode node, int[] inherited) {
@@ -67,7 +67,7 @@ public final class NearestDrops {
   }
 
   private int[] near(BoundingBall ball, int[] inherited) {
-    double limit = (reach + ball.chord()) * (reach + ball.chord());
+    double limit = (maxChord + ball.chord()) * (maxChord + ball.chord());
     var near = new int[inherited.length];
     int count = 0;
     for (int point : inherited) {
@@ -83,7 +83,7 @@ public final class NearestDrops {
       space.embed(places, offset, place, 0);
       for (int point : near) {
         double square = vectors.squaredChord(point, place, 0);
-        if (square < reach * reach) {
+        if (square < maxChord * maxChord) {
           offer(point, square, places, offset);
         }
       }
@@ -95,17 +95,17 @@ public final class NearestDrops {
     for (int axis = 0; axis < axes; axis++) {
       slot = slot << 1 | (places[offset + axis] < points.coordinate(point, axis) ? 1 : 0);
     }
-    if (square < squares[slot]) {
-      squares[slot] = square;
+    if (square < squaredChords[slot]) {
+      squaredChords[slot] = square;
       System.arraycopy(places, offset, drops, slot * axes, axes);
     }
   }
 
-  private AuditResult verdict(int partition) {
+  private AuditResult result(int partition) {
     var findings = new ArrayList<AuditResult.Finding>();
-    for (int slot = 0; slot < squares.length; slot++) {
-      if (squares[slot] < reach * reach) {
-        double depth = Math.max(0, reach - Math.sqrt(squares[slot]));
+    for (int slot = 0; slot < squaredChords.length; slot++) {
+      if (squaredChords[slot] < maxChord * maxChord) {
+        double depth = Math.max(0, maxChord - Math.sqrt(squaredChords[slot]));
         double[] drop = Arrays.copyOfRange(drops, slot * axes, (slot + 1) * axes);
         int orthant = slot & ((1 << axes) - 1);
         findings.add(new AuditResult.Finding(slot >> axes, orthant, depth, drop, partition, 0));

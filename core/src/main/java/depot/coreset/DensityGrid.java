@@ -7,8 +7,8 @@ import depot.index.SegmentReader;
 import java.util.HashMap;
 import java.util.Map;
 
-/// How many drops lie in each occupied square of the first two axes: a picture, not part of any
-/// plan. Sides are powers of two, so squares nest, and a merge doubles them until they fit.
+/// How many drops lie in each occupied square of the first two axes: for the map, and not part of
+/// any plan. Sides are powers of two, so squares nest, and a merge doubles them until they fit.
 public record DensityGrid(double side, Map<Square, Long> drops) {
   /// A square, by its least corner.
   public record Square(double first, double second) {
@@ -33,9 +33,9 @@ public record DensityGrid(double side, Map<Square, Long> drops) {
   }
 
   public static DensityGrid of(Segment segment, double side, int budget) {
-    var walk = new Walk(segment.reader(), side, budget);
-    walk.reader.root().ifPresent(walk::visit);
-    return walk.counted;
+    var counter = new Counter(segment.reader(), side, budget);
+    counter.reader.root().ifPresent(counter::visit);
+    return counter.counted;
   }
 
   public DensityGrid merge(DensityGrid other, int budget) {
@@ -56,12 +56,12 @@ public record DensityGrid(double side, Map<Square, Long> drops) {
   }
 
   /// Counts a node whole as soon as it lies in one square.
-  private static final class Walk {
+  private static final class Counter {
     private final SegmentReader reader;
     private final int budget;
     private DensityGrid counted;
 
-    Walk(SegmentReader reader, double side, int budget) {
+    Counter(SegmentReader reader, double side, int budget) {
       this.reader = reader;
       this.budget = budget;
       this.counted = new DensityGrid(side, new HashMap<>());

@@ -35,26 +35,27 @@ public final class NetExtractor {
   /// The points of the segment's net that lie in a slice. If they overflow the budget, the result
   /// is coarser than `level`, and may lack the cell in which the slice starts.
   public static Net of(Segment segment, int level, int budget, ZOrderRange slice) {
-    var walk = new NetExtractor(segment, level, budget, slice);
-    walk.reader
+    var extractor = new NetExtractor(segment, level, budget, slice);
+    extractor
+        .reader
         .root()
-        .ifPresent(root -> walk.visit(root, !slice.from().isEmpty(), !slice.to().isEmpty()));
-    return walk.fitted();
+        .ifPresent(root -> extractor.visit(root, !slice.from().isEmpty(), !slice.to().isEmpty()));
+    return extractor.withinBudget();
   }
 
-  /// @param early whether some of the node's places may come before the slice
-  /// @param late whether some may come after it
-  private void visit(SegmentNode node, boolean early, boolean late) {
+  /// @param mayPrecede whether some of the node's places may come before the slice
+  /// @param mayFollow whether some may come after it
+  private void visit(SegmentNode node, boolean mayPrecede, boolean mayFollow) {
     if (node.splitLevel() > level) {
       exhaustive &= node.splitLevel() == NestedGrid.NEVER;
-      keep(reader.leastPlace(node), 0, early || late);
+      keep(reader.leastPlace(node), 0, mayPrecede || mayFollow);
     } else if (node.isLeaf()) {
-      keepLeastOfEachCell(reader.places(node), early || late);
+      keepLeastOfEachCell(reader.places(node), mayPrecede || mayFollow);
     } else {
-      visitHalves(node, early, late);
+      visitHalves(node, mayPrecede, mayFollow);
     }
     if (kept.size() > budget + budget / 2) {
-      Net fitted = fitted();
+      Net fitted = withinBudget();
       level = fitted.level();
       exhaustive = false;
       kept.clear();
@@ -62,37 +63,38 @@ public final class NetExtractor {
     }
   }
 
-  private void visitHalves(SegmentNode node, boolean early, boolean late) {
-    boolean middleEarly = early && slice.startsAfter(reader.leastPlace(reader.right(node)), 0);
-    boolean middleLate = late && slice.endsBefore(reader.leastPlace(reader.right(node)), 0);
-    if (!middleEarly) {
-      visit(reader.left(node), early, middleLate);
+  private void visitHalves(SegmentNode node, boolean mayPrecede, boolean mayFollow) {
+    boolean middlePrecedes =
+        mayPrecede && slice.startsAfter(reader.leastPlace(reader.right(node)), 0);
+    boolean middleFollows = mayFollow && slice.endsBefore(reader.leastPlace(reader.right(node)), 0);
+    if (!middlePrecedes) {
+      visit(reader.left(node), mayPrecede, middleFollows);
     }
     // The left half may have coarsened the level, and then the right half starts no new cell.
-    if (!middleLate && node.splitLevel() <= level) {
-      visit(reader.right(node), middleEarly, late);
+    if (!middleFollows && node.splitLevel() <= level) {
+      visit(reader.right(node), middlePrecedes, mayFollow);
     }
   }
 
-  private void keep(double[] places, int offset, boolean nearAnEnd) {
-    if (!nearAnEnd || !(slice.startsAfter(places, offset) || slice.endsBefore(places, offset))) {
+  private void keep(double[] places, int offset, boolean mayBeOutside) {
+    if (!mayBeOutside || !(slice.startsAfter(places, offset) || slice.endsBefore(places, offset))) {
       kept.add(places, offset);
     }
   }
 
-  private void keepLeastOfEachCell(SegmentLeaf leaf, boolean nearAnEnd) {
+  private void keepLeastOfEachCell(SegmentLeaf leaf, boolean mayBeOutside) {
     double[] places = leaf.coordinates();
-    keep(places, 0, nearAnEnd);
+    keep(places, 0, mayBeOutside);
     for (int offset = axes; offset < leaf.size() * axes; offset += axes) {
       if (NestedGrid.splitLevel(places, offset - axes, places, offset, axes) <= level) {
-        keep(places, offset, nearAnEnd);
+        keep(places, offset, mayBeOutside);
       } else {
         exhaustive = false;
       }
     }
   }
 
-  private Net fitted() {
+  private Net withinBudget() {
     var net = new Net(level, kept.build(), exhaustive);
     return net.size() <= budget ? net : net.coarsened(level, budget);
   }

@@ -22,7 +22,7 @@ import java.util.SortedSet;
 /// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
 ///
 /// @param clock ends at the question's [RefusalDeadline]
-public record Cut(DropSource drops, Coverage coverage, Deadline clock, double patienceSeconds)
+public record Cut(DropSource drops, Coverage coverage, Deadline clock, double timeoutSeconds)
     implements Auditor {
   /// Some partitions did not answer in time.
   public static final class UnreachableException extends RuntimeException {
@@ -39,19 +39,19 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double pa
     return absent(drops.partitions(), coverage);
   }
 
-  public <R> R ask(PartitionQuery<R> survey) {
+  public <R> R ask(PartitionQuery<R> query) {
     CoveredResult<R> covered =
-        drops.ask(coverage, survey, new RefusalDeadline(clock).allow(patienceSeconds));
+        drops.ask(coverage, query, new RefusalDeadline(clock).allow(timeoutSeconds));
     covered
         .coverage()
         .firstNotIn(coverage)
-        .ifPresent(stray -> {
+        .ifPresent(extra -> {
           throw new IllegalStateException(
-              "a survey covered %s, which is not in its cut".formatted(stray));
+              "a query covered %s, which is not in its cut".formatted(extra));
         });
-    List<Integer> silent = absent(coverage.partitions(), covered.coverage());
-    if (!silent.isEmpty()) {
-      throw new UnreachableException(silent);
+    List<Integer> unanswered = absent(coverage.partitions(), covered.coverage());
+    if (!unanswered.isEmpty()) {
+      throw new UnreachableException(unanswered);
     }
     return covered.result();
   }
@@ -65,19 +65,20 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double pa
   /// changed since are asked.
   List<Coverage> ancestors(List<Coverage> earlier) {
     List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
-    List<Coverage> doubts = candidates.stream().map(cut -> cut.unlike(coverage)).toList();
+    List<Coverage> differences =
+        candidates.stream().map(cut -> cut.differingFrom(coverage)).toList();
     var changed = new HashSet<Integer>();
-    doubts.forEach(doubt -> changed.addAll(doubt.partitions()));
+    differences.forEach(difference -> changed.addAll(difference.partitions()));
     if (changed.isEmpty()) {
       return candidates;
     }
-    BitSet broken = restrictedTo(changed).ask(new AncestryQuery(drops.space(), doubts));
-    broken.flip(0, candidates.size());
-    return broken.stream().mapToObj(candidates::get).toList();
+    BitSet diverged = restrictedTo(changed).ask(new AncestryQuery(drops.space(), differences));
+    diverged.flip(0, candidates.size());
+    return diverged.stream().mapToObj(candidates::get).toList();
   }
 
   Cut restrictedTo(Set<Integer> partitions) {
-    return new Cut(drops, coverage.restrictedTo(partitions), clock, patienceSeconds);
+    return new Cut(drops, coverage.restrictedTo(partitions), clock, timeoutSeconds);
   }
 
   /// The coverage, counting only the drops in the question's area.
@@ -87,11 +88,11 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double pa
   }
 
   /// Audits new sites together with some fixed depots.
-  public Auditor beside(Points fixed) {
-    return fixed.isEmpty() ? this : new ConcurrentQuery(this, fixed);
+  public Auditor withFixed(Points fixed) {
+    return fixed.isEmpty() ? this : new FixedDepotAuditor(this, fixed);
   }
 
-  private record ConcurrentQuery(Cut cut, Points fixed) implements Auditor {
+  private record FixedDepotAuditor(Cut cut, Points fixed) implements Auditor {
     @Override
     public AuditFindings audit(Points sites, double beyond) {
       return cut.audit(fixed.concat(sites), beyond);
@@ -105,7 +106,7 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double pa
 
   @Override
   public Points nearest(Points points, double within) {
-    return ask(new NearestDropsQuery(points, within)).worst(drops.space());
+    return ask(new NearestDropsQuery(points, within)).drops(drops.space());
   }
 
   public AuditResult tally(Points sites) {
@@ -114,8 +115,8 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double pa
 
   @Override
   public AuditFindings audit(Points sites, double beyond) {
-    AuditResult verdict = ask(new AuditQuery(AuditRequest.beyond(sites, beyond)));
-    return new AuditFindings(Math.max(beyond, verdict.radius()), verdict.worst(drops.space()));
+    AuditResult result = ask(new AuditQuery(AuditRequest.beyond(sites, beyond)));
+    return new AuditFindings(Math.max(beyond, result.radius()), result.drops(drops.space()));
   }
 
   private static List<Integer> absent(SortedSet<Integer> expected, Coverage found) {

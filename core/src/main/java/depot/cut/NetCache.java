@@ -20,10 +20,10 @@ public final class NetCache {
 
   /// A net of exactly these versions.
   ///
-  /// @param overflows a budget in which the next level is known not to fit, or 0
-  record Known(Net net, Coverage coverage, int[] cellsByLevel, int overflows) {
-    Known(Net net, Coverage coverage, int overflows) {
-      this(net, coverage, net.cellsByLevel(), overflows);
+  /// @param overflowedBudget a budget in which the next level is known not to fit, or 0
+  record CachedNet(Net net, Coverage coverage, int[] cellsByLevel, int overflowedBudget) {
+    CachedNet(Net net, Coverage coverage, int overflowedBudget) {
+      this(net, coverage, net.cellsByLevel(), overflowedBudget);
     }
 
     /// The logarithm of the factor by which the last few levels each multiplied the cells.
@@ -35,70 +35,73 @@ public final class NetCache {
   }
 
   /// With fewer drops than this in a cell, more drops would still occupy many more cells.
-  private static final int DROPS_THAT_FILL_A_CELL = 8;
+  private static final int MIN_DROPS_PER_CELL = 8;
 
-  private final NavigableMap<Integer, Known> byLevel = new TreeMap<>();
+  private final NavigableMap<Integer, CachedNet> byLevel = new TreeMap<>();
 
-  /// For each level whose cells the last outgrown net had filled, how many they were.
-  private int[] outgrownCells = {};
+  /// A net is *stale* once the drops have grown by [#MAX_GROWTH]. These are the cell counts of the
+  /// last such net, for each level that had [#MIN_DROPS_PER_CELL].
+  private int[] staleCellsByLevel = {};
 
   /// The nets whose drops are all in a cut, and are most of it.
-  NavigableMap<Integer, Known> within(Cut cut) {
-    NavigableMap<Integer, Known> usable = notAheadOf(cut.coverage());
+  NavigableMap<Integer, CachedNet> usableFor(Cut cut) {
+    NavigableMap<Integer, CachedNet> usable = notAheadOf(cut.coverage());
     List<Coverage> ancestors =
-        cut.ancestors(usable.values().stream().map(Known::coverage).toList());
-    List<Known> lost =
-        usable.values().stream().filter(known -> !ancestors.contains(known.coverage())).toList();
+        cut.ancestors(usable.values().stream().map(CachedNet::coverage).toList());
+    List<CachedNet> lost =
+        usable.values().stream().filter(cached -> !ancestors.contains(cached.coverage())).toList();
     usable.values().removeAll(lost);
-    forget(lost);
+    remove(lost);
     return usable;
   }
 
-  private synchronized NavigableMap<Integer, Known> notAheadOf(Coverage cut) {
-    for (Known known : nets()) {
-      if (MAX_GROWTH * known.coverage().drops() < cut.drops()) {
-        byLevel.remove(known.net().level());
-        noteScale(known);
+  private synchronized NavigableMap<Integer, CachedNet> notAheadOf(Coverage cut) {
+    for (CachedNet cached : nets()) {
+      if (MAX_GROWTH * cached.coverage().drops() < cut.drops()) {
+        byLevel.remove(cached.net().level());
+        rememberCellCounts(cached);
       }
     }
     var usable = new TreeMap<>(byLevel);
-    usable.values().removeIf(known -> !cut.isNotBehind(known.coverage()));
+    usable.values().removeIf(cached -> !cut.isNotBehind(cached.coverage()));
     return usable;
   }
 
-  private synchronized void forget(List<Known> lost) {
+  private synchronized void remove(List<CachedNet> lost) {
     byLevel.values().removeAll(lost);
   }
 
-  /// Learns the scale of the drops from another memory's nets, without keeping them.
-  public void noteScaleOf(NetCache other) {
-    other.nets().forEach(this::noteScale);
+  /// Learns the scale of the drops from another cache's nets, without keeping them.
+  public void rememberCellCountsOf(NetCache other) {
+    other.nets().forEach(this::rememberCellCounts);
   }
 
-  private synchronized List<Known> nets() {
+  private synchronized List<CachedNet> nets() {
     return List.copyOf(byLevel.values());
   }
 
-  private synchronized void noteScale(Known known) {
-    outgrownCells =
-        Arrays.stream(known.cellsByLevel(), 0, known.net().level() + 1)
-            .takeWhile(cells -> cells <= known.coverage().drops() / DROPS_THAT_FILL_A_CELL)
+  private synchronized void rememberCellCounts(CachedNet cached) {
+    staleCellsByLevel =
+        Arrays.stream(cached.cellsByLevel(), 0, cached.net().level() + 1)
+            .takeWhile(cells -> cells <= cached.coverage().drops() / MIN_DROPS_PER_CELL)
             .toArray();
   }
 
-  /// The finest level at which an outgrown net left a third of a budget for cells that have been
-  /// occupied since. More drops seldom change the scale, so this spares the trips that find it.
+  /// The finest level at which a stale net left a third of a budget for cells that have been
+  /// occupied since. More drops seldom change the level, so this saves the round trips that find
+  /// it.
   synchronized OptionalInt likelyLevel(int budget) {
-    return IntStream.range(0, outgrownCells.length)
-        .filter(level -> outgrownCells[level] > 1 && outgrownCells[level] <= budget - budget / 3)
+    return IntStream.range(0, staleCellsByLevel.length)
+        .filter(level ->
+            staleCellsByLevel[level] > 1 && staleCellsByLevel[level] <= budget - budget / 3)
         .max();
   }
 
-  synchronized void keep(Known known) {
+  synchronized void put(CachedNet cached) {
     byLevel.merge(
-        known.net().level(),
-        known,
-        (old, young) -> young.coverage().drops() >= old.coverage().drops() ? young : old);
+        cached.net().level(),
+        cached,
+        (old, newer) -> newer.coverage().drops() >= old.coverage().drops() ? newer : old);
     // A coarse net can be made again from a finer one.
     while (byLevel.values().stream().mapToLong(kept -> kept.net().size()).sum() > MAX_CELLS) {
       byLevel.pollFirstEntry();

@@ -3,7 +3,7 @@ package depot.cut;
 import static java.util.Objects.requireNonNull;
 
 import depot.coreset.Net;
-import depot.cut.NetCache.Known;
+import depot.cut.NetCache.CachedNet;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
@@ -24,62 +24,62 @@ import java.util.function.Function;
 /// scale. So the level is agreed first: a tiny net shows how fast cells multiply from level to
 /// level, and each fetch goes only as deep as that predicts the budget to reach.
 public final class NetFetcher implements NetSource {
-  private static final int FIRST_CELLS = 256;
+  private static final int FIRST_NET_CELLS = 256;
 
   /// The most that any node but the planner holds of a net at once: 4 MB on a map.
   private static final int SLICE_CELLS = 1 << 18;
 
-  /// A remembered net that lacks less than this share of the drops serves as it is. The few that it
+  /// A cached net that lacks less than this share of the drops serves as it is. The few that it
   /// misses and that matter are found by audits.
   private static final double NEGLIGIBLE_GROWTH = 1e-3;
 
-  /// A search makes do with a net that fills this share of its budget.
-  private static final double AMPLE_SHARE = 0.4;
+  /// A search accepts a net that fills this share of its budget.
+  private static final double SUFFICIENT_BUDGET_SHARE = 0.4;
 
   private final Cut cut;
   private final Space space;
-  private final NetCache memory;
-  private final int mostCells;
+  private final NetCache cache;
+  private final int maxCells;
   private final double toleratedGrowth;
-  private final NavigableMap<Integer, Known> known;
+  private final NavigableMap<Integer, CachedNet> nets;
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
-  private final ReentrantLock deepening = new ReentrantLock();
+  private final ReentrantLock refineLock = new ReentrantLock();
 
-  /// With nothing remembered and every partition asked, so that every sample's error holds for all
-  /// of the cut.
+  /// With nothing cached and every partition asked, so that every sample's error holds for all of
+  /// the cut.
   public NetFetcher(Cut cut) {
     this(cut, new NetCache(), NetQuery.MAX_CELLS, 0, Map.of());
   }
 
   /// For searches, to which a net is a hint.
-  public NetFetcher(Cut cut, NetCache memory, int mostCells) {
-    this(cut, memory, mostCells, NEGLIGIBLE_GROWTH, memory.within(cut));
+  public NetFetcher(Cut cut, NetCache cache, int maxCells) {
+    this(cut, cache, maxCells, NEGLIGIBLE_GROWTH, cache.usableFor(cut));
   }
 
   private NetFetcher(
-      Cut cut, NetCache memory, int mostCells, double toleratedGrowth, Map<Integer, Known> known) {
+      Cut cut, NetCache cache, int maxCells, double toleratedGrowth, Map<Integer, CachedNet> nets) {
     this.cut = cut;
     this.toleratedGrowth = toleratedGrowth;
     this.space = cut.drops().space();
-    this.memory = memory;
-    this.mostCells = mostCells;
-    this.known = new ConcurrentSkipListMap<>(known);
+    this.cache = cache;
+    this.maxCells = maxCells;
+    this.nets = new ConcurrentSkipListMap<>(nets);
   }
 
-  /// For a search that has no time to wait: what is remembered serves as it is, whatever it lacks.
+  /// For a search that has no time to wait: a cached net serves as it is, whatever it lacks.
   /// Finding even a day's new cells takes a walk of every partition.
-  public static NetFetcher asRemembered(Cut cut, NetCache memory, int mostCells) {
-    return new NetFetcher(cut, memory, mostCells, Double.POSITIVE_INFINITY, memory.within(cut));
+  public static NetFetcher fromCache(Cut cut, NetCache cache, int maxCells) {
+    return new NetFetcher(cut, cache, maxCells, Double.POSITIVE_INFINITY, cache.usableFor(cut));
   }
 
   @Override
   public Coreset fetch(double error, int budget) {
-    int cells = Math.clamp(budget, 1, mostCells);
+    int cells = Math.clamp(budget, 1, maxCells);
     int wanted = NestedGrid.levelFor(space, error);
-    if (known.isEmpty() || levelsToGo(wanted, cells) > 0) {
-      deepen(wanted, cells);
+    if (nets.isEmpty() || levelsToGo(wanted, cells) > 0) {
+      refine(wanted, cells);
     }
-    Known finest = finest();
+    CachedNet finest = finest();
     int level = Math.min(wanted, finest.net().level());
     while (finest.cellsByLevel()[level] > cells) {
       level--;
@@ -91,11 +91,11 @@ public final class NetFetcher implements NetSource {
 
   @Override
   public int cachedCells() {
-    return known.isEmpty() ? 0 : finest().net().size();
+    return nets.isEmpty() ? 0 : finest().net().size();
   }
 
   private Net upToDate(int level) {
-    Known source = requireNonNull(known.ceilingEntry(level)).getValue();
+    CachedNet source = requireNonNull(nets.ceilingEntry(level)).getValue();
     Net net =
         source.net().level() == level
             ? source.net()
@@ -108,20 +108,20 @@ public final class NetFetcher implements NetSource {
       coverage = cut.coverage();
     }
     if (source.net().level() != level || !coverage.entries().equals(source.coverage().entries())) {
-      keep(new Known(net, coverage, 0));
+      keep(new CachedNet(net, coverage, 0));
     }
     return net;
   }
 
-  private void deepen(int wanted, int budget) {
-    deepening.lock();
+  private void refine(int wanted, int budget) {
+    refineLock.lock();
     try {
-      if (known.isEmpty()) {
+      if (nets.isEmpty()) {
         fetchFirst(wanted, Math.min(budget, SLICE_CELLS));
       }
       // Growth can stall and then resume, so the longest stride starts short and doubles.
       for (int stride = 12; levelsToGo(wanted, budget) > 0; stride *= 2) {
-        Known guide = finest();
+        CachedNet guide = finest();
         int level = guide.net().level() + Math.min(stride, levelsToGo(wanted, budget));
         Net net = finerThan(guide, level, budget);
         keep(net, level, budget);
@@ -130,18 +130,18 @@ public final class NetFetcher implements NetSource {
         }
       }
     } finally {
-      deepening.unlock();
+      refineLock.unlock();
     }
   }
 
   private void fetchFirst(int wanted, int budget) {
-    OptionalInt likely = memory.likelyLevel(budget);
+    OptionalInt likely = cache.likelyLevel(budget);
     int level = likely.isPresent() ? Math.min(likely.getAsInt(), wanted) : NestedGrid.FINEST;
-    int cells = likely.isPresent() ? budget : FIRST_CELLS;
+    int cells = likely.isPresent() ? budget : FIRST_NET_CELLS;
     keep(fetch(cut, level, cells, Points.of(space), 0), level, cells);
   }
 
-  private Net finerThan(Known guide, int level, int budget) {
+  private Net finerThan(CachedNet guide, int level, int budget) {
     Net coarse = guide.net();
     double expected =
         coarse.size() * StrictMath.exp((level - coarse.level()) * guide.growthPerLevel());
@@ -157,25 +157,28 @@ public final class NetFetcher implements NetSource {
   }
 
   private void keep(Net net, int askedLevel, int budget) {
-    keep(new Known(net, cut.coverage(), net.level() < askedLevel ? budget : 0));
+    keep(new CachedNet(net, cut.coverage(), net.level() < askedLevel ? budget : 0));
   }
 
-  private void keep(Known net) {
-    known.put(net.net().level(), net);
-    memory.keep(net);
+  private void keep(CachedNet net) {
+    nets.put(net.net().level(), net);
+    cache.put(net);
   }
 
-  private Known finest() {
-    return known.lastEntry().getValue();
+  private CachedNet finest() {
+    return nets.lastEntry().getValue();
   }
 
   /// How many more levels are wanted and are expected to fit, at the latest rate of growth.
   private int levelsToGo(int wanted, int budget) {
-    Known finest = finest();
+    CachedNet finest = finest();
     Net net = finest.net();
-    // For the last level or two, a second trip would cost more than the first.
-    boolean ample = toleratedGrowth > 0 && AMPLE_SHARE * budget <= net.size();
-    if (ample || net.exhaustive() || net.size() >= budget || finest.overflows() >= budget) {
+    // For the last level or two, a second round trip would cost more than the first.
+    boolean sufficient = toleratedGrowth > 0 && SUFFICIENT_BUDGET_SHARE * budget <= net.size();
+    if (sufficient
+        || net.exhaustive()
+        || net.size() >= budget
+        || finest.overflowedBudget() >= budget) {
       return 0;
     }
     return (int)

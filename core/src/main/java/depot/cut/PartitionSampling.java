@@ -7,23 +7,22 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.function.Function;
 
-/// A few partitions that give a net for all.
+/// Fetches a net from a sample of the partitions, when that represents all of them.
 ///
 /// Where drops fill space solidly and every partition spans it, each would send every cell, and the
 /// planner would receive as many copies of the net as it has children. A search needs only one. The
-/// cells that the few lack are missing from it, so its error is a hint and no bound.
+/// cells that the sample lacks are missing from it, so its error is a hint and no bound.
 final class PartitionSampling {
-  /// So many drops for each cell leave one cell in fifty empty.
-  private static final int DROPS_FOR_A_CELL = 4;
+  /// This many drops per cell leave one cell in fifty empty.
+  private static final int DROPS_PER_CELL = 4;
 
   /// Cells that multiply by this much at each level, of a possible 2, are filled solidly.
-  private static final double SOLID_GROWTH = 1.8;
+  private static final double MIN_GROWTH_PER_LEVEL = 1.8;
 
-  /// The share of a coarser net's cells that the few must occupy, and their greatest share of all
-  /// the drops.
-  private static final double ALIKE = 0.95;
+  /// The share of a coarser net's cells that the sample must occupy.
+  private static final double MIN_OCCUPIED_SHARE = 0.95;
 
-  private static final double MAX_SHARE = 0.25;
+  private static final double MAX_SAMPLED_SHARE = 0.25;
 
   private PartitionSampling() {}
 
@@ -31,24 +30,25 @@ final class PartitionSampling {
   ///
   /// @param guide a coarser net of the whole cut
   static Optional<Net> net(
-      Cut cut, NetCache.Known guide, double expectedCells, Function<Cut, Net> fetch) {
-    Coverage few = largest(cut.coverage(), DROPS_FOR_A_CELL * expectedCells);
-    if (!isSolid(guide) || few.drops() > MAX_SHARE * cut.coverage().drops()) {
+      Cut cut, NetCache.CachedNet guide, double expectedCells, Function<Cut, Net> fetch) {
+    Coverage sample = largest(cut.coverage(), DROPS_PER_CELL * expectedCells);
+    if (!isSolid(guide) || sample.drops() > MAX_SAMPLED_SHARE * cut.coverage().drops()) {
       return Optional.empty();
     }
-    Net net = fetch.apply(cut.restrictedTo(few.partitions()));
-    var found = new NetCache.Known(net, few, 0);
-    boolean alike = found.cellsByLevel()[guide.net().level()] >= ALIKE * guide.net().size();
-    return alike && isSolid(found)
+    Net net = fetch.apply(cut.restrictedTo(sample.partitions()));
+    var found = new NetCache.CachedNet(net, sample, 0);
+    boolean representative =
+        found.cellsByLevel()[guide.net().level()] >= MIN_OCCUPIED_SHARE * guide.net().size();
+    return representative && isSolid(found)
         ? Optional.of(new Net(net.level(), net.points(), false))
         : Optional.empty();
   }
 
-  private static boolean isSolid(NetCache.Known known) {
-    return known.growthPerLevel() >= StrictMath.log(SOLID_GROWTH);
+  private static boolean isSolid(NetCache.CachedNet cached) {
+    return cached.growthPerLevel() >= StrictMath.log(MIN_GROWTH_PER_LEVEL);
   }
 
-  /// The fewest partitions that hold so many drops, or all.
+  /// The fewest partitions that hold this many drops, or all.
   private static Coverage largest(Coverage all, double drops) {
     var chosen = new HashSet<Integer>();
     long held = 0;

@@ -14,7 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/// The drops of a [Scope]. The five steps see no others, so none can become a site or a row of a
+/// The drops of a [Scope]. The planner sees no others, so none can become a site or a row of a
 /// certificate. Coverages still count all of a partition, which is how lost drops would show.
 public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullable Area area)
     implements DropSource {
@@ -31,13 +31,13 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullab
   }
 
   @Override
-  public Coverage pin(Deadline patience) {
-    return all.pin(partitions, patience);
+  public Coverage pin(Deadline deadline) {
+    return all.pin(partitions, deadline);
   }
 
   @Override
-  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
-    return all.ask(cut, area == null ? survey : new AreaQuery<>(area, survey), patience);
+  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+    return all.ask(cut, area == null ? query : new AreaQuery<>(area, query), deadline);
   }
 
   @Override

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.stream.Gatherers;
 
 /// Fetches a large net slice by slice, so that no partition, message or inner node holds more than
-/// a slice of it. The result is the net that one survey would have given. Used once.
+/// a slice of it. The result is the net that one query would have given. Used once.
 final class SlicedNetFetcher {
   /// A slice of regional data keeps only a few nodes busy.
-  private static final int AT_ONCE = 8;
+  private static final int CONCURRENT_SLICES = 8;
 
   private record Part(ZOrderRange slice, Net net) {}
 
@@ -43,18 +43,18 @@ final class SlicedNetFetcher {
     if (budget <= sliceCells) {
       return cut.ask(new NetQuery(guide.space(), level, budget, known, all));
     }
-    gather(all.split(guide, (int) Math.ceil(2 * expectedCells / sliceCells)));
-    return fitted();
+    fetchSlices(all.split(guide, (int) Math.ceil(2 * expectedCells / sliceCells)));
+    return withinBudget();
   }
 
   /// A slice that overflows comes back coarser, and is then the guide to its own parts. It has
   /// about half a slice of points, so the parts are smaller and the recursion ends.
-  private void gather(List<ZOrderRange> slices) {
+  private void fetchSlices(List<ZOrderRange> slices) {
     slices.stream()
-        .gather(Gatherers.mapConcurrent(AT_ONCE, this::ask))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_SLICES, this::ask))
         .forEachOrdered(part -> {
           if (part.net().level() < level) {
-            gather(part.slice().split(part.net().points(), AT_ONCE));
+            fetchSlices(part.slice().split(part.net().points(), CONCURRENT_SLICES));
           } else {
             append(part.net());
           }
@@ -70,7 +70,7 @@ final class SlicedNetFetcher {
     kept.addAll(part.points());
     exhaustive &= part.exhaustive();
     if (kept.size() > budget + budget / 4) {
-      Net fitted = fitted();
+      Net fitted = withinBudget();
       level = fitted.level();
       exhaustive = fitted.exhaustive();
       kept.clear();
@@ -79,7 +79,7 @@ final class SlicedNetFetcher {
   }
 
   /// Also drops the second point of any cell that two slices share.
-  private Net fitted() {
+  private Net withinBudget() {
     return new Net(level, kept.build(), exhaustive).coarsened(level, budget);
   }
 }

@@ -81,10 +81,10 @@ public record Points(Space space, double[] coordinates) {
   }
 
   /// Describes the first coordinate that the space does not allow, if there is one.
-  public Optional<String> objection() {
+  public Optional<String> firstError() {
     for (int i = 0; i < coordinates.length; i++) {
       if (!space.allows(i % space.axes(), coordinates[i])) {
-        return space.objection(i % space.axes(), coordinates[i]);
+        return space.describeError(i % space.axes(), coordinates[i]);
       }
     }
     return Optional.empty();
@@ -95,7 +95,7 @@ public record Points(Space space, double[] coordinates) {
   /// @param name what to call these points in the message
   /// @throws IllegalArgumentException if it does not
   public void requireValid(String name) {
-    Optional<String> error = objection();
+    Optional<String> error = firstError();
     if (error.isPresent()) {
       throw new IllegalArgumentException(name + ": " + error.get());
     }

@@ -24,11 +24,11 @@ public enum Space {
   EUCLIDEAN_4("euclidean:4", List.of("x", "y", "z", "w"));
 
   /// The largest magnitude of a coordinate. No squared distance overflows.
-  public static final double LARGEST = 1e18;
+  public static final double MAX_MAGNITUDE = 1e18;
 
   /// The smallest magnitude of a coordinate other than zero. No squared distance underflows, so
   /// distinct points are never mistaken for one.
-  public static final double SMALLEST = 1e-100;
+  public static final double MIN_MAGNITUDE = 1e-100;
 
   private final String label;
 
@@ -77,18 +77,18 @@ public enum Space {
   /// Whether a point may have this coordinate on this axis.
   public boolean allows(int axis, double coordinate) {
     double magnitude = Math.abs(coordinate);
-    return magnitude <= limit(axis) && (magnitude >= SMALLEST || magnitude == 0);
+    return magnitude <= limit(axis) && (magnitude >= MIN_MAGNITUDE || magnitude == 0);
   }
 
   /// Describes why a coordinate is not allowed; empty if it is.
-  public Optional<String> objection(int axis, double coordinate) {
+  public Optional<String> describeError(int axis, double coordinate) {
     if (allows(axis, coordinate)) {
       return Optional.empty();
     }
     String reason;
     if (!Double.isFinite(coordinate)) {
       reason = "is not a finite number";
-    } else if (Math.abs(coordinate) < SMALLEST) {
+    } else if (Math.abs(coordinate) < MIN_MAGNITUDE) {
       reason = "is neither zero nor at least 1e-100 in size";
     } else {
       reason = "is outside ±" + (this == GEO ? Integer.toString((int) limit(axis)) : "1e18");
@@ -98,7 +98,7 @@ public enum Space {
 
   /// The largest magnitude of a coordinate on this axis.
   public double limit(int axis) {
-    return this == GEO ? 90.0 * (axis + 1) : LARGEST;
+    return this == GEO ? 90.0 * (axis + 1) : MAX_MAGNITUDE;
   }
 
   /// The true distance, with a relative error below 1e-14 however near or far the points are.
@@ -134,7 +134,7 @@ public enum Space {
     }
     for (int axis = 0; axis < axes; axis++) {
       double value = Math.clamp(coordinates[to + axis], -limit(axis), limit(axis));
-      coordinates[to + axis] = Math.abs(value) < SMALLEST ? 0 : value;
+      coordinates[to + axis] = Math.abs(value) < MIN_MAGNITUDE ? 0 : value;
     }
   }
 
@@ -145,8 +145,9 @@ public enum Space {
 
   /// A squared chord of two points, computed again from their coordinates if it is so short that
   /// the error of the embedding would show. Below a metre, chord and arc agree to 1e-15.
-  public double sharpen(double squaredChord, double[] a, int offsetA, double[] b, int offsetB) {
-    if (!isBlurred(squaredChord)) {
+  public double accurateSquaredChord(
+      double squaredChord, double[] a, int offsetA, double[] b, int offsetB) {
+    if (!isTooShortForChords(squaredChord)) {
       return squaredChord;
     }
     double distance = distance(a, offsetA, b, offsetB);
@@ -154,7 +155,7 @@ public enum Space {
   }
 
   /// Whether a squared chord is so short that the error of the embedding would show in it.
-  public boolean isBlurred(double squaredChord) {
+  public boolean isTooShortForChords(double squaredChord) {
     return this == GEO && squaredChord < 1;
   }
 

@@ -6,7 +6,7 @@ import depot.spatial.NestedGrid;
 /// Packs the first places of a [SegmentLeaf] into its bytes. Every drop passes here on each replica
 /// and in each merge, so a coordinate is turned into its code once, and all else is done on codes.
 final class LeafPacker {
-  private static final double LARGEST_DECIMAL = 1e8;
+  private static final double MAX_DECIMAL_MAGNITUDE = 1e8;
 
   private final Space space;
   private final int axes;
@@ -58,8 +58,8 @@ final class LeafPacker {
         high = Math.max(high, columns[axis][place]);
       }
       // Between two decimals that are allowed, all are.
-      box[axis] = allowed(axis, SegmentLeaf.value(low, decimal));
-      box[axes + axis] = allowed(axis, SegmentLeaf.value(high, decimal));
+      box[axis] = requireAllowed(axis, SegmentLeaf.value(low, decimal));
+      box[axes + axis] = requireAllowed(axis, SegmentLeaf.value(high, decimal));
     }
     long drops = 0;
     for (int place = 0; place < places; place++) {
@@ -69,13 +69,13 @@ final class LeafPacker {
     return new SegmentNode(0, 0, splitLevel, places, decimalAxes, drops, 0, box);
   }
 
-  /// Says whether the whole column survives that.
+  /// Codes a column in decimal, and returns whether that lost nothing.
   private boolean codeInDecimal(int axis, int places) {
     long[] column = columns[axis];
     for (int place = 0; place < places; place++) {
       double value = leaf.coordinates[place * axes + axis];
       long code = SegmentLeaf.code(value, true);
-      if (Math.abs(value) > LARGEST_DECIMAL || SegmentLeaf.value(code, true) != value) {
+      if (Math.abs(value) > MAX_DECIMAL_MAGNITUDE || SegmentLeaf.value(code, true) != value) {
         return false;
       }
       column[place] = code;
@@ -85,14 +85,14 @@ final class LeafPacker {
 
   private void codeInBits(int axis, int places) {
     for (int place = 0; place < places; place++) {
-      double value = allowed(axis, leaf.coordinates[place * axes + axis]);
+      double value = requireAllowed(axis, leaf.coordinates[place * axes + axis]);
       columns[axis][place] = SegmentLeaf.code(value + 0.0, false);
     }
   }
 
-  private double allowed(int axis, double value) {
+  private double requireAllowed(int axis, double value) {
     if (!space.allows(axis, value)) {
-      throw new IllegalArgumentException(space.objection(axis, value).orElseThrow());
+      throw new IllegalArgumentException(space.describeError(axis, value).orElseThrow());
     }
     return value;
   }

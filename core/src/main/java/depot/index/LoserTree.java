@@ -4,14 +4,15 @@ import depot.geometry.Points;
 import depot.spatial.NestedGrid;
 import java.util.List;
 
-/// Merges cursors in Z-order: a tree of losers with offset-value coding.
+/// Merges cursors in Z-order: a loser tree with offset-value coding.
 ///
-/// Every place in the tree carries the level that parts it from the place that beat it. Of two
-/// places that follow the same one, the one that parts from it at the finer level comes first, and
-/// the other's level stays true. So most matches compare two integers and look at no coordinate.
+/// Every place in the tree carries the level that separates it from the place that beat it. Of two
+/// places that follow the same one, the one that separates from it at the finer level comes first,
+/// and the other's level stays true. So most matches compare two integers and look at no
+/// coordinate.
 final class LoserTree {
-  /// An entry is `level + 1` above these bits and a cursor's number in them; a spent one has no
-  /// level, and so loses to all.
+  /// An entry is `level + 1` above these bits and a cursor's number in them; an exhausted cursor
+  /// has no level, and so loses to all.
   private static final int CURSOR_BITS = 20;
 
   private static final int CURSOR_MASK = (1 << CURSOR_BITS) - 1;
@@ -19,7 +20,7 @@ final class LoserTree {
   private final PlaceCursor[] cursors;
   private final int axes;
   private final int[] losers;
-  private final double[] passed;
+  private final double[] previous;
   private int winner;
 
   /// Starts at the least place. Each cursor must be at a place already.
@@ -30,11 +31,11 @@ final class LoserTree {
     this.cursors = started.toArray(PlaceCursor[]::new);
     this.axes = axes;
     this.losers = new int[cursors.length];
-    this.passed = new double[axes];
-    this.winner = cursors.length == 0 ? 0 : seed(1);
+    this.previous = new double[axes];
+    this.winner = cursors.length == 0 ? 0 : build(1);
   }
 
-  boolean isOver() {
+  boolean isExhausted() {
     return splitBefore() < 0;
   }
 
@@ -43,8 +44,8 @@ final class LoserTree {
     return cursors[winner & CURSOR_MASK];
   }
 
-  /// The level that parts the least place from the one before: [NestedGrid#NEVER] if they are the
-  /// same, and 0 for the first.
+  /// The level that separates the least place from the one before: [NestedGrid#NEVER] if they are
+  /// the same, and 0 for the first.
   int splitBefore() {
     return (winner >> CURSOR_BITS) - 1;
   }
@@ -52,10 +53,10 @@ final class LoserTree {
   void advance() {
     int cursor = winner & CURSOR_MASK;
     PlaceCursor places = cursors[cursor];
-    Points.copy(places.coordinates(), places.offset(), passed, 0, axes);
+    Points.copy(places.coordinates(), places.offset(), previous, 0, axes);
     int level =
         places.next()
-            ? NestedGrid.splitLevel(passed, 0, places.coordinates(), places.offset(), axes)
+            ? NestedGrid.splitLevel(previous, 0, places.coordinates(), places.offset(), axes)
             : -1;
     int entry = entry(level, cursor);
     for (int match = (cursors.length + cursor) / 2; match > 0; match /= 2) {
@@ -64,10 +65,10 @@ final class LoserTree {
     winner = entry;
   }
 
-  private int seed(int match) {
+  private int build(int match) {
     return match >= cursors.length
         ? entry(0, match - cursors.length)
-        : play(match, seed(2 * match), seed(2 * match + 1));
+        : play(match, build(2 * match), build(2 * match + 1));
   }
 
   /// Leaves the loser at the match, and returns the winner.

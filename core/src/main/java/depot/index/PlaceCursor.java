@@ -36,17 +36,17 @@ public final class PlaceCursor {
   }
 
   /// In place of the first [#next]: moves to the first place after a given one, down one path.
-  boolean firstAfter(double[] passed) {
+  boolean firstAfter(double[] previous) {
     while (!unread.isEmpty() && !unread.getFirst().isLeaf()) {
       SegmentNode node = unread.pop();
       SegmentNode right = reader.right(node);
       unread.push(right);
-      if (NestedGrid.compare(reader.leastPlace(right), 0, passed, 0, axes) > 0) {
+      if (NestedGrid.compare(reader.leastPlace(right), 0, previous, 0, axes) > 0) {
         unread.push(reader.left(node));
       }
     }
     while (next()) {
-      if (NestedGrid.compare(coordinates(), offset(), passed, 0, axes) > 0) {
+      if (NestedGrid.compare(coordinates(), offset(), previous, 0, axes) > 0) {
         return true;
       }
     }

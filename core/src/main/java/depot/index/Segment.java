@@ -75,14 +75,14 @@ public final class Segment {
   ///
   /// @param after the last place of the page before
   public static Segment page(
-      Space space, List<Segment> parts, Optional<double[]> after, int mostPlaces) {
+      Space space, List<Segment> parts, Optional<double[]> after, int maxPlaces) {
     var sink = new HeapSink();
-    merge(space, parts, after, mostPlaces, sink);
+    merge(space, parts, after, maxPlaces, sink);
     return sink.segment();
   }
 
   private static void merge(
-      Space space, List<Segment> parts, Optional<double[]> after, long mostPlaces, Sink sink) {
+      Space space, List<Segment> parts, Optional<double[]> after, long maxPlaces, Sink sink) {
     var started = new ArrayList<PlaceCursor>();
     for (Segment part : parts) {
       if (part.space != space) {
@@ -95,9 +95,11 @@ public final class Segment {
       }
     }
     var writer = new SegmentWriter(space, sink);
-    long room = mostPlaces;
-    for (var merged = new LoserTree(started, space.axes()); !merged.isOver(); merged.advance()) {
-      if (merged.splitBefore() != NestedGrid.NEVER && room-- == 0) {
+    long remaining = maxPlaces;
+    for (var merged = new LoserTree(started, space.axes());
+        !merged.isExhausted();
+        merged.advance()) {
+      if (merged.splitBefore() != NestedGrid.NEVER && remaining-- == 0) {
         break;
       }
       PlaceCursor least = merged.least();
@@ -118,7 +120,7 @@ public final class Segment {
     return bytes;
   }
 
-  /// A way into the tree, for one thread.
+  /// A reader of the tree, for one thread.
   public SegmentReader reader() {
     return clipping == null ? new SegmentReader(bytes, space, yieldPoint) : clipping.reader();
   }
@@ -142,7 +144,7 @@ public final class Segment {
     return new PlaceCursor(reader(), space.axes());
   }
 
-  /// Reads every byte against its checksum, and holds the places to their order and their total.
+  /// Reads every byte against its checksum, and checks the order and the total count of the places.
   public void check() {
     SegmentFormat.readTrailer(bytes);
     long counted = 0;

@@ -20,8 +20,8 @@ final class SegmentClipper {
   private final MemorySegment bytes;
   private final Area area;
   private final Runnable yieldPoint;
-  private final IdentityHashMap<SegmentNode, Branch> forks = new IdentityHashMap<>();
-  private final IdentityHashMap<SegmentNode, ClippedLeaf> remnants = new IdentityHashMap<>();
+  private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
+  private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
 
   SegmentClipper(MemorySegment bytes, Area area, Runnable yieldPoint) {
@@ -37,7 +37,7 @@ final class SegmentClipper {
   }
 
   private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node) {
-    return switch (area.shareOf(node.box())) {
+    return switch (area.overlapWith(node.box())) {
       case NONE -> Optional.empty();
       case ALL -> Optional.of(node);
       case SOME -> node.isLeaf() ? clipLeaf(reader.places(node), node) : clipHalves(reader, node);
@@ -50,10 +50,10 @@ final class SegmentClipper {
     if (left.isEmpty() || right.isEmpty()) {
       return left.or(() -> right);
     }
-    SegmentNode fork =
+    SegmentNode branch =
         replace(node, node.splitLevel(), 0, left.get().drops() + right.get().drops());
-    forks.put(fork, new Branch(left.get(), right.get()));
-    return Optional.of(fork);
+    branches.put(branch, new Branch(left.get(), right.get()));
+    return Optional.of(branch);
   }
 
   private Optional<SegmentNode> clipLeaf(SegmentLeaf leaf, SegmentNode node) {
@@ -62,7 +62,7 @@ final class SegmentClipper {
     var kept = new BitSet();
     long drops = 0;
     for (int place = 0; place < leaf.size(); place++) {
-      // One place may have to be held against every edge.
+      // One place may have to be tested against every edge.
       yieldPoint.run();
       if (area.contains(places, place * axes)) {
         kept.set(place);
@@ -74,9 +74,9 @@ final class SegmentClipper {
     }
     int first = kept.nextSetBit(0) * axes;
     int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
-    SegmentNode remnant = replace(node, splitLevel, kept.cardinality(), drops);
-    remnants.put(remnant, new ClippedLeaf(node, kept));
-    return Optional.of(remnant);
+    SegmentNode clipped = replace(node, splitLevel, kept.cardinality(), drops);
+    clippedLeaves.put(clipped, new ClippedLeaf(node, kept));
+    return Optional.of(clipped);
   }
 
   /// The box stays as it was, which costs an audit a little time and nothing else.
@@ -97,27 +97,27 @@ final class SegmentClipper {
 
     @Override
     public SegmentNode left(SegmentNode parent) {
-      Branch fork = forks.get(parent);
-      return fork == null ? super.left(parent) : fork.left();
+      Branch branch = branches.get(parent);
+      return branch == null ? super.left(parent) : branch.left();
     }
 
     @Override
     public SegmentNode right(SegmentNode parent) {
-      Branch fork = forks.get(parent);
-      return fork == null ? super.right(parent) : fork.right();
+      Branch branch = branches.get(parent);
+      return branch == null ? super.right(parent) : branch.right();
     }
 
     @Override
     SegmentLeaf unpack(SegmentNode node, int places) {
       yieldPoint.run();
-      ClippedLeaf remnant = remnants.get(node);
-      if (remnant == null) {
+      ClippedLeaf clipped = clippedLeaves.get(node);
+      if (clipped == null) {
         return super.unpack(node, places);
       }
-      SegmentLeaf leaf = super.unpack(remnant.whole(), remnant.whole().places());
+      SegmentLeaf leaf = super.unpack(clipped.whole(), clipped.whole().places());
       int axes = node.axes();
       for (int to = 0, from = -1; to < places; to++) {
-        from = remnant.kept().nextSetBit(from + 1);
+        from = clipped.kept().nextSetBit(from + 1);
         System.arraycopy(leaf.coordinates, from * axes, leaf.coordinates, to * axes, axes);
         leaf.counts[to] = leaf.counts[from];
       }

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
 ///
 /// ```
 /// segment = subtree? trailer
-/// subtree = places record | subtree subtree record          places: see Leaf
+/// subtree = places record | subtree subtree record          places: see SegmentLeaf
 /// record  = checksum:4 splitLevel:2 places:1 decimalAxes:1 drops:8 link:8 box:16·axes
 /// trailer = checksum:4 "DSEG" version:1 space:1
 /// ```
@@ -47,13 +47,13 @@ final class SegmentFormat {
     for (int i = 0; i < node.box().length; i++) {
       LONG.set(record, BOX_OFFSET + i * Double.BYTES, Double.doubleToRawLongBits(node.box()[i]));
     }
-    seal(record, node.offset());
+    writeChecksum(record, node.offset());
   }
 
   /// Reads the record that ends the subtree in `[start, end)`, through the scratch array `record`.
   static SegmentNode readRecord(MemorySegment segment, long start, long end, byte[] record) {
     long offset = end - record.length;
-    readSealed(segment, start, offset, record);
+    readChecked(segment, start, offset, record);
     var box = new double[(record.length - BOX_OFFSET) / Double.BYTES];
     for (int i = 0; i < box.length; i++) {
       box[i] = Double.longBitsToDouble((long) LONG.get(record, BOX_OFFSET + i * Double.BYTES));
@@ -74,13 +74,13 @@ final class SegmentFormat {
     INT.set(trailer, 4, MAGIC);
     trailer[8] = VERSION;
     trailer[9] = (byte) space.ordinal();
-    seal(trailer, offset);
+    writeChecksum(trailer, offset);
     return trailer;
   }
 
   static Space readTrailer(MemorySegment segment) {
     var trailer = new byte[TRAILER_BYTES];
-    readSealed(segment, 0, segment.byteSize() - TRAILER_BYTES, trailer);
+    readChecked(segment, 0, segment.byteSize() - TRAILER_BYTES, trailer);
     int space = Byte.toUnsignedInt(trailer[9]);
     if ((int) INT.get(trailer, 4) != MAGIC
         || trailer[8] != VERSION
@@ -97,12 +97,12 @@ final class SegmentFormat {
     return (int) crc.getValue();
   }
 
-  private static void seal(byte[] bytes, long offset) {
+  private static void writeChecksum(byte[] bytes, long offset) {
     INT.set(bytes, 0, checksum(bytes, Integer.BYTES, bytes.length) + (int) offset);
   }
 
   /// Copies before it checks, so what is used is what was checked.
-  private static void readSealed(MemorySegment segment, long start, long offset, byte[] bytes) {
+  private static void readChecked(MemorySegment segment, long start, long offset, byte[] bytes) {
     if (offset < start) {
       throw new DamagedSegmentException("no room for a record at offset " + offset);
     }

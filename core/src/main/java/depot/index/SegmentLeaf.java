@@ -3,10 +3,11 @@ package depot.index;
 /// The places of one leaf, and their packing into bits. One instance is filled again and again.
 ///
 /// Each axis is a column of integer codes, less the code of the box's low edge, in as few bits as
-/// the box's width needs. A code is the coordinate in units of 1e-7 if the whole column survives
-/// that unchanged, and otherwise the double's own bits. A last column holds each count less one.
+/// the box's width needs. A code is the coordinate in units of 1e-7 if that is lossless for the
+/// whole column, and otherwise the double's own bits. A last column holds each count less one.
 public final class SegmentLeaf {
-  /// An audit's work grows with the root of this; the tree's share of the bytes falls with it.
+  /// An audit's work grows with the square root of this; the tree's share of the bytes falls with
+  /// it.
   static final int CAPACITY = 128;
 
   /// Five columns of 64 bits, and room for the last access to overhang.

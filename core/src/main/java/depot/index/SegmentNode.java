@@ -4,7 +4,7 @@ package depot.index;
 ///
 /// @param start where the bytes of its subtree begin
 /// @param offset where its record begins, which is last in the subtree
-/// @param splitLevel the coarsest level that parts its places
+/// @param splitLevel the coarsest level that separates its places
 /// @param places how many a leaf has; 0 for an inner node
 /// @param decimalAxes one bit for each axis that a leaf codes in decimal
 /// @param link an inner node's left child, or the checksum of a leaf's places

@@ -7,7 +7,8 @@ import java.util.ArrayDeque;
 
 /// Builds a segment from places that arrive in Z-order, holding one leaf and one path of the tree.
 ///
-/// The levels that part neighbouring places determine the whole tree: it is their Cartesian tree.
+/// The levels that separate neighbouring places determine the whole tree: it is their Cartesian
+/// tree.
 final class SegmentWriter {
   private record Subtree(SegmentNode root, int splitBefore) {}
 
@@ -15,7 +16,7 @@ final class SegmentWriter {
   private final int axes;
   private final Segment.Sink sink;
   private final byte[] record;
-  private final SegmentLeaf waiting;
+  private final SegmentLeaf buffered;
   private final LeafPacker packer;
   private final int[] splitBefore = new int[SegmentLeaf.CAPACITY + 1];
   private final ArrayDeque<Subtree> path = new ArrayDeque<>();
@@ -26,35 +27,35 @@ final class SegmentWriter {
     this.axes = space.axes();
     this.sink = sink;
     this.record = new byte[SegmentFormat.recordBytes(axes)];
-    this.waiting = new SegmentLeaf(axes);
-    this.packer = new LeafPacker(space, waiting);
+    this.buffered = new SegmentLeaf(axes);
+    this.packer = new LeafPacker(space, buffered);
   }
 
   void add(double[] coordinates, int offset, long count) {
-    int last = waiting.size - 1;
+    int last = buffered.size - 1;
     int split =
         last < 0
             ? 0
-            : NestedGrid.splitLevel(waiting.coordinates, last * axes, coordinates, offset, axes);
+            : NestedGrid.splitLevel(buffered.coordinates, last * axes, coordinates, offset, axes);
     add(coordinates, offset, count, split);
   }
 
-  /// For a caller that knows the level that parts this place from the last.
+  /// For a caller that knows the level that separates this place from the last.
   void add(double[] coordinates, int offset, long count, int split) {
     if (split == NestedGrid.NEVER) {
-      waiting.counts[waiting.size - 1] += count;
+      buffered.counts[buffered.size - 1] += count;
       return;
     }
-    Points.copy(coordinates, offset, waiting.coordinates, waiting.size * axes, axes);
-    waiting.counts[waiting.size] = count;
-    splitBefore[waiting.size++] = split;
-    if (waiting.size > SegmentLeaf.CAPACITY) {
+    Points.copy(coordinates, offset, buffered.coordinates, buffered.size * axes, axes);
+    buffered.counts[buffered.size] = count;
+    splitBefore[buffered.size++] = split;
+    if (buffered.size > SegmentLeaf.CAPACITY) {
       writeLeaf();
     }
   }
 
   void finish() {
-    while (waiting.size > 0) {
+    while (buffered.size > 0) {
       writeLeaf();
     }
     joinFinerThan(0);
@@ -66,8 +67,8 @@ final class SegmentWriter {
     int places = largestCellThatFits();
     SegmentNode shape = packer.pack(places);
     int length = SegmentLeaf.packedBytes(shape);
-    sink.append(waiting.bytes, length);
-    long checksum = SegmentFormat.checksum(waiting.bytes, 0, length);
+    sink.append(buffered.bytes, length);
+    long checksum = SegmentFormat.checksum(buffered.bytes, 0, length);
     push(
         new SegmentNode(
             written,
@@ -79,23 +80,23 @@ final class SegmentWriter {
             checksum,
             shape.box()),
         splitBefore[0]);
-    waiting.size -= places;
+    buffered.size -= places;
     System.arraycopy(
-        waiting.coordinates, places * axes, waiting.coordinates, 0, waiting.size * axes);
-    System.arraycopy(waiting.counts, places, waiting.counts, 0, waiting.size);
-    System.arraycopy(splitBefore, places, splitBefore, 0, waiting.size);
+        buffered.coordinates, places * axes, buffered.coordinates, 0, buffered.size * axes);
+    System.arraycopy(buffered.counts, places, buffered.counts, 0, buffered.size);
+    System.arraycopy(splitBefore, places, splitBefore, 0, buffered.size);
   }
 
   /// How many places lie in the largest cell that starts at the first of them and fits a leaf.
   private int largestCellThatFits() {
     int coarsest = 1;
-    for (int place = 1; place < waiting.size; place++) {
+    for (int place = 1; place < buffered.size; place++) {
       if (splitBefore[place] < splitBefore[0]) {
         return place;
       }
       coarsest = splitBefore[place] < splitBefore[coarsest] ? place : coarsest;
     }
-    return waiting.size > SegmentLeaf.CAPACITY ? coarsest : waiting.size;
+    return buffered.size > SegmentLeaf.CAPACITY ? coarsest : buffered.size;
   }
 
   private void joinFinerThan(int level) {

@@ -125,7 +125,7 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
   }
 
   /// The entries that have drops, and that `other` does not have with the same version and digest.
-  public Coverage unlike(Coverage other) {
+  public Coverage differingFrom(Coverage other) {
     return new Coverage(
         entries.stream()
             .filter(entry -> entry.version() > 0)

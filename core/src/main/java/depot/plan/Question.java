@@ -88,7 +88,8 @@ public record Question(
 
   /// Checks every field. The factories and `with` methods are easier to read.
   public Question {
-    require(radius >= 0 && radius <= Space.LARGEST, "radius", radius, "above 0 and at most 1e18");
+    require(
+        radius >= 0 && radius <= Space.MAX_MAGNITUDE, "radius", radius, "above 0 and at most 1e18");
     refuse(k != 0 && radius > 0, "give either k or a radius, not both");
     int minK = radius > 0 || fixed != null ? 0 : 1;
     require(k >= minK && k <= MAX_SITES, "k", k, "from 1 to " + MAX_SITES);
@@ -225,7 +226,7 @@ public record Question(
 
   /// Whether both have the same k, siting, fixed depots and scope, so that the sites and
   /// certificate that answer one also hold for the other.
-  public boolean sharesSubjectWith(Question other) {
+  public boolean hasSameConstraints(Question other) {
     return k == other.k
         && siting.equals(other.siting)
         && Objects.equals(fixed, other.fixed)
@@ -235,7 +236,7 @@ public record Question(
   /// Checks that the question can be asked of drops of this space in these partitions.
   ///
   /// @throws IllegalArgumentException if it has points of another space, or names another partition
-  public void requireSuits(Space space, Set<Integer> partitions) {
+  public void requireCompatible(Space space, Set<Integer> partitions) {
     if (fixed != null) {
       require(fixed.space() == space, "the given depots", fixed.space(), "of space " + space);
     }
@@ -251,7 +252,7 @@ public record Question(
   }
 
   /// The number of threads to use on this machine.
-  public int threadsHere() {
+  public int effectiveThreads() {
     return threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
   }
 

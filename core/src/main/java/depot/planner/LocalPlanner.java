@@ -81,7 +81,7 @@ public record LocalPlanner(Space space, List<PartitionSnapshot> partitions) {
       long seed,
       LongSupplier clock,
       long heapBytes) {
-    try (var pool = new ForkJoinPool(question.threadsHere())) {
+    try (var pool = new ForkJoinPool(question.effectiveThreads())) {
       var drops = new LocalDropSource(space, partitions, pool);
       return new Planner(
               drops, PlanPublisher.ALONE, new NetCache(), heapBytes, InstantSource.system(), seed)

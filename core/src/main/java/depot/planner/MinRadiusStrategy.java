@@ -65,7 +65,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     this.deadline = deadline;
     this.stopwatch = stopwatch;
     this.progress = progress;
-    this.threads = question.threadsHere();
+    this.threads = question.effectiveThreads();
     this.seed = planner.seed();
     this.memory = planner.memory();
     this.mostCells = planner.mostCells();
@@ -84,7 +84,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       return;
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
-    NetFetcher nets = brief ? NetFetcher.asRemembered(cut, memory, mostCells) : nets(cut);
+    NetFetcher nets = brief ? NetFetcher.fromCache(cut, memory, mostCells) : nets(cut);
     // A trial of the final audit tells how much time to leave for it.
     AuditResult tally = cut.tally(start.network());
     double reserve = stopwatch.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
@@ -125,7 +125,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       searchedRadius = tally.radius();
     }
     if (!last.keeps(question.guaranteedFactor(), tally.radius())) {
-      var findings = new AuditFindings(tally.radius(), tally.worst(problem.space()));
+      var findings = new AuditFindings(tally.radius(), tally.drops(problem.space()));
       last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
       draft = last;
       tally = cut.tally(last.network());
@@ -136,7 +136,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private DraftPlan draftOn(Cut cut) {
     if (draft == null && question.seconds() == 0) {
       NetSource.Coreset net =
-          NetFetcher.asRemembered(cut, memory, mostCells).fetch(0, NetSizes.coarse(problem.k()));
+          NetFetcher.fromCache(cut, memory, mostCells).fetch(0, NetSizes.coarse(problem.k()));
       stopwatch.charge("summarise");
       draft = DraftPlan.solveUnsearched(problem, net, cut);
       stopwatch.charge("solve");

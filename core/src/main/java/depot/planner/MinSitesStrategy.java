@@ -56,7 +56,8 @@ final class MinSitesStrategy implements PlanStrategy {
     try {
       new SiteCountSearch(question, start, cut, nets(cut), tallySeconds)
           .run(
-              new Scheduler(question.threadsHere(), deadline.extendedBy(-reserve), planner.seed()));
+              new Scheduler(
+                  question.effectiveThreads(), deadline.extendedBy(-reserve), planner.seed()));
     } finally {
       stopwatch.charge("search");
     }

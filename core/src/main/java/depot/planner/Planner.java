@@ -47,12 +47,12 @@ public record Planner(
       Deadline deadline,
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress) {
-    question.requireSuits(drops.space(), drops.partitions());
+    question.requireCompatible(drops.space(), drops.partitions());
     boolean warm =
         earlier != null
             && question.startsWarm()
             && earlier.space() == drops.space()
-            && earlier.question().sharesSubjectWith(question);
+            && earlier.question().hasSameConstraints(question);
     return new PlanExecution(
             within(question.scope()), question, deadline, warm ? earlier : null, progress)
         .conclude();

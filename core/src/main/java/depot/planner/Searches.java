@@ -76,7 +76,7 @@ final class Searches {
           new Solution(start.sites(), radius),
           start.searched(),
           workingSet,
-          cut.beside(start.problem().fixed()),
+          cut.withFixed(start.problem().fixed()),
           scheduler,
           this::offer);
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 
 /// Asks which of some earlier cuts name batches that a partition no longer has. Only a loss beyond
-/// the fault model brings that about, and the versions are then made again from other batches.
+/// the fault model causes that, and the versions are then made again from other batches.
 ///
 /// @param earlier none is ahead of the cut that is asked
 public record AncestryQuery(Space space, List<Coverage> earlier) implements BooleanQuery {
@@ -16,32 +16,32 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
   }
 
   @Override
-  public int questions() {
+  public int bitCount() {
     return earlier.size();
   }
 
   @Override
-  public BitSet answer(PartitionSnapshot holding) {
-    var broken = new BitSet();
+  public BitSet answer(PartitionSnapshot snapshot) {
+    var diverged = new BitSet();
     for (int cut = 0; cut < earlier.size(); cut++) {
-      broken.set(
+      diverged.set(
           cut,
           earlier
               .get(cut)
-              .entryOf(holding.partition())
-              .filter(entry -> !hadOnce(holding, entry))
+              .entryOf(snapshot.partition())
+              .filter(entry -> !hasInHistory(snapshot, entry))
               .isPresent());
     }
-    return broken;
+    return diverged;
   }
 
-  private static boolean hadOnce(PartitionSnapshot holding, Coverage.Entry entry) {
-    return entry.version() <= holding.version()
-        && holding.digests().applyAsLong(entry.version()) == entry.digest();
+  private static boolean hasInHistory(PartitionSnapshot snapshot, Coverage.Entry entry) {
+    return entry.version() <= snapshot.version()
+        && snapshot.digests().applyAsLong(entry.version()) == entry.digest();
   }
 
   @Override
-  public AncestryQuery about(Set<Integer> partitions) {
+  public AncestryQuery restrictedTo(Set<Integer> partitions) {
     return new AncestryQuery(
         space, earlier.stream().map(cut -> cut.restrictedTo(partitions)).toList());
   }

@@ -12,16 +12,16 @@ import java.util.List;
 /// The part of the [QueryCodec] that carries an [AreaQuery].
 ///
 /// ```
-/// area     = within exclude survey
+/// area     = within exclude query
 ///   within, exclude = count:4 (rings:4 (bytes:4 points)*)*
 /// ```
 @SuppressWarnings("ByteBufferBackingArray") // The buffer was allocated for this.
 final class AreaCodec {
   private AreaCodec() {}
 
-  static byte[] encode(AreaQuery<?> survey) {
-    Area area = survey.area();
-    byte[] inner = survey.survey().encode();
+  static byte[] encode(AreaQuery<?> query) {
+    Area area = query.area();
+    byte[] inner = query.inner().encode();
     int length = size(area.within()) + size(area.exclude()) + inner.length;
     ByteBuffer bytes = QueryCodec.header(QueryCodec.AREA, area.space(), length);
     put(bytes, area.within());
@@ -35,7 +35,7 @@ final class AreaCodec {
     if (bytes.remaining() > 2
         && (bytes.get(at + 1) == QueryCodec.AREA || bytes.get(at + 2) != space.ordinal())) {
       throw new IllegalArgumentException(
-          "not the bytes of a survey: an area holds another, or another space");
+          "not the bytes of a query: an area holds another, or another space");
     }
     return new AreaQuery<>(area, QueryCodec.decode(bytes));
   }

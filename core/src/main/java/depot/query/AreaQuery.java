@@ -3,31 +3,31 @@ package depot.query;
 import depot.spatial.Area;
 import java.nio.ByteBuffer;
 
-/// Puts another survey to the drops of an area alone.
-public record AreaQuery<R>(Area area, PartitionQuery<R> survey) implements PartitionQuery<R> {
+/// Runs another query on only the drops in an area.
+public record AreaQuery<R>(Area area, PartitionQuery<R> inner) implements PartitionQuery<R> {
   @Override
-  public R answer(PartitionSnapshot holding) {
-    return survey.answer(holding.mapSegments(segment -> segment.clippedTo(area)));
+  public R answer(PartitionSnapshot snapshot) {
+    return inner.answer(snapshot.mapSegments(segment -> segment.clippedTo(area)));
   }
 
   @Override
-  public boolean summarises() {
-    return survey.summarises();
+  public boolean returnsNet() {
+    return inner.returnsNet();
   }
 
   @Override
-  public boolean recurs() {
-    return survey.recurs();
+  public boolean mayRepeat() {
+    return inner.mayRepeat();
   }
 
   @Override
-  public R nothing() {
-    return survey.nothing();
+  public R emptyResult() {
+    return inner.emptyResult();
   }
 
   @Override
   public R combine(R left, R right) {
-    return survey.combine(left, right);
+    return inner.combine(left, right);
   }
 
   @Override
@@ -37,11 +37,11 @@ public record AreaQuery<R>(Area area, PartitionQuery<R> survey) implements Parti
 
   @Override
   public byte[] encodeResult(R result) {
-    return survey.encodeResult(result);
+    return inner.encodeResult(result);
   }
 
   @Override
   public R decodeResult(ByteBuffer bytes) {
-    return survey.decodeResult(bytes);
+    return inner.decodeResult(bytes);
   }
 }

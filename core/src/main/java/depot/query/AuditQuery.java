@@ -12,13 +12,13 @@ public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
   }
 
   @Override
-  public AuditResult answer(PartitionSnapshot holding) {
-    return audit.of(holding.partition(), holding.segments());
+  public AuditResult answer(PartitionSnapshot snapshot) {
+    return audit.run(snapshot.partition(), snapshot.segments());
   }
 
   /// A tally is repeated when it has taken so long that its cut is too old to publish.
   @Override
-  public boolean recurs() {
+  public boolean mayRepeat() {
     return audit.counts();
   }
 

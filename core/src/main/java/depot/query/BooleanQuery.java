@@ -3,12 +3,12 @@ package depot.query;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 
-/// A survey that asks several things, to each of which any partition may say yes.
+/// A query whose result is a set of bits, each the logical OR over the partitions.
 public interface BooleanQuery extends PartitionQuery<BitSet> {
-  int questions();
+  int bitCount();
 
   @Override
-  default BitSet nothing() {
+  default BitSet emptyResult() {
     return new BitSet();
   }
 
@@ -28,9 +28,9 @@ public interface BooleanQuery extends PartitionQuery<BitSet> {
   default BitSet decodeResult(ByteBuffer bytes) {
     BitSet answers = BitSet.valueOf(bytes);
     bytes.position(bytes.limit());
-    if (answers.length() > questions()) {
+    if (answers.length() > bitCount()) {
       throw new IllegalArgumentException(
-          "%s answers to %s questions".formatted(answers.length(), questions()));
+          "%s answers to %s questions".formatted(answers.length(), bitCount()));
     }
     return answers;
   }

@@ -10,17 +10,17 @@ import java.util.stream.Stream;
 /// Asks each partition for its count of drops. Inside an [AreaQuery], those of the area.
 public record CountQuery(Space space) implements PartitionQuery<Coverage> {
   @Override
-  public Coverage answer(PartitionSnapshot holding) {
-    return Coverage.of(holding.entry());
+  public Coverage answer(PartitionSnapshot snapshot) {
+    return Coverage.of(snapshot.entry());
   }
 
   @Override
-  public Coverage nothing() {
+  public Coverage emptyResult() {
     return Coverage.NONE;
   }
 
-  /// A large partition may be answered in parts. The left one may be remembered from another
-  /// version, so the version and the digest are those of the right.
+  /// A large partition may be answered in parts. The left one may be cached from another version,
+  /// so the version and the digest are those of the right.
   @Override
   public Coverage combine(Coverage left, Coverage right) {
     Map<Integer, Coverage.Entry> sums =
@@ -37,7 +37,7 @@ public record CountQuery(Space space) implements PartitionQuery<Coverage> {
 
   /// It is part of every attempt to publish a plan of an area.
   @Override
-  public boolean recurs() {
+  public boolean mayRepeat() {
     return true;
   }
 

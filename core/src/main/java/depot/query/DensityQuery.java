@@ -14,35 +14,35 @@ import java.util.Map;
 public record DensityQuery(Space space, double side, int budget)
     implements PartitionQuery<DensityGrid> {
   private static final int SKETCH_SQUARES = 256;
-  private static final int PICTURE_SQUARES = 65_536;
+  private static final int MAX_SQUARES = 65_536;
   private static final int SQUARE_BYTES = 24;
 
   public DensityQuery {
-    if (budget < DensityGrid.MIN_BUDGET || budget > PICTURE_SQUARES) {
+    if (budget < DensityGrid.MIN_BUDGET || budget > MAX_SQUARES) {
       throw new IllegalArgumentException("a density of %s squares".formatted(budget));
     }
   }
 
-  /// The drops of the partitions that answer in time. A sketch first agrees on the scale.
-  public static CoveredResult<DensityGrid> picture(DropSource drops, Deadline patience) {
-    Coverage cut = drops.pin(patience.fromNow(patience.secondsLeft() / 3));
+  /// The drops of the partitions that answer in time. A first, small query finds the scale.
+  public static CoveredResult<DensityGrid> forMap(DropSource drops, Deadline deadline) {
+    Coverage cut = drops.pin(deadline.fromNow(deadline.secondsLeft() / 3));
     var sketch = new DensityQuery(drops.space(), DensityGrid.FINEST_SIDE, SKETCH_SQUARES);
     double side =
-        Math.max(DensityGrid.FINEST_SIDE, drops.ask(cut, sketch, patience).result().side() / 32);
-    return drops.ask(cut, new DensityQuery(drops.space(), side, PICTURE_SQUARES), patience);
+        Math.max(DensityGrid.FINEST_SIDE, drops.ask(cut, sketch, deadline).result().side() / 32);
+    return drops.ask(cut, new DensityQuery(drops.space(), side, MAX_SQUARES), deadline);
   }
 
   @Override
-  public DensityGrid answer(PartitionSnapshot holding) {
-    DensityGrid density = nothing();
-    for (Segment segment : holding.segments()) {
+  public DensityGrid answer(PartitionSnapshot snapshot) {
+    DensityGrid density = emptyResult();
+    for (Segment segment : snapshot.segments()) {
       density = combine(density, DensityGrid.of(segment, density.side(), budget));
     }
     return density;
   }
 
   @Override
-  public DensityGrid nothing() {
+  public DensityGrid emptyResult() {
     return new DensityGrid(side, Map.of());
   }
 

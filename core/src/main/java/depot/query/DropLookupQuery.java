@@ -8,13 +8,13 @@ import java.util.BitSet;
 public record DropLookupQuery(Points points) implements BooleanQuery {
 
   @Override
-  public int questions() {
+  public int bitCount() {
     return points.size();
   }
 
   @Override
-  public BitSet answer(PartitionSnapshot holding) {
-    return DropLookup.of(points, holding.segments());
+  public BitSet answer(PartitionSnapshot snapshot) {
+    return DropLookup.of(points, snapshot.segments());
   }
 
   @Override

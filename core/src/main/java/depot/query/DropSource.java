@@ -19,11 +19,11 @@ public interface DropSource {
 
   /// A cut: each partition's version, including every batch acknowledged before this call. Returns
   /// as soon as all have answered.
-  Coverage pin(Deadline patience);
+  Coverage pin(Deadline deadline);
 
   /// A cut of some partitions, which should not wait for the others.
-  default Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
-    return pin(patience).restrictedTo(wanted);
+  default Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
+    return pin(deadline).restrictedTo(wanted);
   }
 
   /// The partitions that have missed every pin for this long, whichever plans asked. Only a hint as
@@ -32,10 +32,10 @@ public interface DropSource {
     return Set.of();
   }
 
-  /// Puts a survey to each partition of a cut, once, at exactly the cut's version. Patience is for
-  /// reaching a partition: one that is known to be at work may be given longer. On a cluster,
-  /// cancelling the deadline or interrupting the thread stops the survey on every node.
-  <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience);
+  /// Runs a query on each partition of a cut, once, at exactly the cut's version. The deadline is
+  /// for reaching a partition: one that is known to be at work may be given longer. On a cluster,
+  /// cancelling the deadline or interrupting the thread stops the query on every node.
+  <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline);
 
   /// The bytes that have crossed the network on behalf of this object, in the whole tree.
   long bytesMoved();

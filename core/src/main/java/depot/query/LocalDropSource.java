@@ -10,18 +10,18 @@ import java.util.concurrent.ForkJoinPool;
 /// Drops held by this process, as when they were read from files. They never change or go away.
 public final class LocalDropSource implements DropSource {
   private final Space space;
-  private final List<PartitionSnapshot> holdings;
+  private final List<PartitionSnapshot> snapshots;
   private final Coverage coverage;
   private final ForkJoinPool pool;
-  private final long threadShare;
+  private final long dropsPerThread;
 
-  /// @param pool runs the surveys
-  public LocalDropSource(Space space, List<PartitionSnapshot> holdings, ForkJoinPool pool) {
+  /// @param pool runs the queries
+  public LocalDropSource(Space space, List<PartitionSnapshot> snapshots, ForkJoinPool pool) {
     this.space = space;
-    this.holdings = List.copyOf(holdings);
-    this.coverage = new Coverage(holdings.stream().map(PartitionSnapshot::entry).toList());
+    this.snapshots = List.copyOf(snapshots);
+    this.coverage = new Coverage(snapshots.stream().map(PartitionSnapshot::entry).toList());
     this.pool = pool;
-    this.threadShare = coverage.drops() / pool.getParallelism();
+    this.dropsPerThread = coverage.drops() / pool.getParallelism();
   }
 
   @Override
@@ -35,44 +35,46 @@ public final class LocalDropSource implements DropSource {
   }
 
   @Override
-  public Coverage pin(Deadline patience) {
+  public Coverage pin(Deadline deadline) {
     return coverage;
   }
 
   @Override
-  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
+  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
     SortedSet<Integer> wanted = cut.partitions();
     List<PartitionSnapshot> asked =
-        holdings.stream().filter(holding -> wanted.contains(holding.partition())).toList();
-    return asked.isEmpty() ? survey.none() : pool.submit(() -> ask(asked, survey)).join();
+        snapshots.stream().filter(snapshot -> wanted.contains(snapshot.partition())).toList();
+    return asked.isEmpty()
+        ? query.emptyCoveredResult()
+        : pool.submit(() -> ask(asked, query)).join();
   }
 
   /// A binary tree, whose halves idle threads steal.
-  private <R> CoveredResult<R> ask(List<PartitionSnapshot> asked, PartitionQuery<R> survey) {
+  private <R> CoveredResult<R> ask(List<PartitionSnapshot> asked, PartitionQuery<R> query) {
     if (asked.size() == 1) {
       return new CoveredResult<>(
-          Coverage.of(asked.getFirst().entry()), answer(asked.getFirst(), survey));
+          Coverage.of(asked.getFirst().entry()), answer(asked.getFirst(), query));
     }
     int half = asked.size() / 2;
-    var right = pool.submit(() -> ask(asked.subList(half, asked.size()), survey));
-    return survey.merge(ask(asked.subList(0, half), survey), right.join());
+    var right = pool.submit(() -> ask(asked.subList(half, asked.size()), query));
+    return query.merge(ask(asked.subList(0, half), query), right.join());
   }
 
   /// A partition with more than a thread's share of the drops, such as one huge file, is answered
   /// in parts.
-  private <R> R answer(PartitionSnapshot holding, PartitionQuery<R> survey) {
-    List<PartitionSnapshot.Layer> layers = holding.layers();
-    if (layers.size() < 2 || holding.entry().drops() <= threadShare) {
-      return survey.answer(holding);
+  private <R> R answer(PartitionSnapshot snapshot, PartitionQuery<R> query) {
+    List<PartitionSnapshot.Layer> layers = snapshot.layers();
+    if (layers.size() < 2 || snapshot.entry().drops() <= dropsPerThread) {
+      return query.answer(snapshot);
     }
     int half = layers.size() / 2;
     var left =
-        new PartitionSnapshot(holding.partition(), holding.version(), layers.subList(0, half));
+        new PartitionSnapshot(snapshot.partition(), snapshot.version(), layers.subList(0, half));
     var right =
         new PartitionSnapshot(
-            holding.partition(), holding.version(), layers.subList(half, layers.size()));
-    var rightAnswer = pool.submit(() -> answer(right, survey));
-    return survey.combine(answer(left, survey), rightAnswer.join());
+            snapshot.partition(), snapshot.version(), layers.subList(half, layers.size()));
+    var rightAnswer = pool.submit(() -> answer(right, query));
+    return query.combine(answer(left, query), rightAnswer.join());
   }
 
   @Override

@@ -14,8 +14,8 @@ public record NearestDropsQuery(Points sites, double within) implements PerSiteQ
   }
 
   @Override
-  public AuditResult answer(PartitionSnapshot holding) {
-    return NearestDrops.of(sites, within, holding.partition(), holding.segments());
+  public AuditResult answer(PartitionSnapshot snapshot) {
+    return NearestDrops.of(sites, within, snapshot.partition(), snapshot.segments());
   }
 
   @Override

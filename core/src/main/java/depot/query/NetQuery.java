@@ -31,18 +31,18 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
-  public Net answer(PartitionSnapshot holding) {
-    long knownVersion = known.versionOf(holding.partition());
-    Net young = netOf(holding, layer -> layer.version() > knownVersion);
+  public Net answer(PartitionSnapshot snapshot) {
+    long knownVersion = known.versionOf(snapshot.partition());
+    Net newer = netOf(snapshot, layer -> layer.version() > knownVersion);
     // A net that overflowed stays whole, as the guide to smaller slices.
-    return young.size() == 0 || knownVersion == 0 || young.level() < level
-        ? young
-        : young.without(netOf(holding, layer -> layer.version() <= knownVersion));
+    return newer.size() == 0 || knownVersion == 0 || newer.level() < level
+        ? newer
+        : newer.without(netOf(snapshot, layer -> layer.version() <= knownVersion));
   }
 
-  private Net netOf(PartitionSnapshot holding, Predicate<PartitionSnapshot.Layer> wanted) {
-    Net net = nothing();
-    for (PartitionSnapshot.Layer layer : holding.layers()) {
+  private Net netOf(PartitionSnapshot snapshot, Predicate<PartitionSnapshot.Layer> wanted) {
+    Net net = emptyResult();
+    for (PartitionSnapshot.Layer layer : snapshot.layers()) {
       if (wanted.test(layer)) {
         net = combine(net, NetExtractor.of(layer.segment(), net.level(), budget, slice));
       }
@@ -51,17 +51,17 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
-  public NetQuery about(Set<Integer> partitions) {
+  public NetQuery restrictedTo(Set<Integer> partitions) {
     return new NetQuery(space, level, budget, known.restrictedTo(partitions), slice);
   }
 
   @Override
-  public boolean summarises() {
+  public boolean returnsNet() {
     return true;
   }
 
   @Override
-  public Net nothing() {
+  public Net emptyResult() {
     return new Net(level, Points.of(space), true);
   }
 

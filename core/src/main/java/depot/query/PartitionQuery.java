@@ -4,16 +4,16 @@ import depot.plan.Coverage;
 import java.nio.ByteBuffer;
 import java.util.Set;
 
-/// A question that each partition answers by itself, and whose answers merge in any order and any
-/// tree to the same result. Whoever carries surveys need not know what they ask.
+/// A query that each partition answers by itself, and whose answers merge in any order and any tree
+/// to the same result. The transport need not know what a query asks.
 public interface PartitionQuery<R> {
   /// The answer of one partition.
   ///
   /// @throws depot.index.DamagedSegmentException if what it read fails its checksum
-  R answer(PartitionSnapshot holding);
+  R answer(PartitionSnapshot snapshot);
 
   /// The answer of no partition at all.
-  R nothing();
+  R emptyResult();
 
   R combine(R left, R right);
 
@@ -23,38 +23,39 @@ public interface PartitionQuery<R> {
 
   /// Reads the rest of the buffer.
   ///
-  /// @throws IllegalArgumentException if the bytes are not a result of this survey
+  /// @throws IllegalArgumentException if the bytes are not a result of this query
   R decodeResult(ByteBuffer bytes);
 
   /// Reads the rest of the buffer.
   ///
-  /// @throws IllegalArgumentException if the bytes are not a survey
+  /// @throws IllegalArgumentException if the bytes are not a query
   static PartitionQuery<?> decode(ByteBuffer bytes) {
     return QueryCodec.decode(bytes);
   }
 
-  /// A survey that these partitions answer as they would this one, without what it says of others.
+  /// A query that these partitions answer as they would this one, without what it says of others.
   /// Sent whole to every node, a list of all partitions grows with the square of the cluster.
-  default PartitionQuery<R> about(Set<Integer> partitions) {
+  default PartitionQuery<R> restrictedTo(Set<Integer> partitions) {
     return this;
   }
 
-  /// Whether its result is a summary of the drops.
-  default boolean summarises() {
+  /// Whether its result is a net.
+  default boolean returnsNet() {
     return false;
   }
 
-  /// Whether it may well be put again, unchanged, to a slightly later cut.
-  default boolean recurs() {
+  /// Whether it is likely to be repeated on a slightly later cut, so that its result is worth
+  /// caching.
+  default boolean mayRepeat() {
     return false;
   }
 
-  default CoveredResult<R> none() {
-    return new CoveredResult<>(Coverage.NONE, nothing());
+  default CoveredResult<R> emptyCoveredResult() {
+    return new CoveredResult<>(Coverage.NONE, emptyResult());
   }
 
-  default CoveredResult<R> run(PartitionSnapshot holding) {
-    return new CoveredResult<>(Coverage.of(holding.entry()), answer(holding));
+  default CoveredResult<R> run(PartitionSnapshot snapshot) {
+    return new CoveredResult<>(Coverage.of(snapshot.entry()), answer(snapshot));
   }
 
   /// Merges two results.

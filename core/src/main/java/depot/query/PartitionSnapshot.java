@@ -23,7 +23,7 @@ public record PartitionSnapshot(
     this(partition, version, layers, _ -> 0);
   }
 
-  /// Segments whose ages are not told apart.
+  /// Gives every segment the snapshot's own version.
   public static PartitionSnapshot of(int partition, long version, List<Segment> segments) {
     return new PartitionSnapshot(
         partition, version, segments.stream().map(segment -> new Layer(segment, version)).toList());
@@ -33,7 +33,7 @@ public record PartitionSnapshot(
     return layers.stream().map(Layer::segment).toList();
   }
 
-  /// The same holding, seen through a view of each segment.
+  /// The same snapshot, seen through a view of each segment.
   public PartitionSnapshot mapSegments(UnaryOperator<Segment> view) {
     List<Layer> views =
         layers.stream()

@@ -4,13 +4,13 @@ import depot.audit.AuditResult;
 import depot.geometry.Points;
 import java.nio.ByteBuffer;
 
-/// A survey that finds drops around each of some sites.
+/// A query that finds drops around each of some sites.
 public sealed interface PerSiteQuery extends PartitionQuery<AuditResult>
     permits AuditQuery, NearestDropsQuery {
   Points sites();
 
   @Override
-  default AuditResult nothing() {
+  default AuditResult emptyResult() {
     return AuditResult.NONE;
   }
 
@@ -26,6 +26,6 @@ public sealed interface PerSiteQuery extends PartitionQuery<AuditResult>
 
   @Override
   default AuditResult decodeResult(ByteBuffer bytes) {
-    return QueryResultCodec.decodeVerdict(bytes, sites());
+    return QueryResultCodec.decodeAuditResult(bytes, sites());
   }
 }

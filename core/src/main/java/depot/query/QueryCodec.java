@@ -20,18 +20,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/// The bytes of surveys, little-endian, with the fields of [QueryFields].
+/// The bytes of queries, little-endian, with the fields of [QueryFields].
 ///
 /// ```
-/// survey   = version:1 kind:1 space:1 (net | density | audit | nearest | rollCall | census |
+/// query    = version:1 kind:1 space:1 (net | density | audit | nearest | lookup | count |
 ///            ancestry | area)
 /// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
 /// density  = side:8 budget:4
 /// audit    = beyond:8 points
 /// nearest  = within:8 points
-/// rollCall = points
-/// census   = nothing
+/// lookup   = points
+/// count    = nothing
 /// ancestry = (count:4 entry*)*
 /// ```
 ///
@@ -41,8 +41,8 @@ final class QueryCodec {
   private static final byte VERSION = 1;
   private static final byte NET = 1;
   private static final byte AUDIT = 2;
-  private static final byte ROLL_CALL = 3;
-  private static final byte CENSUS = 4;
+  private static final byte DROP_LOOKUP = 3;
+  private static final byte COUNT = 4;
   static final byte AREA = 5;
   private static final byte ANCESTRY = 6;
   private static final byte NEAREST = 7;
@@ -50,32 +50,32 @@ final class QueryCodec {
 
   private QueryCodec() {}
 
-  static byte[] encode(NetQuery survey) {
-    List<Coverage.Entry> known = survey.known().entries();
-    ZOrderRange slice = survey.slice();
+  static byte[] encode(NetQuery query) {
+    List<Coverage.Entry> known = query.known().entries();
+    ZOrderRange slice = query.slice();
     ByteBuffer bytes =
         header(
                 NET,
-                survey.space(),
+                query.space(),
                 10 + size(slice.from()) + size(slice.to()) + ENTRY_BYTES * known.size())
-            .putInt(survey.level())
-            .putInt(survey.budget());
+            .putInt(query.level())
+            .putInt(query.budget());
     for (Points end : List.of(slice.from(), slice.to())) {
       bytes.put((byte) end.size());
       Arrays.stream(end.coordinates()).forEach(bytes::putDouble);
     }
-    return bytes.put(encodeCoverage(survey.known())).array();
+    return bytes.put(encodeCoverage(query.known())).array();
   }
 
-  static byte[] encode(CountQuery survey) {
-    return header(CENSUS, survey.space(), 0).array();
+  static byte[] encode(CountQuery query) {
+    return header(COUNT, query.space(), 0).array();
   }
 
-  static byte[] encode(AncestryQuery survey) {
+  static byte[] encode(AncestryQuery query) {
     int length =
-        survey.earlier().stream().mapToInt(cut -> 4 + ENTRY_BYTES * cut.entries().size()).sum();
-    ByteBuffer bytes = header(ANCESTRY, survey.space(), length);
-    survey.earlier().forEach(cut -> bytes.putInt(cut.entries().size()).put(encodeCoverage(cut)));
+        query.earlier().stream().mapToInt(cut -> 4 + ENTRY_BYTES * cut.entries().size()).sum();
+    ByteBuffer bytes = header(ANCESTRY, query.space(), length);
+    query.earlier().forEach(cut -> bytes.putInt(cut.entries().size()).put(encodeCoverage(cut)));
     return bytes.array();
   }
 
@@ -84,21 +84,21 @@ final class QueryCodec {
     return endWith(header(AUDIT, sites.space(), 8 + size(sites)).putDouble(audit.beyond()), sites);
   }
 
-  static byte[] encode(NearestDropsQuery survey) {
-    Points points = survey.sites();
+  static byte[] encode(NearestDropsQuery query) {
+    Points points = query.sites();
     return endWith(
-        header(NEAREST, points.space(), 8 + size(points)).putDouble(survey.within()), points);
+        header(NEAREST, points.space(), 8 + size(points)).putDouble(query.within()), points);
   }
 
-  static byte[] encode(DropLookupQuery survey) {
+  static byte[] encode(DropLookupQuery query) {
     return endWith(
-        header(ROLL_CALL, survey.points().space(), size(survey.points())), survey.points());
+        header(DROP_LOOKUP, query.points().space(), size(query.points())), query.points());
   }
 
-  static byte[] encode(DensityQuery survey) {
-    return header(DENSITY, survey.space(), 12)
-        .putDouble(survey.side())
-        .putInt(survey.budget())
+  static byte[] encode(DensityQuery query) {
+    return header(DENSITY, query.space(), 12)
+        .putDouble(query.side())
+        .putInt(query.budget())
         .array();
   }
 
@@ -116,7 +116,7 @@ final class QueryCodec {
               spaceCode);
           Space space = Space.values()[spaceCode];
           return switch (kind) {
-            case NET -> netSurvey(bytes, space);
+            case NET -> netQuery(bytes, space);
             case DENSITY -> new DensityQuery(space, bytes.getDouble(), bytes.getInt());
             case AUDIT -> {
               double beyond = bytes.getDouble();
@@ -127,16 +127,16 @@ final class QueryCodec {
               double within = bytes.getDouble();
               yield new NearestDropsQuery(points(bytes, space, bytes.remaining()), within);
             }
-            case ROLL_CALL -> new DropLookupQuery(points(bytes, space, bytes.remaining()));
-            case CENSUS -> new CountQuery(space);
-            case ANCESTRY -> ancestrySurvey(bytes, space);
+            case DROP_LOOKUP -> new DropLookupQuery(points(bytes, space, bytes.remaining()));
+            case COUNT -> new CountQuery(space);
+            case ANCESTRY -> ancestryQuery(bytes, space);
             case AREA -> AreaCodec.decode(bytes, space);
-            default -> throw new IllegalArgumentException("no survey is of kind " + kind);
+            default -> throw new IllegalArgumentException("no query is of kind " + kind);
           };
         });
   }
 
-  private static AncestryQuery ancestrySurvey(ByteBuffer bytes, Space space) {
+  private static AncestryQuery ancestryQuery(ByteBuffer bytes, Space space) {
     var earlier = new ArrayList<Coverage>();
     while (bytes.hasRemaining()) {
       earlier.add(coverage(bytes, bytes.getInt()));
@@ -144,7 +144,7 @@ final class QueryCodec {
     return new AncestryQuery(space, earlier);
   }
 
-  private static NetQuery netSurvey(ByteBuffer bytes, Space space) {
+  private static NetQuery netQuery(ByteBuffer bytes, Space space) {
     int level = bytes.getInt();
     int budget = bytes.getInt();
     int pointBytes = space.axes() * Double.BYTES;

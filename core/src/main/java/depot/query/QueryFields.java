@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.function.Function;
 
-/// The fields that surveys and their results share, little-endian.
+/// The fields that queries and their results share, little-endian.
 ///
 /// ```
 /// points = (coordinate:8)*
@@ -35,7 +35,7 @@ final class QueryFields {
       return value;
     } catch (BufferUnderflowException | DamagedSegmentException e) {
       throw new IllegalArgumentException(
-          "a survey's %s bytes are cut short or damaged".formatted(bytes.limit()), e);
+          "a query's %s bytes are cut short or damaged".formatted(bytes.limit()), e);
     }
   }
 
@@ -43,7 +43,7 @@ final class QueryFields {
   static void require(boolean holds, String found, Object first, Object second) {
     if (!holds) {
       throw new IllegalArgumentException(
-          "not the bytes of a survey: " + found.formatted(first, second));
+          "not the bytes of a query: " + found.formatted(first, second));
     }
   }
 
@@ -53,7 +53,7 @@ final class QueryFields {
       coordinates[i] = bytes.getDouble();
       if (!space.allows(i % space.axes(), coordinates[i])) {
         throw new IllegalArgumentException(
-            space.objection(i % space.axes(), coordinates[i]).orElseThrow());
+            space.describeError(i % space.axes(), coordinates[i]).orElseThrow());
       }
     }
     return new Points(space, coordinates);

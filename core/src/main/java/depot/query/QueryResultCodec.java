@@ -16,17 +16,17 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 
-/// The bytes of what surveys find, little-endian, with the fields of [QueryFields].
+/// The bytes of what queries find, little-endian, with the fields of [QueryFields].
 ///
 /// ```
 /// net      = level:4 exhaustive:1 segment
 /// audit    = (site:4 sector:1 partition:4 distance:8 drops:8 point)*
-/// census   = entry*
-/// rollCall = one bit for each point
+/// count    = entry*
+/// lookup   = one bit for each point
 /// ancestry = one bit for each list
 /// ```
 ///
-/// The result of an area is that of the survey inside it.
+/// The result of an area is that of the query inside it.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 final class QueryResultCodec {
   private static final int FINDING_BYTES = 25;
@@ -43,7 +43,7 @@ final class QueryResultCodec {
         .array();
   }
 
-  static Net decodeNet(ByteBuffer source, NetQuery survey) {
+  static Net decodeNet(ByteBuffer source, NetQuery query) {
     return read(
         source,
         bytes -> {
@@ -51,7 +51,7 @@ final class QueryResultCodec {
           boolean exhaustive = bytes.get() == 1;
           Segment segment = Segment.open(MemorySegment.ofBuffer(bytes));
           bytes.position(bytes.limit());
-          boolean asked = segment.space() == survey.space() && segment.drops() <= survey.budget();
+          boolean asked = segment.space() == query.space() && segment.drops() <= query.budget();
           require(asked, "a net of %s points in %s", segment.drops(), segment.space());
           return new Net(level, placesInOrder(segment), exhaustive);
         });
@@ -78,10 +78,10 @@ final class QueryResultCodec {
     return all;
   }
 
-  static byte[] encode(AuditResult verdict, Space space) {
+  static byte[] encode(AuditResult result, Space space) {
     ByteBuffer bytes =
-        allocate(verdict.findings().size() * (FINDING_BYTES + space.axes() * Double.BYTES));
-    for (AuditResult.Finding finding : verdict.findings()) {
+        allocate(result.findings().size() * (FINDING_BYTES + space.axes() * Double.BYTES));
+    for (AuditResult.Finding finding : result.findings()) {
       bytes.putInt(finding.site()).put((byte) finding.sector()).putInt(finding.partition());
       bytes.putDouble(finding.distance()).putLong(finding.drops());
       for (double coordinate : finding.drop()) {
@@ -91,7 +91,7 @@ final class QueryResultCodec {
     return bytes.array();
   }
 
-  static AuditResult decodeVerdict(ByteBuffer source, Points sites) {
+  static AuditResult decodeAuditResult(ByteBuffer source, Points sites) {
     return read(
         source,
         bytes -> {

@@ -9,39 +9,41 @@ import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
-/// Puts a plan's surveys to some real drops, for nobody. Code that was compiled for a
-/// [WarmUpDropSource] alone is thrown away at the first branch that made-up drops never took.
+/// Warms up the JIT by running a plan's queries on real drops. Code that was compiled for a
+/// [WarmUpDropSource] alone is deoptimised at the first branch that synthetic drops never took.
 public final class QueryWarmUp {
   private static final int CELLS = 4_096;
-  private static final int CELLS_FOR_A_SITE = 40;
+  private static final int CELLS_PER_SITE = 40;
 
   /// About where a search's audits begin, as a share of the radius.
-  private static final double RIM = 0.8;
+  private static final double AUDIT_THRESHOLD_SHARE = 0.8;
 
   private QueryWarmUp() {}
 
-  public static void run(Space space, PartitionSnapshot holding) {
-    Net net = throughBytes(new NetQuery(space, NestedGrid.FINEST, CELLS), holding).result();
+  public static void run(Space space, PartitionSnapshot snapshot) {
+    Net net = answerThroughCodec(new NetQuery(space, NestedGrid.FINEST, CELLS), snapshot).result();
     if (net.size() == 0) {
       return;
     }
-    throughBytes(new NetQuery(space, net.level(), CELLS), holding);
+    answerThroughCodec(new NetQuery(space, net.level(), CELLS), snapshot);
     Points sites =
         net.points()
-            .select(IntStream.iterate(0, i -> i < net.size(), i -> i + CELLS_FOR_A_SITE).toArray());
+            .select(IntStream.iterate(0, i -> i < net.size(), i -> i + CELLS_PER_SITE).toArray());
     double radius =
-        throughBytes(new AuditQuery(AuditRequest.tally(sites)), holding).result().radius();
-    throughBytes(new AuditQuery(AuditRequest.beyond(sites, RIM * radius)), holding);
+        answerThroughCodec(new AuditQuery(AuditRequest.tally(sites)), snapshot).result().radius();
+    answerThroughCodec(
+        new AuditQuery(AuditRequest.beyond(sites, AUDIT_THRESHOLD_SHARE * radius)), snapshot);
   }
 
-  /// A partition's answer, with the survey and the result encoded and decoded as in a cluster.
-  static <R> CoveredResult<R> throughBytes(PartitionQuery<R> survey, PartitionSnapshot holding) {
-    byte[] reply = reply(PartitionQuery.decode(ByteBuffer.wrap(survey.encode())), holding);
+  /// A partition's answer, with the query and the result encoded and decoded as in a cluster.
+  static <R> CoveredResult<R> answerThroughCodec(
+      PartitionQuery<R> query, PartitionSnapshot snapshot) {
+    byte[] reply = reply(PartitionQuery.decode(ByteBuffer.wrap(query.encode())), snapshot);
     return new CoveredResult<>(
-        Coverage.of(holding.entry()), survey.decodeResult(ByteBuffer.wrap(reply)));
+        Coverage.of(snapshot.entry()), query.decodeResult(ByteBuffer.wrap(reply)));
   }
 
-  private static <R> byte[] reply(PartitionQuery<R> survey, PartitionSnapshot holding) {
-    return survey.encodeResult(survey.answer(holding));
+  private static <R> byte[] reply(PartitionQuery<R> query, PartitionSnapshot snapshot) {
+    return query.encodeResult(query.answer(snapshot));
   }
 }

@@ -11,20 +11,20 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/// Made-up drops, on which a process can plan for nobody so that its code is compiled before the
-/// first real question. Surveys and their results go through their bytes, as in a cluster.
+/// Synthetic drops, on which a process can plan so that its code is compiled before the first real
+/// question. Queries and their results are encoded and decoded, as in a cluster.
 public final class WarmUpDropSource implements DropSource {
   private static final int PARTITIONS = 4;
   private static final int RUNS = 2;
-  private static final int DROPS_IN_A_RUN = 16_000;
+  private static final int DROPS_PER_RUN = 16_000;
   private static final int TOWNS = 100;
 
   private final Space space;
-  private final List<PartitionSnapshot> holdings;
+  private final List<PartitionSnapshot> snapshots;
 
   public WarmUpDropSource(Space space) {
     this.space = space;
-    this.holdings = IntStream.range(0, PARTITIONS).mapToObj(this::holding).toList();
+    this.snapshots = IntStream.range(0, PARTITIONS).mapToObj(this::snapshot).toList();
   }
 
   @Override
@@ -38,15 +38,15 @@ public final class WarmUpDropSource implements DropSource {
   }
 
   @Override
-  public Coverage pin(Deadline patience) {
+  public Coverage pin(Deadline deadline) {
     return coverage();
   }
 
   @Override
-  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
-    CoveredResult<R> merged = survey.none();
+  public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+    CoveredResult<R> merged = query.emptyCoveredResult();
     for (int partition : cut.partitions()) {
-      merged = survey.merge(merged, QueryWarmUp.throughBytes(survey, holdings.get(partition)));
+      merged = query.merge(merged, QueryWarmUp.answerThroughCodec(query, snapshots.get(partition)));
     }
     return merged;
   }
@@ -57,10 +57,10 @@ public final class WarmUpDropSource implements DropSource {
   }
 
   private Coverage coverage() {
-    return new Coverage(holdings.stream().map(PartitionSnapshot::entry).toList());
+    return new Coverage(snapshots.stream().map(PartitionSnapshot::entry).toList());
   }
 
-  private PartitionSnapshot holding(int partition) {
+  private PartitionSnapshot snapshot(int partition) {
     var random = new SplittableRandom(partition);
     double[] towns = random.doubles((long) TOWNS * space.axes(), 25, 45).toArray();
     List<Segment> runs = Stream.generate(() -> run(towns, random)).limit(RUNS).toList();
@@ -70,8 +70,8 @@ public final class WarmUpDropSource implements DropSource {
   /// Dense and sparse places both, in seven decimals, so that the usual branches are all taken.
   private Segment run(double[] towns, SplittableRandom random) {
     int axes = space.axes();
-    var coordinates = new double[DROPS_IN_A_RUN * axes];
-    for (int drop = 0; drop < DROPS_IN_A_RUN; drop++) {
+    var coordinates = new double[DROPS_PER_RUN * axes];
+    for (int drop = 0; drop < DROPS_PER_RUN; drop++) {
       int town = random.nextInt(1 + random.nextInt(TOWNS));
       double spread = Math.pow(random.nextDouble(), 3);
       for (int axis = 0; axis < axes; axis++) {

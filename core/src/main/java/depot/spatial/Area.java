@@ -7,7 +7,7 @@ import java.util.List;
 /// The points that lie in one of some polygons, if any are given, and in none of some others. The
 /// polygons bound longitude and latitude, or x and y. Safe to share between threads.
 public final class Area {
-  /// How much of a box is in the area. [#SOME] is also what is said when in doubt.
+  /// How much of a box is in the area. [#SOME] is also returned when it is not certain.
   public enum Overlap {
     NONE,
     SOME,
@@ -17,8 +17,8 @@ public final class Area {
   private final Space space;
   private final List<Polygon> within;
   private final List<Polygon> exclude;
-  private final PolygonEdgeIndex wanted;
-  private final PolygonEdgeIndex unwanted;
+  private final PolygonEdgeIndex withinEdges;
+  private final PolygonEdgeIndex excludeEdges;
   private final int xAxis;
   private final int yAxis;
 
@@ -26,8 +26,8 @@ public final class Area {
     this.space = space;
     this.within = List.copyOf(within);
     this.exclude = List.copyOf(exclude);
-    this.wanted = new PolygonEdgeIndex(within);
-    this.unwanted = new PolygonEdgeIndex(exclude);
+    this.withinEdges = new PolygonEdgeIndex(within);
+    this.excludeEdges = new PolygonEdgeIndex(exclude);
     this.xAxis = space == Space.GEO ? 1 : 0;
     this.yAxis = 1 - xAxis;
   }
@@ -47,24 +47,23 @@ public final class Area {
   public boolean contains(double[] coordinates, int offset) {
     double x = coordinates[offset + xAxis];
     double y = coordinates[offset + yAxis];
-    return (within.isEmpty() || wanted.contains(x, y)) && !unwanted.contains(x, y);
+    return (within.isEmpty() || withinEdges.contains(x, y)) && !excludeEdges.contains(x, y);
   }
 
   /// @param box the least coordinate on each axis, then the greatest
-  public Overlap shareOf(double[] box) {
-    Overlap in = within.isEmpty() ? Overlap.ALL : shareOf(box, wanted);
-    Overlap out = shareOf(box, unwanted);
+  public Overlap overlapWith(double[] box) {
+    Overlap in = within.isEmpty() ? Overlap.ALL : overlapWith(box, withinEdges);
+    Overlap out = overlapWith(box, excludeEdges);
     if (in == Overlap.NONE || out == Overlap.ALL) {
       return Overlap.NONE;
     }
     return out == Overlap.NONE ? in : Overlap.SOME;
   }
 
-  private Overlap shareOf(double[] box, PolygonEdgeIndex outline) {
-    if (outline.meets(
-        box[xAxis], box[yAxis], box[space.axes() + xAxis], box[space.axes() + yAxis])) {
+  private Overlap overlapWith(double[] box, PolygonEdgeIndex edges) {
+    if (edges.meets(box[xAxis], box[yAxis], box[space.axes() + xAxis], box[space.axes() + yAxis])) {
       return Overlap.SOME;
     }
-    return outline.contains(box[xAxis], box[yAxis]) ? Overlap.ALL : Overlap.NONE;
+    return edges.contains(box[xAxis], box[yAxis]) ? Overlap.ALL : Overlap.NONE;
   }
 }

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 public final class KdTree {
   private static final int LEAF_SIZE = 8;
 
-  /// The middles of nodes larger than this are over half of it apart, which gives each a box.
+  /// Larger nodes keep a box. Their middle slots are over half of this apart, so each has its own
+  /// entry in [#boxes].
   private static final int MAX_UNBOXED_SIZE = 64;
 
   private final int components;
@@ -93,7 +94,7 @@ public final class KdTree {
   }
 
   /// Zero for a node without a box. Summed in the order of a squared chord, so that rounding cannot
-  /// take it above one.
+  /// make it exceed the squared chord to a vector in the box.
   private double squaredChordToBox(int from, int to, double[] query, int offset) {
     if (to - from <= MAX_UNBOXED_SIZE) {
       return 0;
@@ -256,7 +257,8 @@ public final class KdTree {
       }
     }
 
-    /// Summed in the order of a squared chord, so that rounding cannot take it above one.
+    /// Summed in the order of a squared chord, so that rounding cannot make it exceed the squared
+    /// chord to a vector in the cell.
     private double squaredGap() {
       return gaps[0] * gaps[0] + gaps[1] * gaps[1] + gaps[2] * gaps[2] + gaps[3] * gaps[3];
     }

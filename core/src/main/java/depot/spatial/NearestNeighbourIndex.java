@@ -6,8 +6,8 @@ import depot.geometry.Space;
 /// Finds the nearest of some points by true distance, where a [KdTree] knows only rounded chords.
 /// Safe to share between threads.
 public final class NearestNeighbourIndex {
-  /// Of targets whose chords round alike, only so many are measured, unless they are so near that
-  /// chords are blurred. The others are no nearer than [Rounding] allows for.
+  /// Of targets whose chords round alike, only this many are measured, unless they are so near that
+  /// chords are inaccurate. The others are no nearer than [Rounding] allows for.
   private static final int MAX_TIES = 64;
 
   private final Points targets;
@@ -40,7 +40,7 @@ public final class NearestNeighbourIndex {
         vector,
         0,
         Slack.widen(space, chord, Slack.FEW_OPERATIONS),
-        space.isBlurred(chord * chord) ? Integer.MAX_VALUE : MAX_TIES,
+        space.isTooShortForChords(chord * chord) ? Integer.MAX_VALUE : MAX_TIES,
         rival -> {
           double distance = rival == nearest[0] ? least[0] : points.distance(point, targets, rival);
           if (distance < least[0] && rival != excluded) {

@@ -10,13 +10,13 @@ import depot.geometry.Sphere;
 /// first by sign, then by one binary digit after another. So a level at most doubles the number of
 /// occupied cells, and membership is read off a double's bits with no rounding.
 ///
-/// *Z-order* sorts points by the first halving that parts them. Every cell of every level is then
-/// one run of the order.
+/// *Z-order* sorts points by the first halving that separates them. Every cell of every level is
+/// then one run of the order.
 public final class NestedGrid {
   /// The sign counts as the digit of this weight, above any allowed coordinate.
   static final int SIGN_EXPONENT = 60;
 
-  /// A level whose cells part any two allowed points: the last digit of 1e-100 weighs 2^-385.
+  /// A level whose cells separate any two allowed points: the last digit of 1e-100 weighs 2^-385.
   public static final int FINEST = 1800;
 
   /// The split level of a point and itself.

@@ -9,7 +9,7 @@ import java.util.List;
 /// The edges of some polygons, which may overlap, under a tree of boxes. Every test is exact.
 ///
 /// Edges that follow each other in a ring lie near each other, so the tree needs no sorting, and a
-/// node can afford to build it for every survey.
+/// node can afford to build it for every query.
 final class PolygonEdgeIndex {
   /// For each edge, x and y of one end and then of the other.
   private final double[] ends;
@@ -43,7 +43,7 @@ final class PolygonEdgeIndex {
   /// times, or it is on an edge.
   boolean contains(double x, double y) {
     var ray = new Ray(x, y);
-    return ray.settlesUnder(1) || ray.odd;
+    return ray.findsInside(1) || ray.odd;
   }
 
   /// Whether any edge meets a closed box. If none does, all of the box is inside or all outside.
@@ -118,13 +118,13 @@ final class PolygonEdgeIndex {
     }
 
     /// Whether the point is now known to be inside.
-    boolean settlesUnder(int node) {
+    boolean findsInside(int node) {
       int at = 4 * node;
       if (boxes[at + 1] > y || boxes[at + 2] < x || boxes[at + 3] < y) {
         return false;
       }
       if (node < leaves) {
-        return settlesUnder(2 * node) || settlesUnder(2 * node + 1);
+        return findsInside(2 * node) || findsInside(2 * node + 1);
       }
       int edge = node - leaves;
       int side = side(edge, x, y);

@@ -1,6 +1,7 @@
 package depot.spatial;
 
-/// The one place where computed figures become published ones, always rounded against us.
+/// The one place where computed figures become published ones, with radii rounded up and bounds
+/// down.
 public final class Rounding {
   /// A distance is computed to 1e-14, but *which* drop is farthest is decided by chords. Chords
   /// that round alike can differ in arc by 4e-8 of it: between antipodes, where the chord stops

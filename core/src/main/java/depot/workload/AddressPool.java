@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 /// Drops that repeat at a fixed pool of addresses. No pool is stored: an address's number seeds its
 /// place.
 record AddressPool(DropDistribution addresses, long seed) implements DropDistribution {
-  private static final int DROPS_AT_AN_ADDRESS = 70;
+  private static final int DROPS_PER_ADDRESS = 70;
 
   @Override
   public Space space() {
@@ -21,7 +21,7 @@ record AddressPool(DropDistribution addresses, long seed) implements DropDistrib
   @Override
   public void draw(
       int partition, long index, SplittableRandom random, double[] coordinates, int offset) {
-    long address = random.nextLong(1 + drops(partition) / DROPS_AT_AN_ADDRESS);
+    long address = random.nextLong(1 + drops(partition) / DROPS_PER_ADDRESS);
     // Negative columns keep these streams apart from those of the chunks.
     addresses.draw(
         partition, address, RandomStreams.random(seed, partition, ~address), coordinates, offset);

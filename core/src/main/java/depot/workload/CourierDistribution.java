@@ -34,11 +34,11 @@ record CourierDistribution(UsPlaces places, double[] from, double[] to, long[] d
   }
 
   /// Each partition spans the country.
-  static CourierDistribution mixed(RoundRobinDistribution deal) {
-    var ends = new double[deal.partitions()];
+  static CourierDistribution mixed(RoundRobinSplit split) {
+    var ends = new double[split.partitions()];
     Arrays.fill(ends, 1);
-    long[] counts = IntStream.range(0, deal.partitions()).mapToLong(deal::drops).toArray();
-    return new CourierDistribution(USUAL, new double[deal.partitions()], ends, counts);
+    long[] counts = IntStream.range(0, split.partitions()).mapToLong(split::drops).toArray();
+    return new CourierDistribution(USUAL, new double[split.partitions()], ends, counts);
   }
 
   @Override

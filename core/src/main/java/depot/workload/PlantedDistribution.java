@@ -11,34 +11,35 @@ import java.util.SplittableRandom;
 /// Each also holds its centre, which makes 1 the optimum for sites at drops too.
 final class PlantedDistribution implements DropDistribution {
   private static final int SPACING = 6;
-  private static final int LANDMARKS_IN_A_BALL = 3;
+  private static final int FIXED_DROPS_PER_BALL = 3;
 
   /// Centres are multiples of this, so that adding the radius to one is exact.
-  private static final double GRAIN = 1.0 / 1024;
+  private static final double CENTRE_GRID_STEP = 1.0 / 1024;
 
   /// Keeps a random drop inside its ball even after its coordinates are rounded.
-  private static final double INSIDE = 1 - 1e-9;
+  private static final double MAX_SQUARED_RADIUS = 1 - 1e-9;
 
   private final Space space;
-  private final RoundRobinDistribution deal;
+  private final RoundRobinSplit split;
   private final int k;
   private final double[] centres;
 
-  PlantedDistribution(Space space, RoundRobinDistribution deal, int k, long seed) {
-    if (k < 1 || k > 10_000_000 || deal.total() < (long) LANDMARKS_IN_A_BALL * k) {
+  PlantedDistribution(Space space, RoundRobinSplit split, int k, long seed) {
+    if (k < 1 || k > 10_000_000 || split.total() < (long) FIXED_DROPS_PER_BALL * k) {
       throw new IllegalArgumentException(
           "planted needs k from 1 to 10000000 and at least 3k points, not k = %s and %s points"
-              .formatted(k, deal.total()));
+              .formatted(k, split.total()));
     }
     this.space = space;
-    this.deal = deal;
+    this.split = split;
     this.k = k;
     centres = new double[k * space.axes()];
     int side = (int) Math.ceil(StrictMath.pow(k, 1.0 / space.axes()));
     var random = RandomStreams.random(seed, -1, 0);
     for (int ball = 0; ball < k; ball++) {
       for (int axis = 0, node = ball; axis < space.axes(); axis++, node /= side) {
-        centres[ball * space.axes() + axis] = node % side * SPACING + random.nextInt(1024) * GRAIN;
+        centres[ball * space.axes() + axis] =
+            node % side * SPACING + random.nextInt(1024) * CENTRE_GRID_STEP;
       }
     }
   }
@@ -50,7 +51,7 @@ final class PlantedDistribution implements DropDistribution {
 
   @Override
   public long drops(int partition) {
-    return deal.drops(partition);
+    return split.drops(partition);
   }
 
   @Override
@@ -62,8 +63,8 @@ final class PlantedDistribution implements DropDistribution {
   public void draw(
       int partition, long index, SplittableRandom random, double[] coordinates, int offset) {
     int axes = space.axes();
-    long position = deal.position(partition, index);
-    if (position < (long) LANDMARKS_IN_A_BALL * k) {
+    long position = split.position(partition, index);
+    if (position < (long) FIXED_DROPS_PER_BALL * k) {
       int ball = (int) (position % k);
       System.arraycopy(centres, ball * axes, coordinates, offset, axes);
       coordinates[offset + ball % axes] += (int) (position / k) - 1;
@@ -86,6 +87,6 @@ final class PlantedDistribution implements DropDistribution {
         coordinates[offset + axis] = value;
         square += value * value;
       }
-    } while (square > INSIDE);
+    } while (square > MAX_SQUARED_RADIUS);
   }
 }

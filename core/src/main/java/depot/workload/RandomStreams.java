@@ -2,7 +2,7 @@ package depot.workload;
 
 import java.util.SplittableRandom;
 
-/// Independent random streams, each with an address.
+/// Independent random streams, each identified by a seed, a row and a column.
 final class RandomStreams {
   private RandomStreams() {}
 

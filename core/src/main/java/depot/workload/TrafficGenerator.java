@@ -6,9 +6,9 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /// A day's small batches: 1 to 50 drops each, Zipf 1.1 over the partitions with the largest the
-/// busiest, on a schedule that waits for no reply. Any batch can be made again from its number.
+/// busiest, on an open-loop schedule. Any batch can be made again from its number.
 public final class TrafficGenerator {
-  private static final int LARGEST_BATCH = 50;
+  private static final int MAX_BATCH_DROPS = 50;
   private static final double ZIPF_EXPONENT = 1.1;
   private static final double SHARE_SENT_TWICE = 0.05;
 
@@ -32,7 +32,7 @@ public final class TrafficGenerator {
     }
     this.workload = workload;
     this.seed = seed;
-    nanosPerBatch = 1e9 * (1 + LARGEST_BATCH) / 2 / dropsPerSecond;
+    nanosPerBatch = 1e9 * (1 + MAX_BATCH_DROPS) / 2 / dropsPerSecond;
     partitionByRank =
         IntStream.range(0, workload.partitions())
             .boxed()
@@ -57,7 +57,7 @@ public final class TrafficGenerator {
         (long) ((number + random.nextDouble()) * nanosPerBatch),
         partition,
         "traffic-%x-%d".formatted(seed, number),
-        workload.more(partition, 1 + random.nextInt(LARGEST_BATCH), random),
+        workload.extraDrops(partition, 1 + random.nextInt(MAX_BATCH_DROPS), random),
         random.nextDouble() < SHARE_SENT_TWICE);
   }
 }

@@ -4,10 +4,10 @@ import depot.geometry.Space;
 import java.util.SplittableRandom;
 
 /// The unit cube.
-record UniformDistribution(Space space, RoundRobinDistribution deal) implements DropDistribution {
+record UniformDistribution(Space space, RoundRobinSplit split) implements DropDistribution {
   @Override
   public long drops(int partition) {
-    return deal.drops(partition);
+    return split.drops(partition);
   }
 
   @Override

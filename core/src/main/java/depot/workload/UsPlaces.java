@@ -17,9 +17,9 @@ import java.util.SplittableRandom;
 final class UsPlaces {
   static final int REGIONS = 600;
   private static final List<Place> PLACES = readPlaces("places-us.csv");
-  private static final double FARTHEST_KILOMETRES = 25;
+  private static final double MAX_KILOMETRES = 25;
   private static final double KILOMETRES_PER_DEGREE = 111.195;
-  private static final int GUIDES = 1 << 16;
+  private static final int LOOKUP_SIZE = 1 << 16;
 
   private record Place(double latitude, double longitude, double population, int region) {}
 
@@ -28,8 +28,9 @@ final class UsPlaces {
   private final double[] placeStart;
   private final double[] regionStart = new double[REGIONS + 1];
 
-  /// The place at each multiple of 1/GUIDES, from which the one at any position is a step or two.
-  private final int[] guide = new int[GUIDES + 1];
+  /// The place at each multiple of 1/LOOKUP_SIZE, from which the one at any position is a step or
+  /// two.
+  private final int[] placeLookup = new int[LOOKUP_SIZE + 1];
 
   /// @param townShare of the drops, placed by population; the rest scatter round every place alike
   UsPlaces(double townShare) {
@@ -42,8 +43,8 @@ final class UsPlaces {
       placeStart[i + 1] = i + 1 == places.length ? 1 : placeStart[i] + share;
       regionStart[places[i].region + 1] = placeStart[i + 1];
     }
-    for (int i = 1; i <= GUIDES; i++) {
-      guide[i] = placeAt((double) i / GUIDES, guide[i - 1]);
+    for (int i = 1; i <= LOOKUP_SIZE; i++) {
+      placeLookup[i] = placeAt((double) i / LOOKUP_SIZE, placeLookup[i - 1]);
     }
   }
 
@@ -54,15 +55,15 @@ final class UsPlaces {
 
   /// Writes a drop near the place at this position.
   void draw(double position, SplittableRandom random, double[] coordinates, int offset) {
-    int index = placeAt(position, guide[(int) (position * GUIDES)]);
+    int index = placeAt(position, placeLookup[(int) (position * LOOKUP_SIZE)]);
     Place place = places[index];
     double share = placeStart[index + 1] - placeStart[index];
     boolean rural = random.nextDouble() * share < ruralShareOfAPlace();
     double u = random.nextDouble();
     double kilometres =
         rural
-            ? FARTHEST_KILOMETRES * u * u
-            : u * Math.min(FARTHEST_KILOMETRES, 0.02 * Math.sqrt(place.population));
+            ? MAX_KILOMETRES * u * u
+            : u * Math.min(MAX_KILOMETRES, 0.02 * Math.sqrt(place.population));
     double degrees = kilometres / KILOMETRES_PER_DEGREE;
     double bearing = 360 * random.nextDouble() - 180;
     double east = degrees * Sphere.sin(bearing) / Sphere.cos(place.latitude);

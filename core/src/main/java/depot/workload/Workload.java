@@ -34,7 +34,7 @@ public final class Workload {
           "planted-4d",
           "drift");
 
-  private static final int USUAL_K = 2_000;
+  private static final int DEFAULT_K = 2_000;
 
   private final DropDistribution distribution;
   private final int partitions;
@@ -53,7 +53,7 @@ public final class Workload {
   /// One of [#NAMES]; `planted` is made for k = 2,000 and `drift` for k = 11.
   public static Workload named(String name, long drops, int partitions, long seed) {
     return named(
-        name, drops, partitions, seed, name.equals("drift") ? DriftDistribution.MIN_K : USUAL_K);
+        name, drops, partitions, seed, name.equals("drift") ? DriftDistribution.MIN_K : DEFAULT_K);
   }
 
   /// One of [#NAMES].
@@ -63,21 +63,21 @@ public final class Workload {
   public static Workload named(String name, long drops, int partitions, long seed, int k) {
     requireFromOne("points", drops, MAX_DROPS);
     requireFromOne("partitions", partitions, MAX_PARTITIONS);
-    var deal = new RoundRobinDistribution(drops, partitions);
+    var split = new RoundRobinSplit(drops, partitions);
     DropDistribution distribution =
         switch (name) {
           case "courier" ->
               CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions);
           case "courier-dense" ->
               CourierDistribution.regional(CourierDistribution.DENSE, drops, partitions);
-          case "courier-mixed" -> CourierDistribution.mixed(deal);
+          case "courier-mixed" -> CourierDistribution.mixed(split);
           case "courier-repeat" ->
               new AddressPool(
                   CourierDistribution.regional(CourierDistribution.USUAL, drops, partitions), seed);
           case "uniform-2d", "uniform-3d", "uniform-4d" ->
-              new UniformDistribution(spaceOf(name), deal);
+              new UniformDistribution(spaceOf(name), split);
           case "planted-2d", "planted-3d", "planted-4d" ->
-              new PlantedDistribution(spaceOf(name), deal, k, seed);
+              new PlantedDistribution(spaceOf(name), split, k, seed);
           case "drift" -> new DriftDistribution(partitions, k);
           default ->
               throw new IllegalArgumentException(
@@ -142,7 +142,7 @@ public final class Workload {
   }
 
   /// Further drops, distributed as the partition's own are.
-  Points more(int partition, int count, SplittableRandom random) {
+  Points extraDrops(int partition, int count, SplittableRandom random) {
     return draw(partition, drops(partition), count, random);
   }
 
@@ -159,10 +159,10 @@ public final class Workload {
     return Space.euclidean(name.charAt(name.length() - 2) - '0');
   }
 
-  private static void requireFromOne(String field, long value, long most) {
-    if (value < 1 || value > most) {
+  private static void requireFromOne(String field, long value, long max) {
+    if (value < 1 || value > max) {
       throw new IllegalArgumentException(
-          "%s must be from 1 to %s, not %s".formatted(field, most, value));
+          "%s must be from 1 to %s, not %s".formatted(field, max, value));
     }
   }
 }

@@ -97,7 +97,7 @@ class AuditRequestTest {
     for (Points part : Shapes.split(drops, random.nextInt(1, 4), random)) {
       verdict =
           verdict.merge(
-              audit.of(
+              audit.run(
                   partition++, Shapes.split(part, 2, random).stream().map(Segment::of).toList()));
     }
     return verdict;

@@ -32,7 +32,7 @@ class NearestDropsTest {
     for (int point = 0; point < points.size(); point++) {
       scan(drops, points.select(point), within).values().forEach(drop -> expected.add(drops, drop));
     }
-    assertThat(verdict.worst(space)).isEqualTo(expected.build());
+    assertThat(verdict.drops(space)).isEqualTo(expected.build());
   }
 
   private static SortedMap<Integer, Integer> scan(Points drops, Points point, double within) {

@@ -53,7 +53,7 @@ class PartitionSamplingTest {
     Net guide = cut.ask(new NetQuery(PLANE, NestedGrid.FINEST, CELLS / 16));
     return PartitionSampling.net(
         cut,
-        new NetCache.Known(guide, cut.coverage(), 0),
+        new NetCache.CachedNet(guide, cut.coverage(), 0),
         CELLS,
         few -> {
           asked.add(few.coverage().entries().size());

@@ -170,7 +170,7 @@ class FailingDropsTest {
     beforePin = _ -> batches.add(batches.getFirst());
     beforeSurvey =
         survey -> {
-          boolean known = survey.recurs() && !remembered.add(ByteBuffer.wrap(survey.encode()));
+          boolean known = survey.mayRepeat() && !remembered.add(ByteBuffer.wrap(survey.encode()));
           nanos += survey instanceof AuditQuery && !known ? 6_000_000_000L : 0;
         };
     double radius = k == 0 ? 12 : 0;
@@ -492,7 +492,7 @@ class FailingDropsTest {
     @Override
     public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
       beforeSurvey.accept(survey);
-      CoveredResult<R> merged = survey.none();
+      CoveredResult<R> merged = survey.emptyCoveredResult();
       for (Coverage.Entry entry : cut.entries()) {
         if (silent.contains(entry.partition())) {
           nanos += patience.timeLeft().toNanos();

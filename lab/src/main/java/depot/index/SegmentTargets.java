@@ -85,8 +85,8 @@ public final class SegmentTargets {
 
   private static void audits(Segment segment) {
     Points sites = FuzzSeeds.drops(segment.space(), 6);
-    AuditRequest.tally(sites).of(0, List.of(segment));
-    AuditRequest.beyond(sites, 0.1).of(0, List.of(segment));
+    AuditRequest.tally(sites).run(0, List.of(segment));
+    AuditRequest.beyond(sites, 0.1).run(0, List.of(segment));
     DropLookup.of(sites, List.of(segment));
   }
 

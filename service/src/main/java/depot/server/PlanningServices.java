@@ -126,7 +126,7 @@ final class PlanningServices implements AutoCloseable {
 
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
   NightlyScheduler startSchedule(NightlySchedule schedule) {
-    schedule.question().requireSuits(drops().space(), drops().partitions());
+    schedule.question().requireCompatible(drops().space(), drops().partitions());
     var nightly =
         new NightlyScheduler(
             schedule,

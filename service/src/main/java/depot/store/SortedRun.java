@@ -93,7 +93,7 @@ final class SortedRun {
     values.get(coordinates);
     var points = new Points(space, coordinates);
     points
-        .objection()
+        .firstError()
         .ifPresent(objection -> {
           throw new DamagedSegmentException(path + ": " + objection);
         });

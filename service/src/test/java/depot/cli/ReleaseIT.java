@@ -98,7 +98,7 @@ class ReleaseIT {
   }
 
   private static String metrics(ClusterFile cluster) throws IOException {
-    try (ClusterConnection connection = cluster.connect(ClusterConnection.USUAL_TIMEOUT)) {
+    try (ClusterConnection connection = cluster.connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT)) {
       return new String(connection.send(ApiRequest.get("/metrics")).body(), StandardCharsets.UTF_8);
     }
   }

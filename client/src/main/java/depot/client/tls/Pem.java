@@ -23,10 +23,10 @@ import java.util.regex.Pattern;
 public record Pem(Path file, String text) {
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String KEY = "PRIVATE KEY";
-  private static final int LARGEST_BYTES = 4 << 20;
+  private static final int MAX_FILE_BYTES = 4 << 20;
 
   public static Pem read(Path file) throws IOException {
-    if (Files.isDirectory(file) || Files.size(file) > LARGEST_BYTES) {
+    if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
       throw new IllegalArgumentException(file + " is not a PEM file");
     }
     return new Pem(file, Files.readString(file, ISO_8859_1));
@@ -79,11 +79,11 @@ public record Pem(Path file, String text) {
       var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(blocks.getFirst()));
       return KeyFactory.getInstance(algorithm).generatePrivate(encoded);
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw notKeyOf(owner, e);
+      throw keyMismatch(owner, e);
     }
   }
 
-  public IllegalArgumentException notKeyOf(Pem owner, Exception cause) {
+  public IllegalArgumentException keyMismatch(Pem owner, Exception cause) {
     return new IllegalArgumentException(
         "%s is not the key of the certificate in %s".formatted(file, owner.file), cause);
   }

@@ -9,17 +9,17 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/// TLS that believes some certificate authorities, and no others.
+/// TLS that trusts some certificate authorities, and no others.
 public final class TlsContexts {
   private TlsContexts() {}
 
   /// For a client of the cluster whose `ca.crt` this is.
-  public static SSLContext in(Path authorities) throws IOException {
-    return in(Pem.read(authorities));
+  public static SSLContext trusting(Path authorities) throws IOException {
+    return trusting(Pem.read(authorities));
   }
 
   /// @param identity what to show to a peer that asks for a certificate
-  public static SSLContext in(Pem authorities, KeyManager... identity) throws IOException {
+  public static SSLContext trusting(Pem authorities, KeyManager... identity) throws IOException {
     try {
       KeyStore store = emptyStore();
       for (X509Certificate authority : authorities.certificates()) {
@@ -35,7 +35,7 @@ public final class TlsContexts {
     }
   }
 
-  /// In memory. PKCS#12 would spend thousands of rounds on hiding each key from this very process.
+  /// In memory. PKCS#12 would spend thousands of rounds on encrypting each key, to no purpose.
   public static KeyStore emptyStore() throws GeneralSecurityException, IOException {
     var store = KeyStore.getInstance("JKS");
     store.load(null, null);

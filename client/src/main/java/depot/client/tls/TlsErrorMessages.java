@@ -11,22 +11,20 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 
-/// Says in plain words why a handshake failed, where somebody has to put that right.
+/// Says in plain words why a handshake failed, if it is something that an operator must correct.
 public final class TlsErrorMessages {
-  private static final int DEEPEST_CAUSE = 20;
+  private static final int MAX_CAUSES = 20;
 
   private TlsErrorMessages() {}
 
   /// A sentence about the peer; empty if the connection merely broke.
   public static Optional<String> explain(Throwable failure) {
     List<Throwable> causes =
-        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-            .limit(DEEPEST_CAUSE)
-            .toList();
-    return causes.reversed().stream().flatMap(cause -> words(cause).stream()).findFirst();
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause).limit(MAX_CAUSES).toList();
+    return causes.reversed().stream().flatMap(cause -> describe(cause).stream()).findFirst();
   }
 
-  private static Optional<String> words(Throwable cause) {
+  private static Optional<String> describe(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     return Optional.ofNullable(
         switch (cause) {

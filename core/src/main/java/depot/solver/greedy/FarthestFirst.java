@@ -90,7 +90,7 @@ public final class FarthestFirst {
       int nearest = tree.nearest(vectors.values(), vectors.offset(point));
       squares[point] =
           vectors.squaredChord(point, takenVectors.values(), takenVectors.offset(nearest));
-      if (space.isBlurred(squares[point])) {
+      if (space.isTooShortForChords(squares[point])) {
         double distance = exact.distance(points, point);
         squares[point] = distance * distance;
       }
@@ -121,9 +121,9 @@ public final class FarthestFirst {
         point < end;
         point++) {
       double square = vectors.squaredChord(point, values, offset);
-      if (space.isBlurred(square)) {
+      if (space.isTooShortForChords(square)) {
         square =
-            space.sharpen(
+            space.accurateSquaredChord(
                 square, coordinates, points.offset(point), picks.coordinates(), picks.offset(pick));
       }
       square = Math.min(squares[point], square);

@@ -73,7 +73,7 @@ class SuccessiveProjectionTest {
             });
     Points all = lattice(0.02);
     Points sites = Vec.pack(honeycomb).locate(PLANE);
-    Points found = AuditRequest.beyond(sites, 0.9).of(0, List.of(Segment.of(all))).worst(PLANE);
+    Points found = AuditRequest.beyond(sites, 0.9).run(0, List.of(Segment.of(all))).drops(PLANE);
 
     TentativeSolution result =
         project(new Problem(PLANE, 100, Siting.ANYWHERE), found, honeycomb, 1, 0.2);

@@ -68,7 +68,8 @@ final class BenchmarkCluster implements AutoCloseable {
     directory = Files.createTempDirectory(Files.createDirectories(options.directory), "depot-");
     clusterFile = DepotProcess.up(directory, options.nodes, options.partitions, workload.space());
     List<URI> urls = clusterFile.nodes().stream().map(node -> URI.create(node.url())).toList();
-    connection = new ClusterConnection(urls, Optional.empty(), ClusterConnection.USUAL_TIMEOUT);
+    connection =
+        new ClusterConnection(urls, Optional.empty(), ClusterConnection.DEFAULT_RETRY_TIMEOUT);
   }
 
   /// Runs `depot generate`, and returns the drops acknowledged for each second that it took.
@@ -114,7 +115,7 @@ final class BenchmarkCluster implements AutoCloseable {
     var traffic = new TrafficGenerator(workload, options.trafficDropsPerSecond, seed);
     var clients = new ArrayList<PartitionClient>();
     do {
-      senders.add(clusterFile.connect(ClusterConnection.USUAL_TIMEOUT));
+      senders.add(clusterFile.connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT));
       clients.add(new PartitionClient(senders.getLast()));
     } while (clients.size() * MAX_DROPS_PER_SECOND_PER_CLIENT < options.trafficDropsPerSecond);
     return new LiveTraffic(clients, traffic);

@@ -70,7 +70,7 @@ final class FleetPlans implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     long seed = new Random().nextLong();
     Optional<String> token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
-    try (var reader = new ClusterConnection(urls, token, ClusterConnection.USUAL_TIMEOUT);
+    try (var reader = new ClusterConnection(urls, token, ClusterConnection.DEFAULT_RETRY_TIMEOUT);
         var writer = new ClusterConnection(urls, token, WRITE_TIMEOUT);
         var traffic =
             new LiveTraffic(

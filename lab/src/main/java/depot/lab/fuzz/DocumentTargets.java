@@ -1,6 +1,7 @@
 package depot.lab.fuzz;
 
 import depot.cli.local.ClusterFile;
+import depot.files.PolygonValidator;
 import depot.formats.BadInputException;
 import depot.formats.CertificateCsv;
 import depot.formats.DropCsv;
@@ -93,7 +94,11 @@ final class DocumentTargets {
   }
 
   private static void clip(byte[] json) {
-    var area = new Area(Space.EUCLIDEAN_2, GeoJsonPolygons.read("polygons", json), List.of());
+    var area =
+        new Area(
+            Space.EUCLIDEAN_2,
+            GeoJsonPolygons.read("polygons", json, new PolygonValidator()),
+            List.of());
     Points drops = FuzzSeeds.drops(Space.EUCLIDEAN_2, 20);
     long inside =
         IntStream.range(0, drops.size())

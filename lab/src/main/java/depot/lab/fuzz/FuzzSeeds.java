@@ -47,7 +47,7 @@ public final class FuzzSeeds {
     var coordinates = new double[3 * space.axes()];
     for (int axis = 0; axis < space.axes(); axis++) {
       coordinates[axis] = -space.limit(axis);
-      coordinates[space.axes() + axis] = Space.SMALLEST;
+      coordinates[space.axes() + axis] = Space.MIN_MAGNITUDE;
       coordinates[2 * space.axes() + axis] = Math.PI;
     }
     return new Points(space, coordinates);

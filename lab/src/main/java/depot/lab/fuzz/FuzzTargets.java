@@ -8,7 +8,7 @@ import depot.cluster.jobs.PlanningTargets;
 import depot.cluster.membership.MembershipTargets;
 import depot.cluster.partition.PartitionTargets;
 import depot.cluster.tree.TreeTargets;
-import depot.formats.FileTargets;
+import depot.files.FileTargets;
 import depot.index.SegmentTargets;
 import depot.raft.ReplicationTargets;
 import depot.server.api.BatchTargets;

@@ -51,7 +51,7 @@ public final class TrafficBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var token = Optional.ofNullable(System.getenv("DEPOT_TOKEN"));
     try (var connection =
-            new ClusterConnection(List.of(urls), token, ClusterConnection.USUAL_TIMEOUT);
+            new ClusterConnection(List.of(urls), token, ClusterConnection.DEFAULT_RETRY_TIMEOUT);
         var senders = Executors.newVirtualThreadPerTaskExecutor()) {
       var client = new PartitionClient(connection);
       var workload = Workload.named("courier", 1_000_000_000, client.shape().partitions(), seed);

@@ -38,7 +38,7 @@ public final class MergeFootprint implements Callable<Integer> {
   public Integer call() throws IOException {
     var workload = Workload.named(name, points, partitions, 1);
     var query = new NetQuery(workload.space(), NestedGrid.FINEST, budget);
-    CoveredResult<Net> merged = query.none();
+    CoveredResult<Net> merged = query.emptyCoveredResult();
     int mostCells = 0;
     for (int partition = 0; partition < partitions; partition++) {
       merged = query.merge(merged, query.run(GeneratedDrops.holding(workload, partition)));

@@ -59,7 +59,7 @@ public final class SummaryComparison implements Runnable {
     Coreset merged =
         summary.sample(summary.inBinaryTree(partitions, 0, partitions.size()).result());
     double seconds = (System.nanoTime() - start) / 1e9;
-    double error = AuditRequest.beyond(merged.points(), 0).of(0, index).radius();
+    double error = AuditRequest.beyond(merged.points(), 0).run(0, index).radius();
     return "%s | %.2f | %.4g | %.4g"
         .formatted(merged.points().size(), seconds, merged.error(), error);
   }

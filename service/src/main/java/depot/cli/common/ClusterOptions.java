@@ -39,7 +39,7 @@ public final class ClusterOptions {
   private @Nullable Path caFile;
 
   public ClusterConnection connect() throws IOException {
-    return connect(ClusterConnection.USUAL_TIMEOUT);
+    return connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT);
   }
 
   public ClusterConnection connect(Duration timeout) throws IOException {
@@ -70,10 +70,10 @@ public final class ClusterOptions {
       if (!urls.stream().allMatch(url -> "https".equals(url.getScheme()))) {
         throw new IllegalArgumentException("--ca-file needs https:// in each of " + urls);
       }
-      return Optional.of(TlsContexts.in(caFile));
+      return Optional.of(TlsContexts.trusting(caFile));
     }
     String file = System.getenv().getOrDefault("DEPOT_CA_FILE", "");
-    return file.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.in(Path.of(file)));
+    return file.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.trusting(Path.of(file)));
   }
 
   /// Reads a secret from a file or an environment variable: never from the command line, which

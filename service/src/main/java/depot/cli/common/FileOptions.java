@@ -1,10 +1,10 @@
 package depot.cli.common;
 
+import depot.files.DropFile;
+import depot.files.DropFiles;
+import depot.files.RejectsFile;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
-import depot.formats.DropFile;
-import depot.formats.DropFiles;
-import depot.formats.RejectsFile;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.client.RowHasher;
+import depot.files.DropFile;
 import depot.formats.BadInputException;
-import depot.formats.DropFile;
 import depot.geometry.Points;
 import depot.load.LoadManifest;
 import depot.store.Digest;

@@ -8,9 +8,9 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.files.DropFile;
+import depot.files.DropFiles;
 import depot.formats.BadInputException;
-import depot.formats.DropFile;
-import depot.formats.DropFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
@@ -157,7 +157,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   /// A backup's file holds the rows of many loads, so as one new load it would repeat them all.
   private static void requireNotFromBackup(DropFile file) {
-    if (file.partitionNamed().isPresent()
+    if (file.partitionInName().isPresent()
         && Files.exists(file.path().resolveSibling(BackupManifest.NAME))) {
       throw new BadInputException(
           file.toString(),
@@ -168,7 +168,7 @@ public final class IngestCommand implements Callable<Integer> {
   private int partitionOf(DropFile file) {
     return onlyPartition != null
         ? onlyPartition
-        : file.partitionNamed()
+        : file.partitionInName()
             .orElseThrow(() ->
                 new BadInputException(
                     file.toString(),

@@ -2,7 +2,7 @@ package depot.cli.drops;
 
 import depot.cli.common.PlanSummaryText;
 import depot.client.LoadClient;
-import depot.formats.DropFile;
+import depot.files.DropFile;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;

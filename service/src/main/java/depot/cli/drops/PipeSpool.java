@@ -1,7 +1,7 @@
 package depot.cli.drops;
 
-import depot.formats.DropFile;
-import depot.formats.DropFiles;
+import depot.files.DropFile;
+import depot.files.DropFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,9 +8,9 @@ import depot.cli.common.Terminal;
 import depot.client.BatchUploader;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.files.DropFile;
 import depot.formats.BadInputException;
 import depot.formats.DropCsv;
-import depot.formats.DropFile;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -135,7 +135,7 @@ public record WorkloadWriter(
   private void requireNoLeftovers(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
-        if (DropFile.of(file).partitionNamed().orElse(0) >= workload.partitions()) {
+        if (DropFile.of(file).partitionInName().orElse(0) >= workload.partitions()) {
           throw new BadInputException(
               file.toString(),
               "it would be mistaken for a partition of these drops; remove it, or choose another --out");

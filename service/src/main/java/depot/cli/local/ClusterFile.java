@@ -63,7 +63,9 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
     return new ClusterConnection(
         nodes.stream().map(node -> URI.create(node.url())).toList(),
         secret.isEmpty() ? Optional.empty() : Optional.of(Files.readString(secret.get()).strip()),
-        authorities.isEmpty() ? Optional.empty() : Optional.of(TlsContexts.in(authorities.get())),
+        authorities.isEmpty()
+            ? Optional.empty()
+            : Optional.of(TlsContexts.trusting(authorities.get())),
         timeout);
   }
 

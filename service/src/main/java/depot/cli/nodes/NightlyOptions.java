@@ -3,6 +3,7 @@ package depot.cli.nodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.jobs.NightlySchedule;
+import depot.files.PolygonValidator;
 import depot.formats.QuestionJson;
 import depot.geometry.Space;
 import depot.plan.Question;
@@ -40,7 +41,7 @@ final class NightlyOptions {
   private static Question parse(String text, Space space) throws IOException {
     byte[] json = text.startsWith("{") ? text.getBytes(UTF_8) : Files.readAllBytes(Path.of(text));
     try {
-      return QuestionJson.read(json, space);
+      return QuestionJson.read(json, space, new PolygonValidator());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("--nightly-question: " + e.getMessage(), e);
     }

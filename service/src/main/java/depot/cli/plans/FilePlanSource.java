@@ -3,8 +3,8 @@ package depot.cli.plans;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
+import depot.files.DropFiles;
 import depot.formats.BadInputException;
-import depot.formats.DropFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -51,7 +51,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
             scope,
             (partition, drops) -> {
               checkSpace.accept(drops.space());
-              question.requireSuits(drops.space(), expected);
+              question.requireCompatible(drops.space(), expected);
               if (asked.isEmpty() || asked.contains(partition)) {
                 accumulators.computeIfAbsent(partition, _ -> new SegmentAccumulator()).add(drops);
               }
@@ -91,8 +91,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                   progress -> terminal.progress(PlanSummaryText.of(space, progress)));
       var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
-          outcome,
-          MapPage.toJson(DensityQuery.picture(drops, Deadline.after(0, System::nanoTime))));
+          outcome, MapPage.toJson(DensityQuery.forMap(drops, Deadline.after(0, System::nanoTime))));
     }
   }
 

@@ -1,8 +1,8 @@
 package depot.cli.plans;
 
 import depot.cli.common.PlanSummaryText;
+import depot.files.DropFiles;
 import depot.formats.BadInputException;
-import depot.formats.DropFiles;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;

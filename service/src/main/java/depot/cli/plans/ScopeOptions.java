@@ -1,6 +1,7 @@
 package depot.cli.plans;
 
 import depot.cli.common.PartitionRanges;
+import depot.files.PolygonValidator;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
 import depot.plan.Scope;
@@ -43,7 +44,9 @@ final class ScopeOptions {
 
   private static List<Polygon> polygons(List<Path> files) {
     return files.stream()
-        .flatMap(file -> GeoJsonPolygons.read(file.toString(), QuestionFiles.bytes(file)).stream())
+        .flatMap(file ->
+            GeoJsonPolygons.read(file.toString(), QuestionFiles.bytes(file), new PolygonValidator())
+                .stream())
         .toList();
   }
 }

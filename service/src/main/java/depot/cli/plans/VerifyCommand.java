@@ -106,7 +106,7 @@ public final class VerifyCommand implements Callable<Integer> {
     VerificationResult verdict = verifier.finish(partitions, threads);
     faults.addAll(verdict.faults());
     suspects.ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
-    for (String file : PlanFiles.foreignSiteFiles(plan, directory)) {
+    for (String file : PlanFiles.mismatchedSiteFiles(plan, directory)) {
       faults.add("%s does not agree with %s".formatted(file, PlanFiles.PLAN));
     }
     if (!faults.isEmpty()) {

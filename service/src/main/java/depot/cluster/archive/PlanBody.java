@@ -159,7 +159,7 @@ record PlanBody(byte[] bytes) {
   private static Points points(ByteBuffer in, Space space, int count) {
     var points = new Points(space, doubles(in, count * space.axes()));
     points
-        .objection()
+        .firstError()
         .ifPresent(objection -> {
           throw new IllegalArgumentException("in the certificate, " + objection);
         });

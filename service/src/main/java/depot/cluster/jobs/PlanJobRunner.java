@@ -51,7 +51,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     PlanOutcome outcome =
         new Planner(tree.drops(), PlanPublisher.ALONE, scratch, DRY_HEAP_BYTES, calendar, 0)
             .answer(question, now, null, _ -> {});
-    nets.noteScaleOf(scratch);
+    nets.rememberCellCountsOf(scratch);
     log.info(
         "A dry run of {} gave {}",
         question,

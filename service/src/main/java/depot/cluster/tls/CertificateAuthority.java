@@ -104,7 +104,7 @@ public final class CertificateAuthority {
       PrivateFiles.PUBLIC.replace(files.certificate(), Pem.encode(generated.certificate()));
       return files;
     } catch (SignatureException e) {
-      throw key.notKeyOf(certificates, e);
+      throw key.keyMismatch(certificates, e);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make %s: %s".formatted(files.certificate(), e.getMessage()), e);
     }

@@ -36,13 +36,13 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
   ///
   /// @throws IllegalArgumentException if a peer that dials `host` would refuse it, or be refused
   SSLContext contextFor(String host) throws IOException {
-    SSLContext context = TlsContexts.in(authorities, keyManagers());
+    SSLContext context = TlsContexts.trusting(authorities, keyManagers());
     try {
       handshake(clientEngine(context, host), serverEngine(context));
       return context;
     } catch (SSLException e) {
       if (String.valueOf(e.getMessage()).contains("CertificateVerify")) {
-        throw key.notKeyOf(certificate, e);
+        throw key.keyMismatch(certificate, e);
       }
       throw new IllegalArgumentException(
           "nodes that trust %s would refuse %s with %s: %s"

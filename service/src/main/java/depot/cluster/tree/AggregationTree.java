@@ -192,7 +192,7 @@ public final class AggregationTree {
       TreeResponse<R> report =
           gather(errand, owner, entries.stream().map(this::taskFor).toList(), 0, patience);
       bytesMoved.addAndGet(report.bytesMoved());
-      if (errand instanceof TreeOperation.Ask<R> ask && ask.survey().summarises()) {
+      if (errand instanceof TreeOperation.Ask<R> ask && ask.survey().returnsNet()) {
         summaryBytesMoved.addAndGet(report.bytesMoved());
       }
       lastServedBy.putAll(report.servedBy());

@@ -55,7 +55,7 @@ final class QueryResultCache {
   /// The same as [PartitionQuery#run], with a yield point in every segment.
   <R> CoveredResult<R> run(
       PartitionQuery<R> survey, byte[] encoded, PartitionSnapshot holding, Runnable yieldPoint) {
-    if (!survey.recurs()) {
+    if (!survey.mayRepeat()) {
       return survey.run(yielding(holding, yieldPoint));
     }
     SurveyMemos memos = memosOf(encoded);

@@ -36,7 +36,7 @@ sealed interface TreeOperation<R> {
 
   byte[] encoded();
 
-  /// See [PartitionQuery#about].
+  /// See [PartitionQuery#restrictedTo].
   default TreeOperation<R> about(Set<Integer> partitions) {
     return this;
   }
@@ -147,7 +147,7 @@ sealed interface TreeOperation<R> {
 
     @Override
     public TreeOperation<R> about(Set<Integer> partitions) {
-      PartitionQuery<R> narrower = survey.about(partitions);
+      PartitionQuery<R> narrower = survey.restrictedTo(partitions);
       return narrower.equals(survey) ? this : new Ask<>(narrower, narrower.encode());
     }
 
@@ -163,7 +163,7 @@ sealed interface TreeOperation<R> {
 
     @Override
     public CoveredResult<R> none() {
-      return survey.none();
+      return survey.emptyCoveredResult();
     }
 
     @Override

@@ -58,7 +58,7 @@ public final class MapRoutes {
     queryLock.lock();
     try {
       if (picture == null || picture.life().passed()) {
-        var density = DensityQuery.picture(drops.get(), Deadline.after(TIMEOUT_SECONDS, nanoClock));
+        var density = DensityQuery.forMap(drops.get(), Deadline.after(TIMEOUT_SECONDS, nanoClock));
         double life = density.coverage().drops() == 0 ? 0 : DENSITY_CACHE_SECONDS;
         picture =
             new CachedDensity(

@@ -188,7 +188,7 @@ public final class PlanRoutes {
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
   private HttpReply json(int status, PlanListing listing) throws ArchiveUnavailableException {
     byte[] json =
-        PlanJson.listed(
+        PlanJson.withPublication(
             archive.readJson(listing), listing.id(), listing.superseded(), listing.publishedAt());
     return HttpReply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
   }

@@ -10,6 +10,7 @@ import depot.cluster.jobs.NotPermittedException;
 import depot.cluster.jobs.OpenRequest;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.RequestState;
+import depot.files.PolygonValidator;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -129,8 +130,8 @@ public record RequestRoutes(
       Question question =
           PARSING.parse(
               call.body(PlanRequests.LARGEST_QUESTION_BYTES),
-              json -> QuestionJson.read(json, drops.space()));
-      question.requireSuits(drops.space(), drops.partitions());
+              json -> QuestionJson.read(json, drops.space(), new PolygonValidator()));
+      question.requireCompatible(drops.space(), drops.partitions());
       if (question.seconds() > maxSeconds) {
         throw new IllegalArgumentException(
             "seconds must be at most %s, not %s. An operator can raise the limit with --max-seconds"

@@ -121,7 +121,7 @@ class SecuredClusterIT {
         .hasMessageContaining("UNAVAILABLE");
     assertThatThrownBy(() ->
             ReplicationProbe.call(
-                node, identity, secret, Optional.of(TlsContexts.in(ours.authorities()))))
+                node, identity, secret, Optional.of(TlsContexts.trusting(ours.authorities()))))
         .hasMessageContaining("UNAVAILABLE");
     assertThatThrownBy(() -> ReplicationProbe.call(node, identity, Optional.empty(), member))
         .hasMessageContaining("UNAUTHENTICATED");

@@ -244,7 +244,7 @@ class AggregationTreeTest {
   }
 
   private static CoveredResult<AuditResult> plainly(List<PartitionSnapshot> holdings) {
-    return holdings.stream().map(SURVEY::run).reduce(SURVEY.none(), SURVEY::merge);
+    return holdings.stream().map(SURVEY::run).reduce(SURVEY.emptyCoveredResult(), SURVEY::merge);
   }
 
   private static List<Object> summary(CoveredResult<AuditResult> answer) {

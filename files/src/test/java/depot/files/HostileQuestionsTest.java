@@ -1,4 +1,4 @@
-package depot.formats;
+package depot.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sun.management.ThreadMXBean;
+import depot.formats.QuestionJson;
 import depot.geometry.Space;
 import depot.plan.Question;
 import java.lang.management.ManagementFactory;
@@ -75,7 +76,8 @@ class HostileQuestionsTest {
   }
 
   private static Question read(String within) {
-    return QuestionJson.read(("{\"k\":1,\"within\":" + within + "}").getBytes(UTF_8), Space.GEO);
+    return QuestionJson.read(
+        ("{\"k\":1,\"within\":" + within + "}").getBytes(UTF_8), Space.GEO, new PolygonValidator());
   }
 
   private static String polygon(String rings) {

@@ -1,7 +1,11 @@
-package depot.formats;
+package depot.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.formats.BadInputException;
+import depot.formats.ColumnMapping;
+import depot.formats.CsvBlockReader;
+import depot.formats.ParsedRows;
 import depot.geometry.Points;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
@@ -21,7 +25,8 @@ public final class FileTargets {
   private static final String CSV =
       "id,north,lon,lat,region\r\n\"a\nb\",1,2.25,3,0\n,91,2,x,7\n\n1,2\n,1e1,-2.50,3,1.0";
   private static final List<ColumnMapping> COLUMNS =
-      List.of(ColumnMapping.USUAL, ColumnMapping.parse("lat=north,lon=lon", Optional.of("region")));
+      List.of(
+          ColumnMapping.DEFAULT, ColumnMapping.parse("lat=north,lon=lon", Optional.of("region")));
 
   private static final byte[] BUFFER = new byte[CsvBlockReader.BLOCK_BYTES];
 
@@ -37,7 +42,7 @@ public final class FileTargets {
         new FuzzTarget(
             "gzip-file",
             BadInputException.class,
-            input -> read(ColumnMapping.USUAL, input),
+            input -> read(ColumnMapping.DEFAULT, input),
             () -> List.of(gzip(CSV), FuzzSeeds.join(gzip("lat,lon\n1,2\n"), gzip("3,4\n")))),
         new FuzzTarget(
             "wkb",
@@ -49,7 +54,7 @@ public final class FileTargets {
         new FuzzTarget(
             "parquet-file",
             BadInputException.class,
-            input -> read(ColumnMapping.USUAL, input),
+            input -> read(ColumnMapping.DEFAULT, input),
             FileTargets::fixtures));
   }
 
@@ -63,7 +68,7 @@ public final class FileTargets {
           ParsedRows table = piece.get().parse().get();
           for (Points drops : table.byPartition(table.drops(), 0).values()) {
             FuzzTarget.require(
-                drops.objection().isEmpty(), "every drop that is read is of its space");
+                drops.firstError().isEmpty(), "every drop that is read is of its space");
           }
         }
       } catch (IOException e) {

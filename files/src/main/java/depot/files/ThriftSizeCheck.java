@@ -1,4 +1,4 @@
-package depot.formats;
+package depot.files;
 
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -7,18 +7,18 @@ import java.util.Map;
 import java.util.Set;
 
 /// Walks Parquet's metadata, in Thrift's compact encoding, to see that every list and string is as
-/// long as it says. Hardwood makes room for what they claim before it looks.
+/// long as it says. Hardwood allocates the claimed size before it reads the data.
 ///
 /// It also reads some lists and unions as the format prescribes, whatever they say that they hold,
 /// and so would come upon sizes that this walk never saw. Those must hold what is prescribed. They
 /// are known by their paths: the numbers of the fields that lead to them.
 final class ThriftSizeCheck {
-  private static final int DEEPEST = 32;
+  private static final int MAX_DEPTH = 32;
   private static final int INTEGER = 5;
   private static final int STRING = 8;
   private static final int STRUCT = 12;
 
-  private static final Map<String, Integer> ELEMENTS =
+  private static final Map<String, Integer> ELEMENT_TYPE_BY_PATH =
       Map.of(
           "footer.2", STRUCT, // the schema
           "footer.4", STRUCT, // row groups
@@ -32,7 +32,7 @@ final class ThriftSizeCheck {
           "index.1", STRUCT); // where pages are
 
   /// A column's logical type, and the units of a time and of a timestamp.
-  private static final Set<String> UNIONS =
+  private static final Set<String> UNION_PATHS =
       Set.of("footer.2.10", "footer.2.10.7.2", "footer.2.10.8.2");
 
   private final ByteBuffer bytes;
@@ -55,7 +55,7 @@ final class ThriftSizeCheck {
   }
 
   private void skip(int type, String path, int depth) throws IOException {
-    require(depth <= DEEPEST, path);
+    require(depth <= MAX_DEPTH, path);
     switch (type) {
       case 3 -> bytes.get();
       case 4, INTEGER, 6 -> varint();
@@ -66,7 +66,7 @@ final class ThriftSizeCheck {
       }
       case 9 -> skipList(path, depth);
       case STRUCT -> skipFields(path, depth);
-      // Parquet has no sets, maps or lists of flags here.
+      // Parquet has no sets, maps or lists of booleans here.
       default -> require(false, path);
     }
   }
@@ -75,7 +75,7 @@ final class ThriftSizeCheck {
     int head = Byte.toUnsignedInt(bytes.get());
     int type = head & 15;
     for (int left = size(head >> 4 == 15 ? varint() : head >> 4, path); left > 0; left--) {
-      require(type == ELEMENTS.getOrDefault(path, type), path);
+      require(type == ELEMENT_TYPE_BY_PATH.getOrDefault(path, type), path);
       skip(type, path, depth + 1);
     }
   }
@@ -84,12 +84,12 @@ final class ThriftSizeCheck {
     long field = 0;
     for (int head, count = 0; (head = Byte.toUnsignedInt(bytes.get())) != 0; count++) {
       int type = head & 15;
-      require(!UNIONS.contains(path) || (count == 0 && type == STRUCT), path);
-      // A number is a step from the last, or else follows, with its sign in the lowest bit.
+      require(!UNION_PATHS.contains(path) || (count == 0 && type == STRUCT), path);
+      // A field number is a delta from the previous one, or else follows as a zigzag varint.
       long coded = head >> 4 == 0 ? varint() : 2 * (field + (head >> 4));
       require(coded % 2 == 0 && coded >= 0 && coded <= Short.MAX_VALUE, path);
       field = coded / 2;
-      // A flag's value is in its type.
+      // A boolean's value is in its type.
       if (type != 1 && type != 2) {
         skip(type, path + "." + field, depth + 1);
       }

@@ -1,8 +1,10 @@
-package depot.formats;
+package depot.files;
 
 import static depot.formats.BadInputException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.formats.BadInputException;
+import depot.formats.JsonValue;
 import depot.geometry.Space;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;

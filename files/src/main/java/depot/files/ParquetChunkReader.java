@@ -1,7 +1,10 @@
-package depot.formats;
+package depot.files;
 
 import static depot.formats.BadInputException.quote;
 
+import depot.formats.BadInputException;
+import depot.formats.ColumnHeader;
+import depot.formats.ParsedRows;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
@@ -19,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 /// on threads of its own.
 final class ParquetChunkReader implements ChunkReader {
   /// Batch ids depend on this.
-  private static final int PIECE_ROWS = 131_072;
+  private static final int CHUNK_ROWS = 131_072;
 
-  private static final int DECODERS = 2;
+  private static final int DECODER_THREADS = 2;
 
-  /// Hardwood tells stderr which decoders it chose. A logger keeps its level only while it is held.
+  /// Hardwood logs to stderr which decoders it chose. A logger keeps its level only while it is
+  /// held.
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
   static {
@@ -31,44 +35,44 @@ final class ParquetChunkReader implements ChunkReader {
   }
 
   private final DropFile file;
-  private final Options manner;
+  private final Options options;
   private final HardwoodContext decoders;
   private final ParquetFileReader reader;
   private final ParquetProjection schema;
   private final long totalRows;
   private @Nullable RowReader rows;
-  private long rowsTaken;
+  private long rowsRead;
   private boolean finished;
 
   private ParquetChunkReader(
-      DropFile file, Options manner, HardwoodContext decoders, ParquetFileReader reader) {
+      DropFile file, Options options, HardwoodContext decoders, ParquetFileReader reader) {
     this.file = file;
-    this.manner = manner;
+    this.options = options;
     this.decoders = decoders;
     this.reader = reader;
-    this.schema = ParquetProjection.of(file.toString(), reader, manner.columns());
+    this.schema = ParquetProjection.of(file.toString(), reader, options.columns());
     this.totalRows = reader.getFileMetaData().numRows();
   }
 
-  static ParquetChunkReader open(DropFile file, Options manner) {
+  static ParquetChunkReader open(DropFile file, Options options) {
     if (file.isPipe()) {
       throw new BadInputException(
           file.toString(), "Parquet is read from its end, so it cannot come through a pipe");
     }
-    HardwoodContext decoders = HardwoodContext.create(DECODERS);
+    HardwoodContext decoders = HardwoodContext.create(DECODER_THREADS);
     try {
       InputFile input = InputFile.of(file.content());
       input.open();
       ParquetPageCheck.checkFooter(input);
-      var feed =
-          new ParquetChunkReader(file, manner, decoders, ParquetFileReader.open(input, decoders));
-      for (var group : feed.reader.getFileMetaData().rowGroups()) {
-        for (ParquetField cell : feed.schema.cells()) {
+      var chunks =
+          new ParquetChunkReader(file, options, decoders, ParquetFileReader.open(input, decoders));
+      for (var group : chunks.reader.getFileMetaData().rowGroups()) {
+        for (ParquetField field : chunks.schema.fields()) {
           ParquetPageCheck.check(
-              input, group.columns().get(cell.column().columnIndex()), group.numRows());
+              input, group.columns().get(field.column().columnIndex()), group.numRows());
         }
       }
-      return feed;
+      return chunks;
     } catch (IOException | RuntimeException | StackOverflowError failure) {
       decoders.close();
       throw unreadable(file, failure);
@@ -85,11 +89,11 @@ final class ParquetChunkReader implements ChunkReader {
     if (finished) {
       return Optional.empty();
     }
-    long before = rowsTaken;
+    long before = rowsRead;
     try {
-      ParsedRows table = take();
-      long bytes = (long) ((double) file.bytes() * (rowsTaken - before) / Math.max(1, totalRows));
-      return Optional.of(new RawChunk(before / PIECE_ROWS, bytes, () -> table));
+      ParsedRows parsed = readChunk();
+      long bytes = (long) ((double) file.bytes() * (rowsRead - before) / Math.max(1, totalRows));
+      return Optional.of(new RawChunk(before / CHUNK_ROWS, bytes, () -> parsed));
     } catch (RuntimeException | InternalError failure) {
       close();
       throw unreadable(file, failure);
@@ -112,53 +116,53 @@ final class ParquetChunkReader implements ChunkReader {
     }
   }
 
-  private ParsedRows take() {
+  private ParsedRows readChunk() {
     if (rows == null) {
       rows =
           reader.buildRowReader().projection(ColumnProjection.columns(schema.projection())).build();
     }
-    var table =
+    var parsed =
         new ParsedRows(
-            header(), Math.clamp(totalRows - rowsTaken, 1, PIECE_ROWS), manner.setsAside());
-    var slots = new double[schema.cells().size()];
-    for (int row = 0; row < PIECE_ROWS && rows.hasNext(); row++) {
+            header(), Math.clamp(totalRows - rowsRead, 1, CHUNK_ROWS), options.keepRejects());
+    var slots = new double[schema.fields().size()];
+    for (int row = 0; row < CHUNK_ROWS && rows.hasNext(); row++) {
       rows.next();
-      rowsTaken++;
-      add(rows, slots, table);
+      rowsRead++;
+      add(rows, slots, parsed);
     }
-    if (rowsTaken > totalRows || !rows.hasNext()) {
+    if (rowsRead > totalRows || !rows.hasNext()) {
       close();
-      if (rowsTaken != totalRows) {
+      if (rowsRead != totalRows) {
         throw new BadInputException(
             file.toString(),
-            "it should have %s rows, but %s were read".formatted(totalRows, rowsTaken));
+            "it should have %s rows, but %s were read".formatted(totalRows, rowsRead));
       }
     }
-    return table;
+    return parsed;
   }
 
-  private void add(RowReader row, double[] slots, ParsedRows table) {
+  private void add(RowReader row, double[] slots, ParsedRows parsed) {
     for (int slot = 0; slot < slots.length; slot++) {
-      Object value = schema.cells().get(slot).in(row);
+      Object value = schema.fields().get(slot).valueIn(row);
       slots[slot] = ParquetField.number(value);
       if (!header().allows(slot, slots[slot])) {
         String reason =
-            value instanceof Wkb.Other(String kind)
+            value instanceof Wkb.NonPoint(String kind)
                 ? "the geometry is %s, not a point".formatted(kind)
-                : header().objection(slot, slots[slot], String.valueOf(value));
-        table.reject(
-            rowsTaken,
+                : header().describeError(slot, slots[slot], String.valueOf(value));
+        parsed.reject(
+            rowsRead,
             reason,
-            schema.cells().stream()
-                .map(cell -> cell.name() + "=" + cell.in(row))
+            schema.fields().stream()
+                .map(field -> field.name() + "=" + field.valueIn(row))
                 .collect(Collectors.joining(" ")));
         return;
       }
     }
-    table.add(slots);
+    parsed.add(slots);
   }
 
-  /// Hardwood meets a damaged file with whatever exception comes first.
+  /// Hardwood may throw any kind of exception for a damaged file.
   private static BadInputException unreadable(DropFile file, Throwable failure) {
     if (failure instanceof BadInputException explained) {
       return explained;

@@ -1,5 +1,6 @@
-package depot.formats;
+package depot.files;
 
+import depot.formats.CsvRowParser;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.StructAccessor;
@@ -11,14 +12,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Where a number stands in a row of Parquet: in a column, or inside a column's geometry.
+/// Where a number is in a row of Parquet: in a column, or inside a column's geometry.
 ///
-/// @param ordinate 0, 1 or 2 for the x, y or z of a geometry in WKB; otherwise [#WHOLE]
+/// @param ordinate 0, 1 or 2 for the x, y or z of a geometry in WKB; otherwise [#WHOLE_COLUMN]
 record ParquetField(String name, ColumnSchema column, int ordinate) {
-  static final int WHOLE = -1;
+  static final int WHOLE_COLUMN = -1;
 
-  /// A binary column has the cells `NAME.x`, `NAME.y` and `NAME.z`, as a native geometry has. One
-  /// of lists has none.
+  /// A binary column has the fields `NAME.x`, `NAME.y` and `NAME.z`, as a native geometry has. A
+  /// column of lists has none.
   static Stream<ParquetField> of(ColumnSchema column) {
     String path = pathOf(column);
     if (column.maxRepetitionLevel() > 0) {
@@ -30,7 +31,7 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     return binary
         ? IntStream.range(0, 3)
             .mapToObj(axis -> new ParquetField(path + "." + "xyz".charAt(axis), column, axis))
-        : Stream.of(new ParquetField(path, column, WHOLE));
+        : Stream.of(new ParquetField(path, column, WHOLE_COLUMN));
   }
 
   static String pathOf(ColumnSchema column) {
@@ -41,28 +42,28 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
   static double number(@Nullable Object value) {
     return switch (value) {
       case Number number -> number.doubleValue();
-      case String text -> CsvRowParser.decimal(text.toCharArray(), 0, text.length());
+      case String text -> CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length());
       case null, default -> Double.NaN;
     };
   }
 
-  /// Whether its type can hold numbers at all, as that of flags or of times cannot.
+  /// Whether its type can hold numbers at all, which booleans and timestamps cannot.
   boolean isNumeric() {
     return switch (column.logicalType()) {
       case LogicalType.IntType _, LogicalType.DecimalType _, LogicalType.StringType _ -> true;
       case null ->
-          ordinate != WHOLE
+          ordinate != WHOLE_COLUMN
               || Set.of(
                       PhysicalType.INT32,
                       PhysicalType.INT64,
                       PhysicalType.FLOAT,
                       PhysicalType.DOUBLE)
                   .contains(column.type());
-      default -> ordinate != WHOLE;
+      default -> ordinate != WHOLE_COLUMN;
     };
   }
 
-  @Nullable Object in(StructAccessor row) {
+  @Nullable Object valueIn(StructAccessor row) {
     List<String> path = column.fieldPath().elements();
     StructAccessor holder = row;
     for (int depth = 0; holder != null && depth < path.size() - 1; depth++) {
@@ -71,7 +72,7 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     if (holder == null) {
       return null;
     }
-    if (ordinate != WHOLE) {
+    if (ordinate != WHOLE_COLUMN) {
       byte[] geometry = holder.getBinary(path.getLast());
       return geometry == null ? null : Wkb.ordinate(geometry, ordinate);
     }

@@ -1,6 +1,11 @@
-package depot.formats;
+package depot.files;
 
-import depot.formats.DropFiles.Chunk;
+import depot.files.DropFiles.Chunk;
+import depot.formats.BadInputException;
+import depot.formats.ColumnHeader;
+import depot.formats.CsvBlockReader;
+import depot.formats.ParsedRows;
+import depot.formats.RejectedRow;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -18,39 +23,40 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /// One pass over many files. Each thread takes a file of its own while there are any, and then
-/// helps with those still open, so one huge file is parsed by them all. A thread holds one piece at
+/// helps with those still open, so one huge file is parsed by them all. A thread holds one chunk at
 /// a time.
 final class ParallelFileReader {
   private static final class OpenFile {
     final int partition;
     final DropFile file;
-    final ChunkReader feed;
+    final ChunkReader reader;
 
-    /// Completes when the piece that was taken last has been handed over, or has failed.
-    private CompletableFuture<?> lastPiece = CompletableFuture.completedFuture(true);
+    /// Completes when the chunk that was taken last has been passed to the sink, or has failed.
+    private CompletableFuture<?> lastChunkDone = CompletableFuture.completedFuture(true);
 
-    OpenFile(int partition, DropFile file, ChunkReader feed) {
+    OpenFile(int partition, DropFile file, ChunkReader reader) {
       this.partition = partition;
       this.file = file;
-      this.feed = feed;
+      this.reader = reader;
     }
 
-    /// @param done must be completed once the piece has been handed over
-    synchronized Optional<TakenPiece> next(byte[] buffer, CompletableFuture<?> done)
+    /// @param done must be completed once the chunk has been passed to the sink
+    synchronized Optional<TakenChunk> next(byte[] buffer, CompletableFuture<?> done)
         throws IOException {
-      Optional<TakenPiece> taken = feed.next(buffer).map(piece -> new TakenPiece(piece, lastPiece));
-      taken.ifPresent(_ -> lastPiece = done);
+      Optional<TakenChunk> taken =
+          reader.next(buffer).map(chunk -> new TakenChunk(chunk, lastChunkDone));
+      taken.ifPresent(_ -> lastChunkDone = done);
       return taken;
     }
   }
 
-  private record TakenPiece(ChunkReader.RawChunk piece, CompletableFuture<?> previous) {}
+  private record TakenChunk(ChunkReader.RawChunk chunk, CompletableFuture<?> previous) {}
 
-  private record Failure(int partition, long piece, Throwable cause) {}
+  private record Failure(int partition, long chunk, Throwable cause) {}
 
   private final Iterator<Map.Entry<Integer, DropFile>> unopened;
   private final Consumer<Chunk> sink;
-  private final ChunkReader.Options manner;
+  private final ChunkReader.Options options;
   private final Consumer<List<RejectedRow>> rejects;
   private final Queue<OpenFile> open = new ConcurrentLinkedQueue<>();
   private final Queue<Failure> failures = new ConcurrentLinkedQueue<>();
@@ -61,13 +67,13 @@ final class ParallelFileReader {
   /// @param inOrder whether the sink gets each file's chunks one at a time, in order
   ParallelFileReader(
       SortedMap<Integer, DropFile> files,
-      ChunkReader.Options manner,
+      ChunkReader.Options options,
       boolean inOrder,
       Consumer<Chunk> sink,
       Consumer<List<RejectedRow>> rejects) {
     this.inOrder = inOrder;
     this.sink = sink;
-    this.manner = manner;
+    this.options = options;
     this.rejects = rejects;
     unopened = files.entrySet().iterator();
     first = open(unopened.next());
@@ -79,18 +85,18 @@ final class ParallelFileReader {
         pool.execute(this::work);
       }
     }
-    open.forEach(file -> file.feed.close());
-    // Pieces are taken in order and every one taken is parsed, so this is its file's first bad row.
+    open.forEach(file -> file.reader.close());
+    // Chunks are taken in order and every one taken is parsed, so this is its file's first bad row.
     Optional<Failure> earliest =
         failures.stream()
-            .min(Comparator.comparingInt(Failure::partition).thenComparingLong(Failure::piece));
+            .min(Comparator.comparingInt(Failure::partition).thenComparingLong(Failure::chunk));
     if (earliest.isPresent()) {
       if (earliest.get().cause instanceof Error error) {
         throw error;
       }
       throw (RuntimeException) earliest.get().cause;
     }
-    return first.feed.header().space();
+    return first.reader.header().space();
   }
 
   private void work() {
@@ -116,8 +122,8 @@ final class ParallelFileReader {
       return Optional.ofNullable(open.peek());
     }
     OpenFile file = open(unopened.next());
-    ColumnHeader expected = first.feed.header();
-    file.feed.header().requireSpace(expected.space(), expected.source());
+    ColumnHeader expected = first.reader.header();
+    file.reader.header().requireSpace(expected.space(), expected.source());
     return Optional.of(file);
   }
 
@@ -125,7 +131,7 @@ final class ParallelFileReader {
     try {
       var file =
           new OpenFile(
-              entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), manner));
+              entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), options));
       open.add(file);
       return file;
     } catch (IOException e) {
@@ -137,16 +143,16 @@ final class ParallelFileReader {
     while (failures.isEmpty()) {
       var done = new CompletableFuture<Boolean>();
       try {
-        Optional<TakenPiece> taken = file.next(buffer, done);
+        Optional<TakenChunk> taken = file.next(buffer, done);
         if (taken.isEmpty()) {
           open.remove(file);
           return;
         }
-        parse(file, taken.get().piece(), taken.get().previous());
+        parse(file, taken.get().chunk(), taken.get().previous());
       } catch (IOException e) {
-        throw BadInputException.unreadable(file.feed.header().source(), e);
+        throw BadInputException.unreadable(file.reader.header().source(), e);
       } catch (RuntimeException | Error e) {
-        // Recorded before the next piece's turn, which must not reach the sink after a gap.
+        // Recorded before the next chunk's turn, which must not reach the sink after a gap.
         failures.add(new Failure(Integer.MAX_VALUE, 0, e));
       } finally {
         done.complete(true);
@@ -154,22 +160,22 @@ final class ParallelFileReader {
     }
   }
 
-  private void parse(OpenFile file, ChunkReader.RawChunk piece, CompletableFuture<?> previous) {
-    ParsedRows table;
+  private void parse(OpenFile file, ChunkReader.RawChunk chunk, CompletableFuture<?> previous) {
+    ParsedRows rows;
     try {
-      table = piece.parse().get();
+      rows = chunk.parse().get();
     } catch (BadInputException e) {
-      failures.add(new Failure(file.partition, piece.number(), e));
+      failures.add(new Failure(file.partition, chunk.number(), e));
       return;
     }
-    rejects.accept(table.rejects());
-    Points drops = table.drops();
-    SortedMap<Integer, Points> byPartition = table.byPartition(drops, file.partition);
+    rejects.accept(rows.rejects());
+    Points drops = rows.drops();
+    SortedMap<Integer, Points> byPartition = rows.byPartition(drops, file.partition);
     if (inOrder) {
       previous.join();
     }
     if (!drops.isEmpty() && failures.isEmpty()) {
-      sink.accept(new Chunk(file.file, piece.number(), drops, byPartition, piece.bytes()));
+      sink.accept(new Chunk(file.file, chunk.number(), drops, byPartition, chunk.bytes()));
     }
   }
 }

@@ -1,7 +1,8 @@
-package depot.formats;
+package depot.files;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import depot.formats.RejectedRow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

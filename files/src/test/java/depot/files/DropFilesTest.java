@@ -1,9 +1,12 @@
-package depot.formats;
+package depot.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import depot.formats.BadInputException;
+import depot.formats.CsvBlockReader;
+import depot.formats.DropCsv;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;

@@ -1,7 +1,10 @@
-package depot.formats;
+package depot.files;
 
 import static depot.formats.BadInputException.quote;
 
+import depot.formats.BadInputException;
+import depot.formats.ColumnHeader;
+import depot.formats.ColumnMapping;
 import depot.geometry.Space;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.reader.ParquetFileReader;
@@ -12,8 +15,8 @@ import java.util.stream.IntStream;
 
 /// What to read of a Parquet file.
 ///
-/// @param cells one for each of the header's slots
-record ParquetProjection(ColumnHeader header, List<ParquetField> cells) {
+/// @param fields one for each of the header's slots
+record ParquetProjection(ColumnHeader header, List<ParquetField> fields) {
   private static final List<CompressionCodec> CODECS =
       List.of(
           CompressionCodec.UNCOMPRESSED,
@@ -26,36 +29,38 @@ record ParquetProjection(ColumnHeader header, List<ParquetField> cells) {
     List<ParquetField> all =
         file.getFileSchema().getColumns().stream().flatMap(ParquetField::of).toList();
     List<String> names = all.stream().map(ParquetField::name).toList();
-    boolean settled =
-        asked.space().isPresent() || ColumnHeader.usualSpace(names).equals(Optional.of(Space.GEO));
+    boolean columnsKnown =
+        asked.space().isPresent() || ColumnHeader.inferSpace(names).equals(Optional.of(Space.GEO));
     ColumnMapping columns =
-        settled ? asked : new ColumnMapping(GeoParquet.columns(source, file), asked.partition());
+        columnsKnown
+            ? asked
+            : new ColumnMapping(GeoParquet.columns(source, file), asked.partition());
     ColumnHeader header = ColumnHeader.of(source, names, columns);
-    List<ParquetField> cells =
+    List<ParquetField> fields =
         IntStream.range(0, all.size())
-            .filter(cell -> header.slotByColumn()[cell] >= 0)
+            .filter(field -> header.slotByColumn()[field] >= 0)
             .boxed()
-            .sorted(Comparator.comparingInt(cell -> header.slotByColumn()[cell]))
+            .sorted(Comparator.comparingInt(field -> header.slotByColumn()[field]))
             .map(all::get)
             .toList();
-    cells.forEach(cell -> requireReadable(source, file, cell));
-    return new ParquetProjection(header, cells);
+    fields.forEach(field -> requireReadable(source, file, field));
+    return new ParquetProjection(header, fields);
   }
 
   String[] projection() {
-    return cells.stream()
-        .map(cell -> ParquetField.pathOf(cell.column()))
+    return fields.stream()
+        .map(field -> ParquetField.pathOf(field.column()))
         .distinct()
         .toArray(String[]::new);
   }
 
-  private static void requireReadable(String source, ParquetFileReader file, ParquetField cell) {
-    if (!cell.isNumeric()) {
+  private static void requireReadable(String source, ParquetFileReader file, ParquetField field) {
+    if (!field.isNumeric()) {
       throw new BadInputException(
-          source, "the column %s is not of a type for numbers".formatted(quote(cell.name())));
+          source, "the column %s is not of a type for numbers".formatted(quote(field.name())));
     }
     for (var group : file.getFileMetaData().rowGroups()) {
-      CompressionCodec codec = group.columns().get(cell.column().columnIndex()).metaData().codec();
+      CompressionCodec codec = group.columns().get(field.column().columnIndex()).metaData().codec();
       if (!CODECS.contains(codec)) {
         throw new BadInputException(
             source, "it is compressed with %s; write it with one of %s".formatted(codec, CODECS));

@@ -1,4 +1,4 @@
-package depot.formats;
+package depot.files;
 
 import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
@@ -16,13 +16,13 @@ final class Wkb {
   private static final int POSTGIS_M = 0x4000_0000;
   private static final int POSTGIS_SRID = 0x2000_0000;
   private static final int PREFIX_BYTES = 5;
-  private static final Other MALFORMED = new Other("malformed");
+  private static final NonPoint MALFORMED = new NonPoint("malformed");
   private static final List<String> KINDS =
       List.of(
           "a line", "a polygon", "a multipoint", "a multiline", "a multipolygon", "a collection");
 
-  /// A geometry that is no point.
-  record Other(String kind) {
+  /// A geometry that is not a point.
+  record NonPoint(String kind) {
     @Override
     public String toString() {
       return kind;
@@ -31,7 +31,7 @@ final class Wkb {
 
   private Wkb() {}
 
-  /// The x, y or z of a point, which is NaN if it has none; or an [Other].
+  /// The x, y or z of a point, which is NaN if it has none; or an [NonPoint].
   static Object ordinate(byte[] geometry, int ordinate) {
     if (geometry.length < PREFIX_BYTES || (geometry[0] != 0 && geometry[0] != 1)) {
       return MALFORMED;
@@ -42,7 +42,7 @@ final class Wkb {
     int kind = code % 1000;
     if (code >= 4000 || kind != 1) {
       return code < 4000 && kind >= 2 && kind < 2 + KINDS.size()
-          ? new Other(KINDS.get(kind - 2))
+          ? new NonPoint(KINDS.get(kind - 2))
           : MALFORMED;
     }
     boolean hasZ = (type & POSTGIS_Z) != 0 || code / 1000 % 2 == 1;
@@ -53,7 +53,7 @@ final class Wkb {
     }
     if (Double.isNaN(bytes.getDouble(start))
         && Double.isNaN(bytes.getDouble(start + Double.BYTES))) {
-      return new Other("empty");
+      return new NonPoint("empty");
     }
     return ordinate < 2 || hasZ ? bytes.getDouble(start + ordinate * Double.BYTES) : Double.NaN;
   }

@@ -1,10 +1,11 @@
-package depot.formats;
+package depot.files;
 
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -22,7 +23,7 @@ import org.locationtech.jts.operation.valid.TopologyValidationError;
 /// whose bounding boxes overlap. A coastline has a few such pairs for each vertex, but a star has a
 /// number that grows with their square. So the pairs are counted first, and the counting stops at
 /// the budget.
-final class PolygonValidator {
+public final class PolygonValidator implements Consumer<Polygon> {
   /// Ordered pairs. To count and check so many takes about a second.
   private static final long MAX_OVERLAPS = 40_000_000;
 
@@ -31,7 +32,8 @@ final class PolygonValidator {
   private long overlaps;
 
   /// @throws IllegalArgumentException if it is not valid, or the budget does not suffice to tell
-  void requireValid(Polygon polygon) {
+  @Override
+  public void accept(Polygon polygon) {
     List<LinearRing> rings = polygon.rings().stream().map(PolygonValidator::linearRing).toList();
     countOverlaps(rings.stream().map(LinearRing::getEnvelopeInternal).toList());
     countOverlaps(rings.stream().flatMap(ring -> chainBoxes(ring).stream()).toList());

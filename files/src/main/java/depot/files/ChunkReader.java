@@ -1,5 +1,8 @@
-package depot.formats;
+package depot.files;
 
+import depot.formats.ColumnHeader;
+import depot.formats.ColumnMapping;
+import depot.formats.ParsedRows;
 import java.io.IOException;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
@@ -7,24 +10,24 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/// An open file of drops, which hands its rows to any number of threads, a piece at a time. The
-/// same file is always cut into the same pieces.
+/// An open file of drops, which hands its rows to any number of threads, a chunk at a time. The
+/// same file is always cut into the same chunks.
 sealed interface ChunkReader extends AutoCloseable permits CsvChunkReader, ParquetChunkReader {
   /// Consecutive rows.
   ///
-  /// @param number of the piece in its file, from 0
+  /// @param number of the chunk in its file, from 0
   /// @param bytes how much of the file they took
-  /// @param parse does whatever work need not hold the other threads up
+  /// @param parse parses the rows, without holding the reader's lock
   record RawChunk(long number, long bytes, Supplier<ParsedRows> parse) {}
 
   /// How to read.
   ///
-  /// @param setsAside whether a bad row is kept apart, or is an error
-  /// @param warnings hears of what is suspect but allowed
-  record Options(ColumnMapping columns, boolean setsAside, Consumer<String> warnings) {}
+  /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
+  /// @param warnings gets a message for input that is suspect but allowed
+  record Options(ColumnMapping columns, boolean keepRejects, Consumer<String> warnings) {}
 
-  /// Tells the format by the first bytes, which a pipe has too.
-  static ChunkReader open(DropFile file, Options manner) throws IOException {
+  /// Detects the format from the first bytes, so that it also works for a pipe.
+  static ChunkReader open(DropFile file, Options options) throws IOException {
     byte[] parquet = {'P', 'A', 'R', '1', 0x15};
     var in = new PushbackInputStream(file.open(), parquet.length);
     try {
@@ -32,10 +35,9 @@ sealed interface ChunkReader extends AutoCloseable permits CsvChunkReader, Parqu
       in.unread(start);
       if (Arrays.equals(start, parquet) || file.toString().matches(".*\\.(?i:(geo)?parquet)")) {
         in.close();
-        return ParquetChunkReader.open(file, manner);
+        return ParquetChunkReader.open(file, options);
       }
-      return new CsvChunkReader(
-          file.toString(), in, StrictGzipInputStream.recognises(start), manner);
+      return new CsvChunkReader(file.toString(), in, StrictGzipInputStream.isGzip(start), options);
     } catch (IOException | RuntimeException failure) {
       in.close();
       throw failure;
@@ -46,7 +48,7 @@ sealed interface ChunkReader extends AutoCloseable permits CsvChunkReader, Parqu
 
   /// Empty once there are no more rows, or after [#close].
   ///
-  /// @param buffer of [CsvBlockReader#BLOCK_BYTES], which the piece may use until it is parsed
+  /// @param buffer of [CsvBlockReader#BLOCK_BYTES], which the chunk may use until it is parsed
   Optional<RawChunk> next(byte[] buffer) throws IOException;
 
   @Override

@@ -1,5 +1,8 @@
-package depot.formats;
+package depot.files;
 
+import depot.formats.BadInputException;
+import depot.formats.ColumnMapping;
+import depot.formats.RejectedRow;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
@@ -26,7 +29,7 @@ public record DropFiles(
   /// chunks.
   ///
   /// @param number rises along the file
-  /// @param byPartition the same drops, dealt out in their order
+  /// @param byPartition the same drops, split by partition and in their order
   /// @param bytes how much of the file they took
   public record Chunk(
       DropFile file,
@@ -47,7 +50,7 @@ public record DropFiles(
   }
 
   public static DropFiles of(List<Path> paths) {
-    return of(paths, ColumnMapping.USUAL);
+    return of(paths, ColumnMapping.DEFAULT);
   }
 
   /// `17.csv` is partition 17, and any other file takes its position in the list, from 0. If that
@@ -60,7 +63,7 @@ public record DropFiles(
     var byName = new TreeMap<Integer, DropFile>();
     var byPosition = new TreeMap<Integer, DropFile>();
     for (DropFile file : files) {
-      byName.put(file.partitionNamed().orElse(byPosition.size()), file);
+      byName.put(file.partitionInName().orElse(byPosition.size()), file);
       byPosition.put(byPosition.size(), file);
     }
     return new DropFiles(byName.size() == files.size() ? byName : byPosition, columns);
@@ -74,7 +77,7 @@ public record DropFiles(
   /// Reads every file once, and returns the space that they share.
   ///
   /// @param sink is called from many threads; if it throws, so does this method
-  /// @param warnings hears of what is suspect but allowed
+  /// @param warnings gets a message for input that is suspect but allowed
   /// @throws BadInputException naming the file, the line and the value of a bad row
   public Space read(int threads, Consumer<Chunk> sink, Consumer<String> warnings) {
     return new ParallelFileReader(

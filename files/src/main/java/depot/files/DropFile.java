@@ -1,4 +1,4 @@
-package depot.formats;
+package depot.files;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,16 +16,16 @@ import java.util.regex.Pattern;
 public record DropFile(Path path, Path content) {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final String EXTENSION = "\\.(?i:csv|csv\\.gz|parquet|geoparquet)";
-  private static final Pattern KNOWN = Pattern.compile("(.*)" + EXTENSION);
-  private static final Pattern NUMBERED = Pattern.compile("(\\d{1,9})" + EXTENSION);
+  private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
+  private static final Pattern NUMBERED_NAME = Pattern.compile("(\\d{1,9})" + EXTENSION);
 
   public static DropFile of(Path path) {
     return new DropFile(path, path);
   }
 
   /// 17 for `17.csv`, `17.csv.gz` and `17.parquet`.
-  public OptionalInt partitionNamed() {
-    Matcher name = NUMBERED.matcher(String.valueOf(path.getFileName()));
+  public OptionalInt partitionInName() {
+    Matcher name = NUMBERED_NAME.matcher(String.valueOf(path.getFileName()));
     return name.matches() ? OptionalInt.of(Integer.parseInt(name.group(1))) : OptionalInt.empty();
   }
 
@@ -43,9 +43,9 @@ public record DropFile(Path path, Path content) {
     return new DropFile(path, copy);
   }
 
-  /// The name less its extension, if that is of a format that we read.
+  /// The name without its extension, if that is of a format that we read.
   Optional<String> stem() {
-    return Optional.of(KNOWN.matcher(String.valueOf(path.getFileName())))
+    return Optional.of(SUPPORTED_NAME.matcher(String.valueOf(path.getFileName())))
         .filter(Matcher::matches)
         .map(name -> name.group(1));
   }

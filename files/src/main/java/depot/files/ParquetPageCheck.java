@@ -1,4 +1,4 @@
-package depot.formats;
+package depot.files;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,9 +17,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/// Holds the headers of a column's pages against the footer before Hardwood sees them, as it trusts
-/// their sizes: a page that overruns its chunk makes it spin for ever, and Snappy's native code
-/// writes as many bytes as the page says, whatever room it was given.
+/// Checks the headers of a column's pages against the footer before Hardwood sees them, as it
+/// trusts their sizes: a page that overruns its chunk makes it spin for ever, and Snappy's native
+/// code writes as many bytes as the page says, whatever room it was given.
 final class ParquetPageCheck {
   private ParquetPageCheck() {}
 

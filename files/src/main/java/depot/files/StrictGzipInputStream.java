@@ -1,4 +1,4 @@
-package depot.formats;
+package depot.files;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -6,36 +6,36 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /// Reads gzip to its very end. The JDK takes a damaged or cut-off header of a later member for the
-/// end of the file, which would leave the remaining drops out without a word.
+/// end of the file, which would silently leave the remaining drops out.
 final class StrictGzipInputStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int TRAILER_BYTES = 8;
 
-  private final Counted counted;
-  private long takenAtLastFill;
+  private final CountingInputStream counted;
+  private long readAtLastFill;
   private boolean ended;
 
-  private StrictGzipInputStream(Counted counted) throws IOException {
+  private StrictGzipInputStream(CountingInputStream counted) throws IOException {
     super(counted, BUFFER_BYTES);
     this.counted = counted;
   }
 
-  static boolean recognises(byte[] start) {
+  static boolean isGzip(byte[] start) {
     return start.length >= 2 && start[0] == 0x1f && start[1] == (byte) 0x8b;
   }
 
   static StrictGzipInputStream of(InputStream in) throws IOException {
-    return new StrictGzipInputStream(new Counted(in));
+    return new StrictGzipInputStream(new CountingInputStream(in));
   }
 
-  long bytesTaken() {
+  long compressedBytesRead() {
     return counted.bytes;
   }
 
   @Override
   protected void fill() throws IOException {
     super.fill();
-    takenAtLastFill = counted.bytes;
+    readAtLastFill = counted.bytes;
   }
 
   @Override
@@ -43,7 +43,7 @@ final class StrictGzipInputStream extends GZIPInputStream {
     int read = super.read(into, offset, length);
     if (read < 0 && !ended) {
       ended = true;
-      long afterLastMember = inf.getRemaining() + counted.bytes - takenAtLastFill - TRAILER_BYTES;
+      long afterLastMember = inf.getRemaining() + counted.bytes - readAtLastFill - TRAILER_BYTES;
       if (afterLastMember > 0 || counted.read() >= 0) {
         throw new ZipException("what follows a part of it is not gzip");
       }
@@ -51,11 +51,11 @@ final class StrictGzipInputStream extends GZIPInputStream {
     return read;
   }
 
-  private static final class Counted extends InputStream {
+  private static final class CountingInputStream extends InputStream {
     private final InputStream in;
     private long bytes;
 
-    Counted(InputStream in) {
+    CountingInputStream(InputStream in) {
       this.in = in;
     }
 
