@@ -40,8 +40,9 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
   }
 
   public <R> R ask(PartitionQuery<R> query) {
+    var limit = new RefusalDeadline(clock);
     CoveredResult<R> covered =
-        drops.ask(coverage, query, new RefusalDeadline(clock).allow(timeoutSeconds));
+        drops.ask(coverage, query, limit.allow(timeoutSeconds), limit.allowAll());
     covered
         .coverage()
         .firstNotIn(coverage)

@@ -37,7 +37,13 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullab
 
   @Override
   public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
-    return all.ask(cut, area == null ? query : new AreaQuery<>(area, query), deadline);
+    return ask(cut, query, deadline, deadline);
+  }
+
+  @Override
+  public <R> CoveredResult<R> ask(
+      Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
+    return all.ask(cut, area == null ? query : new AreaQuery<>(area, query), retryUntil, deadline);
   }
 
   @Override

@@ -136,7 +136,11 @@ final class PlanExecution {
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
         if (cause instanceof UnreachableException unreachable) {
           attendance.noteSilent(unreachable.partitions);
-          return unavailable(unreachable.partitions);
+          return new PlanOutcome.Unavailable(
+              ("partitions %s are unavailable, or could not do this question's work in time. See"
+                      + " 'depot status', or allow more seconds")
+                  .formatted(unreachable.partitions),
+              unreachable.partitions);
         }
         if (cause instanceof PlanStrategy.UnanswerableException) {
           return new PlanOutcome.Unanswerable(String.valueOf(cause.getMessage()));

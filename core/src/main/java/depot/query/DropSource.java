@@ -32,10 +32,17 @@ public interface DropSource {
     return Set.of();
   }
 
-  /// Runs a query on each partition of a cut, once, at exactly the cut's version. The deadline is
-  /// for reaching a partition: one that is known to be at work may be given longer. On a cluster,
-  /// cancelling the deadline or interrupting the thread stops the query on every node.
+  /// Runs a query on each partition of a cut, once, at exactly the cut's version. On a cluster it
+  /// stops on every node when the deadline passes or is cancelled, or the thread is interrupted.
   <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline);
+
+  /// The same, but a partition with no reachable replica is left out as early as `retryUntil`. One
+  /// that is known to be at work has until the deadline: to give up on a heavy query would only
+  /// start it again.
+  default <R> CoveredResult<R> ask(
+      Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
+    return ask(cut, query, retryUntil);
+  }
 
   /// The bytes that have crossed the network on behalf of this object, in the whole tree.
   long bytesMoved();

@@ -11,6 +11,7 @@ import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.membership.MembershipService;
 import depot.cluster.rpc.HttpRpcTransport;
+import depot.cluster.rpc.Peers;
 import depot.cluster.tls.NodeTls;
 import depot.raft.Replication;
 import depot.server.api.ClusterRoutes;
@@ -78,7 +79,9 @@ public final class Node implements AutoCloseable {
 
     MembershipService.Parts parts = findCluster(wire, directory, tls);
     NodeServices services =
-        open(new NodeServices(parts.cache(), wire, parts.catalog(), settings.directory()));
+        open(
+            new NodeServices(
+                parts.cache(), parts.peers(), wire::url, parts.catalog(), settings.directory()));
     if (self.has(NodeRole.PLANNER)) {
       services.startSchedule(settings.schedule()).ifPresent(probes::measure);
     }
@@ -128,14 +131,21 @@ public final class Node implements AutoCloseable {
     var state = new CatalogState(NodeServices.CATALOG_TABLES, cache::adopt);
     var announcements = new AddressAnnouncements(wire, cache, replicas, settings.seeds());
     bootstrap.findMap(cluster, cache, replicas, state, announcements);
+    var peers =
+        new Peers(
+            settings.self().id(),
+            wire,
+            node -> cache.map().member(node).map(announcements::endpoint),
+            cache::doubt,
+            System::nanoTime);
     var catalog =
         new CatalogClient(
-            wire,
+            peers,
             cache,
             announcements::endpoint,
             state,
             () -> replicas.get(GroupAssignment.CATALOG));
-    return new MembershipService.Parts(wire, cache, replicas, state, catalog, announcements);
+    return new MembershipService.Parts(wire, peers, cache, replicas, state, catalog, announcements);
   }
 
   private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)

@@ -10,7 +10,8 @@ import depot.cluster.membership.PartitionLifecycle;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.server.api.ApiDescription;
@@ -41,17 +42,22 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PlanningServices planning;
   private final JitWarmUp warmUp;
 
-  NodeServices(Topology topology, RpcTransport wire, Catalog catalog, Path directory)
+  NodeServices(
+      Topology topology,
+      Peers peers,
+      Function<RpcEndpoint, String> urls,
+      Catalog catalog,
+      Path directory)
       throws IOException {
     partitions =
-        new PartitionHost(topology, wire, directory.resolve("partitions"), InstantSource.system());
+        new PartitionHost(topology, peers, directory.resolve("partitions"), InstantSource.system());
     partitionRoutes =
         new PartitionRoutes(
-            topology, partitions, new DropExporter(topology, wire, partitions), wire::url);
+            topology, partitions, new DropExporter(topology, peers, partitions), urls);
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes);
     planning =
         new PlanningServices(
-            topology, wire, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+            topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
     warmUp = new JitWarmUp(topology, partitions, planning.jobRunner());
   }
 

@@ -14,9 +14,8 @@ import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.membership.PeriodicTask;
 import depot.cluster.partition.PartitionAccess;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
-import depot.cluster.tree.FailureDetector;
 import depot.query.DropSource;
 import depot.server.api.MapRoutes;
 import depot.server.api.PlanRoutes;
@@ -57,35 +56,32 @@ final class PlanningServices implements AutoCloseable {
 
   PlanningServices(
       Topology topology,
-      RpcTransport wire,
+      Peers peers,
       Catalog catalog,
       PartitionAccess partitions,
       Path directory,
       long archiveLimitBytes)
       throws IOException {
     Runtime runtime = Runtime.getRuntime();
-    var suspects = new FailureDetector(topology, wire, System::nanoTime);
+
     var queryThreads =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-", 0).factory());
     tree =
         new AggregationTree(
             topology,
-            wire,
-            suspects,
+            peers,
             partitions,
             queryThreads,
             runtime.availableProcessors(),
             AggregationTree.FAN_IN,
             System::nanoTime);
-    archive = new PlanArchive(topology, wire, catalog, suspects, directory, archiveLimitBytes);
+    archive = new PlanArchive(topology, peers, catalog, directory, archiveLimitBytes);
     jobRunner = new PlanJobRunner(tree, archive, InstantSource.system());
-    requests =
-        new PlanRequests(
-            topology, wire, suspects, archive, System::nanoTime, InstantSource.system());
+    requests = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
       jobServer = new PlanJobServer(topology.self().id(), capacity, jobRunner, System::nanoTime);
-      jobServer.serve(wire);
+      jobServer.serve(peers);
     }
     var _ =
         tending.scheduleWithFixedDelay(
@@ -166,7 +162,7 @@ final class PlanningServices implements AutoCloseable {
 
   private void wakeTree(Topology topology) {
     if (jobServer != null && topology.isFirstPlanner()) {
-      tree.wake();
+      tree.keepAlive();
     }
   }
 }

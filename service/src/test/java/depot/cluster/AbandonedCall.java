@@ -17,14 +17,14 @@ public final class AbandonedCall {
   public static void check(RpcTransport callee, RpcTransport caller, RpcEndpoint endpoint) {
     var signal = new CompletableFuture<BooleanSupplier>();
     var checked = new CompletableFuture<byte[]>();
-    RpcTransport.CancellableHandler handler =
-        (_, abandoned) -> {
-          signal.complete(abandoned);
+    RpcTransport.Handler<byte[], byte[]> handler =
+        (_, deadline) -> {
+          signal.complete(deadline::passed);
           return checked.join();
         };
     callee.handle("long", handler);
     var call =
-        new FutureTask<>(() -> caller.call(endpoint, "long", new byte[1], Duration.ofHours(1)));
+        new FutureTask<>(() -> caller.send(endpoint, "long", new byte[1], Duration.ofHours(1)));
     Thread.startVirtualThread(call);
     try {
       await().atMost(Duration.ofMinutes(1)).until(signal::isDone);

@@ -5,10 +5,13 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
+import depot.search.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +45,8 @@ public final class FakeNetwork implements ClusterMap {
 
   private final List<Member> members;
   private final int partitions;
-  private final Map<String, RpcTransport.Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, RpcTransport.Handler<byte[], byte[]>> handlers =
+      new ConcurrentHashMap<>();
   private volatile int formatLevel = FormatLevels.supported().newest();
 
   public FakeNetwork(int nodes, int partitions) {
@@ -68,17 +72,23 @@ public final class FakeNetwork implements ClusterMap {
     };
   }
 
+  /// Starts a node's calls afresh, with a new failure detector.
+  public Peers peersOf(String node) {
+    return new Peers(
+        node, wireOf(node), id -> member(id).map(Member::endpoint), () -> {}, System::nanoTime);
+  }
+
   public RpcTransport wireOf(String node) {
     return new RpcTransport() {
       @Override
-      public byte[] call(RpcEndpoint to, String method, byte[] request, Duration timeout)
+      public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
           throws RpcException {
         sent.add(new Sent(node, to.node(), method));
         return deliver(to.node(), method, request, timeout);
       }
 
       @Override
-      public void handle(String method, Handler handler) {
+      public void handle(String method, Handler<byte[], byte[]> handler) {
         handlers.put(node + "/" + method, handler);
       }
     };
@@ -86,13 +96,14 @@ public final class FakeNetwork implements ClusterMap {
 
   private byte[] deliver(String node, String method, byte[] request, Duration timeout)
       throws RpcException {
-    RpcTransport.Handler handler = handlers.get(node + "/" + method);
+    RpcTransport.Handler<byte[], byte[]> handler = handlers.get(node + "/" + method);
     if (handler == null || dead.contains(node)) {
       throw new RpcException(RpcException.Kind.UNREACHABLE, node + " is dead");
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
     var abandoned = new AtomicBoolean();
-    var reply = new FutureTask<>(() -> run(handler, request, abandoned));
+    Deadline deadline = Timeouts.forCallee(timeout).orWhen(abandoned::get);
+    var reply = new FutureTask<>(() -> run(handler, request, deadline));
     try {
       while (paused.contains(node) && System.nanoTime() < endNanos) {
         Thread.sleep(10);
@@ -104,16 +115,20 @@ public final class FakeNetwork implements ClusterMap {
     } catch (ExecutionException e) {
       throw new RpcException(RpcException.Kind.FAILED, e.toString());
     } catch (InterruptedException | TimeoutException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
       abandoned.set(true);
       throw new RpcException(RpcException.Kind.NO_REPLY, e.toString());
     }
   }
 
-  private byte[] run(RpcTransport.Handler handler, byte[] request, AtomicBoolean abandoned)
+  private byte[] run(
+      RpcTransport.Handler<byte[], byte[]> handler, byte[] request, Deadline deadline)
       throws Exception {
     underWay.incrementAndGet();
     try {
-      return handler.answer(request, abandoned::get);
+      return handler.answer(request, deadline);
     } finally {
       underWay.decrementAndGet();
     }

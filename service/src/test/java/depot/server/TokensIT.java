@@ -60,7 +60,7 @@ class TokensIT {
       POST /v1/admin/nodes/n/activate admin
       POST /v1/admin/nodes/n/remove admin
       POST /v1/admin/nodes/n/lost admin
-      POST /wire/n/plans.enquire nobody
+      POST /wire/n/plans.poll nobody
       GET /v1/partitions ingest,read,plan,export,admin
       GET /v1/status ingest,read,plan,export,admin
       GET /metrics ingest,read,plan,export,admin

@@ -4,6 +4,7 @@ import depot.cluster.archive.ArchiveTargets;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
+import depot.cluster.rpc.MessageCodec;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.NullnessCheck;
@@ -11,15 +12,12 @@ import depot.plan.PlanProgress;
 import depot.plan.Question;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Fuzzing of what a node and a planner tell each other about a request.
 public final class PlanningTargets {
-  private static final List<Class<?>> TYPES =
-      List.of(PlanJobServer.Enquiry.class, RequestState.class);
+  private static final List<MessageCodec<?>> CODECS =
+      List.of(PlanJobServer.POLL.request(), PlanJobServer.POLL.reply());
 
   private PlanningTargets() {}
 
@@ -27,39 +25,40 @@ public final class PlanningTargets {
     return List.of(
         new FuzzTarget(
             "planning-calls",
-            JacksonException.class,
+            IllegalArgumentException.class,
             PlanningTargets::read,
             PlanningTargets::calls));
   }
 
-  /// A planner that does not know of a request answers null.
   private static void read(byte[] input) throws ReflectiveOperationException {
-    NullnessCheck.require(
-        Optional.ofNullable(
-            JsonMapper.shared().readValue(FuzzSeeds.rest(input), FuzzSeeds.choice(input, TYPES))));
+    NullnessCheck.require(FuzzSeeds.choice(input, CODECS).decode(FuzzSeeds.rest(input)));
   }
 
   private static List<byte[]> calls() {
     PlanHeader header = ArchiveTargets.header("a", null);
-    return Stream.of(
-            new PlanJobServer.Enquiry(
-                "a",
-                PlanJob.of(Question.of(2, 1), Requester.USER),
-                0.5,
-                PlanJobServer.Wish.START,
-                "f",
-                false),
-            new RequestState.Working("n0", new PlanProgress(1, 3.5, 2)),
-            new RequestState.Published(
-                new PlanListing(1, Instant.EPOCH, header, List.of("n0"), false)),
-            new RequestState.Unavailable("away", List.of(3)),
-            new RequestState.Unanswerable("no"),
-            new RequestState.Busy("later"),
-            new RequestState.Withdrawn(),
-            new RequestState.Failed("broke"))
-        .map(call ->
-            FuzzSeeds.choosing(
-                call instanceof RequestState ? 1 : 0, JsonMapper.shared().writeValueAsBytes(call)))
+    var poll =
+        new PlanJobServer.Enquiry(
+            "a",
+            PlanJob.of(Question.of(2, 1), Requester.USER),
+            0.5,
+            PlanJobServer.Wish.START,
+            "f",
+            false);
+    Stream<byte[]> replies =
+        Stream.<RequestState>of(
+                new RequestState.Working("n0", new PlanProgress(1, 3.5, 2)),
+                new RequestState.Published(
+                    new PlanListing(1, Instant.EPOCH, header, List.of("n0"), false)),
+                new RequestState.Unavailable("away", List.of(3)),
+                new RequestState.Unanswerable("no"),
+                new RequestState.Busy("later"),
+                new RequestState.Withdrawn(),
+                new RequestState.Failed("broke"))
+            .map(state ->
+                PlanJobServer.POLL.reply().encode(PlanJobServer.EnquiryReply.of(state, false)))
+            .map(reply -> FuzzSeeds.choosing(1, reply));
+    return Stream.concat(
+            Stream.of(FuzzSeeds.choosing(0, PlanJobServer.POLL.request().encode(poll))), replies)
         .toList();
   }
 }

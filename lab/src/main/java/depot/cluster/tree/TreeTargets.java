@@ -5,8 +5,6 @@ import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.QueryTargets;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
-import depot.query.PartitionQuery;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,36 +14,38 @@ import java.util.stream.Stream;
 public final class TreeTargets {
   private static final Coverage.Entry ENTRY = new Coverage.Entry(3, 2, 203);
   private static final List<TreeOperation<?>> ERRANDS =
-      Stream.concat(
-              Stream.of(new byte[0]), QueryTargets.queries().stream().map(PartitionQuery::encode))
-          .<TreeOperation<?>>map(TreeOperation::decode)
+      Stream.<TreeOperation<?>>concat(
+              Stream.of(new TreeOperation.Pin()),
+              QueryTargets.queries().stream()
+                  .map(query -> new TreeOperation.Query<>(query, query.encode())))
           .toList();
 
   private TreeTargets() {}
 
   public static List<FuzzTarget> all() {
     return List.of(
-        new FuzzTarget("tree-order", IOException.class, TreeTargets::pass, TreeTargets::orders),
+        new FuzzTarget(
+            "tree-order", IllegalArgumentException.class, TreeTargets::pass, TreeTargets::orders),
         new FuzzTarget(
             "tree-report",
-            IOException.class,
+            IllegalArgumentException.class,
             input -> merge(FuzzSeeds.choice(input, ERRANDS), FuzzSeeds.rest(input)),
             TreeTargets::reports));
   }
 
-  private static void pass(byte[] input) throws IOException {
-    TreeRequest<?> order = TreeRequest.decode(input);
+  private static void pass(byte[] input) {
+    TreeRequest<?> order = TreeRequest.unpack(BranchCaller.GATHER.request().decode(input));
     TreeBranch.split(order.tasks(), 2, order.depth());
-    order.encode();
+    order.pack();
   }
 
-  private static <R> void merge(TreeOperation<R> errand, byte[] bytes) throws IOException {
-    TreeResponse<R> report = TreeResponse.decode(errand, bytes);
+  private static <R> void merge(TreeOperation<R> errand, byte[] bytes) {
+    TreeResponse<R> report = TreeResponse.unpack(errand, BranchCaller.GATHER.reply().decode(bytes));
     errand.merge(errand.none(), report.covered());
-    report.encode(errand);
+    report.pack(errand);
   }
 
-  private static List<byte[]> orders() throws IOException {
+  private static List<byte[]> orders() {
     var tasks =
         List.of(
             new PartitionTask(ENTRY, List.of("n1", "n2")),
@@ -53,14 +53,17 @@ public final class TreeTargets {
     var orders = new ArrayList<byte[]>();
     for (TreeOperation<?> errand : ERRANDS) {
       orders.add(
-          new TreeRequest<>(
-                  errand, new QueryOwner(7, AggregationTree.Priority.SCHEDULED), tasks, 1, 2.5)
-              .encode());
+          BranchCaller.GATHER
+              .request()
+              .encode(
+                  new TreeRequest<>(
+                          errand, new QueryOwner(7, AggregationTree.Priority.SCHEDULED), tasks, 1)
+                      .pack()));
     }
     return orders;
   }
 
-  private static List<byte[]> reports() throws IOException {
+  private static List<byte[]> reports() {
     var reports = new ArrayList<byte[]>();
     for (TreeOperation<?> errand : ERRANDS) {
       reports.add(FuzzSeeds.choosing(reports.size(), report(errand)));
@@ -68,13 +71,18 @@ public final class TreeTargets {
     return reports;
   }
 
-  private static <R> byte[] report(TreeOperation<R> errand) throws IOException {
+  private static <R> byte[] report(TreeOperation<R> errand) {
     R result =
-        errand instanceof TreeOperation.Ask<R> ask
-            ? ask.survey().answer(QueryTargets.holdingFor(ask.survey()))
+        errand instanceof TreeOperation.Query<R> ask
+            ? ask.query().answer(QueryTargets.holdingFor(ask.query()))
             : errand.none().result();
-    return new TreeResponse<>(
-            new CoveredResult<>(Coverage.of(ENTRY), result), Map.of(ENTRY.partition(), "n1"), 99)
-        .encode(errand);
+    return BranchCaller.GATHER
+        .reply()
+        .encode(
+            new TreeResponse<>(
+                    new CoveredResult<>(Coverage.of(ENTRY), result),
+                    Map.of(ENTRY.partition(), "n1"),
+                    99)
+                .pack(errand));
   }
 }

@@ -6,8 +6,8 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
-import depot.cluster.tree.FailureDetector;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.DropSource;
@@ -54,10 +54,15 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
     return members.stream()
         .map(member -> {
           var seat = new Seat(member, this);
-          var wire = links.wireOf(member.id());
-          var suspects = new FailureDetector(seat, wire, System::nanoTime);
+          var peers =
+              new Peers(
+                  member.id(),
+                  links.wireOf(member.id()),
+                  id -> member(id).map(Member::endpoint),
+                  () -> {},
+                  System::nanoTime);
           return new AggregationTree(
-              seat, wire, suspects, this, threads, Integer.MAX_VALUE, fanIn, System::nanoTime);
+              seat, peers, this, threads, Integer.MAX_VALUE, fanIn, System::nanoTime);
         })
         .toList()
         .getLast()

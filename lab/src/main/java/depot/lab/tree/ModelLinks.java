@@ -3,6 +3,7 @@ package depot.lab.tree;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,8 @@ final class ModelLinks {
   /// TCP would not make a single packet wait behind whole transfers.
   private static final int PACKET_BYTES = 1_500;
 
-  private final Map<String, RpcTransport.Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, RpcTransport.Handler<byte[], byte[]>> handlers =
+      new ConcurrentHashMap<>();
   private final Map<String, Long> busyUntilNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> pausedUntilNanos = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> received = new ConcurrentHashMap<>();
@@ -34,12 +36,14 @@ final class ModelLinks {
   RpcTransport wireOf(String self) {
     return new RpcTransport() {
       @Override
-      public byte[] call(RpcEndpoint to, String method, byte[] request, Duration timeout)
+      public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
           throws RpcException {
         try {
           carry(self, to.node(), request.length);
           sleepUntil(pausedUntilNanos.getOrDefault(to.node(), System.nanoTime()));
-          byte[] reply = Objects.requireNonNull(handlers.get(to.node() + method)).answer(request);
+          byte[] reply =
+              Objects.requireNonNull(handlers.get(to.node() + method))
+                  .answer(request, Timeouts.forCallee(timeout));
           carry(to.node(), self, reply.length);
           return reply;
         } catch (Exception e) {
@@ -48,7 +52,7 @@ final class ModelLinks {
       }
 
       @Override
-      public void handle(String method, Handler handler) {
+      public void handle(String method, Handler<byte[], byte[]> handler) {
         handlers.put(self + method, handler);
       }
     };

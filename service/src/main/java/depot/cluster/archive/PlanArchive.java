@@ -4,8 +4,7 @@ import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.PlanCopies;
-import depot.cluster.rpc.RpcTransport;
-import depot.cluster.tree.FailureDetector;
+import depot.cluster.rpc.Peers;
 import depot.plan.Plan;
 import depot.plan.Question;
 import java.io.IOException;
@@ -40,16 +39,12 @@ public final class PlanArchive {
 
   /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
   public PlanArchive(
-      Topology topology,
-      RpcTransport wire,
-      Catalog catalog,
-      FailureDetector suspects,
-      Path directory,
-      long unnamedLimitBytes) {
+      Topology topology, Peers peers, Catalog catalog, Path directory, long unnamedLimitBytes) {
+
     var store = new PlanBodyStore(directory);
     this.topology = topology;
     this.chain = new PlanChainClient(catalog);
-    this.bodies = new PlanBodyClient(store, topology, wire, suspects);
+    this.bodies = new PlanBodyClient(store, topology, peers);
     this.repair = new PlanRepair(topology, chain, store, bodies, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
   }

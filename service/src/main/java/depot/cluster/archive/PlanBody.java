@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
 import depot.geometry.Points;
@@ -39,7 +40,9 @@ record PlanBody(byte[] bytes) {
 
   /// How much of a body is wanted.
   enum Extent {
+    @JsonProperty("front")
     FRONT,
+    @JsonProperty("whole")
     WHOLE
   }
 

@@ -3,32 +3,29 @@ package depot.cluster.catalog;
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.cluster.rpc.RpcException;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
+import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/// Finds the catalog's leader over the wire, and submits commands to it.
+/// Finds the catalog's leader, and submits commands to it.
 public final class CatalogClient implements Catalog {
-  private static final String METHOD = "catalog.submit";
-
-  /// A paused leader is given up after about the time that the others need to elect a new one.
-  private static final Duration ATTEMPT = Duration.ofSeconds(2);
-
-  private static final long MAX_PAUSE_MILLIS = 200;
+  private static final RpcMethod<byte[], Answer> SUBMIT =
+      new RpcMethod<>("catalog.submit", MessageCodec.LOG_ENTRY, MessageCodec.json(Answer.class));
 
   /// How a [MapChange] ended.
   public sealed interface Outcome {
@@ -44,38 +41,38 @@ public final class CatalogClient implements Catalog {
   record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
 
   private final String process = UUID.randomUUID().toString();
-  private final RpcTransport wire;
+  private final Peers peers;
   private final MapCache cache;
   private final CatalogState state;
   private final Function<Member, RpcEndpoint> endpoints;
-  private final Map<String, Long> timedOutAtNanos = new ConcurrentHashMap<>();
+
   private volatile String likelyLeader = "";
 
   /// @param endpoints where to reach each member
   /// @param state validates each command before this node sends or appends it
   /// @param local this node's replica of the catalog, while it has one
   public CatalogClient(
-      RpcTransport wire,
+      Peers peers,
       MapCache cache,
       Function<Member, RpcEndpoint> endpoints,
       CatalogState state,
       Supplier<Optional<Replica>> local) {
-    this.wire = wire;
+    this.peers = peers;
     this.cache = cache;
     this.state = state;
     this.endpoints = endpoints;
-    wire.handle(
-        METHOD,
-        command -> {
+    peers.serve(
+        SUBMIT,
+        (command, deadline) -> {
           state.validate(command, cache.map().formatLevel());
-          return JsonCodec.encode(answer(local.get(), command));
+          return answer(local.get(), command, deadline.timeLeft());
         });
   }
 
-  private Answer answer(Optional<Replica> local, byte[] command) {
+  private Answer answer(Optional<Replica> local, byte[] command, Duration timeout) {
     RaftReply reply =
         local
-            .map(replica -> replica.submit(stamped(command, replica), ATTEMPT).join())
+            .map(replica -> replica.submit(stamped(command, replica), timeout).join())
             .orElse(new RaftReply.NotLeader(Optional.empty()));
     return switch (reply) {
       case RaftReply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
@@ -127,60 +124,48 @@ public final class CatalogClient implements Catalog {
       return Optional.of(
           new Verdict(Optional.of(String.valueOf(invalid.getMessage())), 0, new byte[0]));
     }
-    long deadline = System.nanoTime() + timeout.toNanos();
-    Optional<Member> hinted = cache.map().member(likelyLeader);
-    int turn = 0;
-    for (int attempt = 0; !Thread.currentThread().isInterrupted(); attempt++) {
-      long leftNanos = deadline - System.nanoTime();
-      if (leftNanos <= 0) {
-        break;
-      }
-      List<Member> members = worthAsking();
-      Member asked = hinted.isPresent() ? hinted.get() : members.get(turn++ % members.size());
-      Answer answer = ask(asked, command, Math.min(leftNanos, ATTEMPT.toNanos()));
-      if (answer.verdict().isPresent()) {
-        likelyLeader = asked.id();
-        return answer.verdict().map(bytes -> JsonCodec.decode(bytes, Verdict.class));
-      }
-      // One hint at a time: two members may each name the other.
-      hinted =
-          hinted.isPresent()
-              ? Optional.empty()
-              : answer.leader().filter(this::trusted).flatMap(cache.map()::member);
-      if (attempt >= members.size()) {
-        cache.doubt();
-        long pauseMillis = Math.min(10L * attempt, MAX_PAUSE_MILLIS);
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
-      }
+    try {
+      return sendToLeader(command, Timeouts.after(timeout));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
     }
+  }
+
+  private Optional<Verdict> sendToLeader(byte[] command, Deadline deadline)
+      throws InterruptedException {
+    ReplicaSelector selector = peers.select(this::likeliestFirst);
+    do {
+      for (String member : selector) {
+        if (deadline.passed() || Thread.currentThread().isInterrupted()) {
+          break;
+        }
+        Optional<Answer> answer =
+            peers.tryCall(member, SUBMIT, command, Timeouts.within(deadline, Timeouts.CALL));
+        Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
+        if (verdict.isPresent()) {
+          likelyLeader = member;
+          return Optional.of(JsonCodec.decode(verdict.get(), Verdict.class));
+        }
+        if (answer.isEmpty() && likelyLeader.equals(member)) {
+          likelyLeader = "";
+        }
+        answer.flatMap(Answer::leader).ifPresent(selector::tryNext);
+      }
+    } while (selector.awaitNextRound(Timeouts.SHARED_RETRY_PAUSE, deadline));
     return Optional.empty();
   }
 
-  private List<Member> worthAsking() {
-    List<Member> members = cache.map().replicas(GroupAssignment.CATALOG);
-    List<Member> trusted = members.stream().filter(member -> trusted(member.id())).toList();
-    return trusted.isEmpty() ? members : trusted;
-  }
-
-  /// The others go on naming a paused leader until they have replaced it.
-  private boolean trusted(String member) {
-    Long timedOutAt = timedOutAtNanos.get(member);
-    return timedOutAt == null || System.nanoTime() - timedOutAt > ATTEMPT.toNanos();
-  }
-
-  private Answer ask(Member member, byte[] command, long nanos) {
-    try {
-      return JsonCodec.decode(
-          wire.call(endpoints.apply(member), METHOD, command, Duration.ofNanos(nanos)),
-          Answer.class);
-    } catch (RpcException e) {
-      if (e.kind() == RpcException.Kind.NO_REPLY && nanos == ATTEMPT.toNanos()) {
-        timedOutAtNanos.put(member.id(), System.nanoTime());
-      }
-      if (likelyLeader.equals(member.id())) {
-        likelyLeader = "";
-      }
-      return new Answer(Optional.empty(), Optional.empty());
-    }
+  /// Suspected members are left out, unless all are: to wait for a paused one again would delay the
+  /// next round, in which the others may have a new leader.
+  private List<String> likeliestFirst() {
+    List<String> members =
+        Stream.concat(
+                cache.map().member(likelyLeader).stream(),
+                cache.map().replicas(GroupAssignment.CATALOG).stream())
+            .map(Member::id)
+            .toList();
+    List<String> unsuspected = peers.detector().unsuspected(members);
+    return unsuspected.isEmpty() ? members : unsuspected;
   }
 }

@@ -3,13 +3,14 @@ package depot.cluster.catalog;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /// epochs, and whichever is ahead sends the difference.
 public final class MapCache implements Topology {
   private static final Logger log = LoggerFactory.getLogger(MapCache.class);
-  private static final String METHOD = "map.exchange";
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final RpcMethod<Offer, Offer> EXCHANGE =
+      RpcMethod.of("map.exchange", Offer.class, Offer.class);
 
   /// @param epoch the sender's; 0 if it has no map
   record Offer(long epoch, Optional<CatalogMap.Update> update) {}
@@ -46,7 +47,7 @@ public final class MapCache implements Topology {
     this.file = file;
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
-    wire.handle(METHOD, bytes -> JsonCodec.encode(answer(JsonCodec.decode(bytes, Offer.class))));
+    wire.serve(EXCHANGE, (offer, _) -> answer(offer));
   }
 
   /// The map that a cache saved, unless it is missing or damaged.
@@ -124,21 +125,17 @@ public final class MapCache implements Topology {
   /// Leaves this node and another with the newer of their maps. Returns whether it answered.
   public boolean exchange(RpcEndpoint other) {
     try {
-      Offer theirs = call(other, new Offer(epoch(), Optional.empty()));
+      Offer theirs =
+          wire.call(other, EXCHANGE, new Offer(epoch(), Optional.empty()), Timeouts.CALL);
       Offer mine = answer(theirs);
       if (mine.update().isPresent()) {
-        call(other, mine);
+        wire.call(other, EXCHANGE, mine, Timeouts.CALL);
       }
       return true;
     } catch (RpcException e) {
       log.debug("no exchange of maps: {}", e.getMessage());
       return false;
     }
-  }
-
-  private Offer call(RpcEndpoint other, Offer offer) throws RpcException {
-    return JsonCodec.decode(
-        wire.call(other, METHOD, JsonCodec.encode(offer), TIMEOUT), Offer.class);
   }
 
   private Offer answer(Offer theirs) {

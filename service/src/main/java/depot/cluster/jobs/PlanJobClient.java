@@ -1,7 +1,8 @@
 package depot.cluster.jobs;
 
+import depot.cluster.rpc.ReplicaSelector;
+import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /// One thread at a time uses it.
 final class PlanJobClient {
   private static final Logger log = LoggerFactory.getLogger(PlanJobClient.class);
-  private static final Duration PAUSE = Duration.ofMillis(200);
   private static final double SECONDS_PAST_DEADLINE = 10;
 
   /// A successor gets back this much of the time that was lost. It must usually sit out an election
@@ -68,10 +68,14 @@ final class PlanJobClient {
   /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
   /// failing that any with room.
   RequestState place() throws InterruptedException {
-    while (!isUnwanted()) {
-      List<String> candidates = planners.candidates();
+    ReplicaSelector selector = planners.select();
+    Deadline limit = deadline.extendedBy(SECONDS_PAST_DEADLINE).orWhen(this::isUnwanted);
+    if (isUnwanted()) {
+      return new RequestState.Withdrawn();
+    }
+    do {
       var busy = new ArrayList<String>();
-      for (String planner : candidates) {
+      for (String planner : selector) {
         Optional<RequestState> state = enquire(planner, PlanJobServer.Wish.START_IF_IDLE, question);
         if (state.orElse(null) instanceof RequestState.Busy) {
           busy.add(planner);
@@ -84,13 +88,12 @@ final class PlanJobClient {
       if (state.isPresent()) {
         return state.get();
       }
-      if (deadline.extendedBy(SECONDS_PAST_DEADLINE).passed()) {
-        return new RequestState.Unavailable("no planner answers, of " + candidates, List.of());
-      }
-      planners.topology().doubt();
-      Thread.sleep(PAUSE);
-    }
-    return new RequestState.Withdrawn();
+    } while (selector.awaitNextRound(Timeouts.SHARED_RETRY_PAUSE, limit));
+    return isUnwanted()
+        ? new RequestState.Withdrawn()
+        : new RequestState.Unavailable(
+            "no planner answers, of %s. See 'depot status'".formatted(planners.planners()),
+            List.of());
   }
 
   /// Posts each state until one is final, and returns that one. If the client leaves, that is
@@ -140,7 +143,7 @@ final class PlanJobClient {
   private Optional<RequestState> enquire(String planner, PlanJobServer.Wish wish, PlanJob told) {
     Optional<PlanJobServer.EnquiryReply> reply = planners.enquire(planner, enquiry(wish, told));
     reply.ifPresent(answered -> joined = answered.joined());
-    return reply.map(PlanJobServer.EnquiryReply::state);
+    return reply.flatMap(PlanJobServer.EnquiryReply::state);
   }
 
   private PlanJobServer.Enquiry enquiry(PlanJobServer.Wish wish, PlanJob told) {

@@ -3,15 +3,17 @@ package depot.cluster.jobs;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Deadline;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -19,18 +21,24 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Where a planner node takes requests. Its main call starts a request unless it knows it already,
 /// and says how it stands; so anyone may ask, at any time, and a planner that has restarted simply
 /// starts again. A request that nobody waits for any longer (see [Leases]) is stopped and
 /// forgotten.
 public final class PlanJobServer {
-  static final String METHOD = "plans.enquire";
-  static final String LIST_METHOD = "plans.list-requests";
+  /// The question may be tens of megabytes, so it is sent as the payload.
+  static final RpcMethod<Enquiry, EnquiryReply> POLL =
+      new RpcMethod<>(
+          "plans.poll",
+          MessageCodec.packed(Enquiry.class)
+              .as(
+                  message -> message.header().withJson(message.copyOfPayload()),
+                  poll -> PackedMessage.of(poll.withJson(new byte[0]), poll.question().json())),
+          MessageCodec.json(EnquiryReply.class));
 
-  /// How long a call is held in the hope of a final answer.
-  static final Duration HOLD = Duration.ofMillis(250);
+  static final RpcMethod<RpcMethod.Empty, OpenRequest[]> LIST =
+      RpcMethod.of("plans.list-requests", OpenRequest[].class);
 
   private static final Logger log = LoggerFactory.getLogger(PlanJobServer.class);
   private static final int MAX_OPEN_REQUESTS = 32;
@@ -77,18 +85,19 @@ public final class PlanJobServer {
       Wish wish,
       String follower,
       boolean detached) {
-    Enquiry {
-      Objects.requireNonNull(request, "request");
-      Objects.requireNonNull(question, "question");
-      Objects.requireNonNull(wish, "wish");
-      Objects.requireNonNull(follower, "follower");
+    private Enquiry withJson(byte[] json) {
+      var job = new PlanJob(json, question.seconds(), question.requester());
+      return new Enquiry(request, job, secondsElapsed, wish, follower, detached);
     }
   }
 
-  /// @param joined another follower started the request
-  record EnquiryReply(RequestState state, boolean joined) {
-    EnquiryReply {
-      Objects.requireNonNull(state, "state");
+  /// @param state empty if this planner does not have the request, and has not started it
+  /// @param joined another client started the request
+  record EnquiryReply(Optional<RequestState> state, boolean joined) {
+    static final EnquiryReply UNKNOWN = new EnquiryReply(Optional.empty(), false);
+
+    static EnquiryReply of(RequestState state, boolean joined) {
+      return new EnquiryReply(Optional.of(state), joined);
     }
   }
 
@@ -148,15 +157,14 @@ public final class PlanJobServer {
     this.nanoClock = nanoClock;
   }
 
-  public void serve(RpcTransport wire) {
-    JsonMapper json = JsonMapper.shared();
-    wire.handle(
-        METHOD,
-        in -> {
-          EnquiryReply reply = answer(json.readValue(in, Enquiry.class));
-          return json.writeValueAsBytes(closed ? null : reply);
+  public void serve(Peers peers) {
+    peers.serve(
+        POLL,
+        (enquiry, deadline) -> {
+          EnquiryReply reply = answer(enquiry, deadline);
+          return closed ? EnquiryReply.UNKNOWN : reply;
         });
-    wire.handle(LIST_METHOD, _ -> json.writeValueAsBytes(openRequests()));
+    peers.serve(LIST, (_, _) -> openRequests());
   }
 
   /// A node that is shutting down fails its plans. From now on it denies knowing any request, so
@@ -167,26 +175,27 @@ public final class PlanJobServer {
 
   /// Takes a request and its answer through their formats.
   public static void rehearse(Question question, PlanListing answer) {
-    JsonMapper json = JsonMapper.shared();
+
     var enquiry = new Enquiry("", PlanJob.of(question, Requester.USER), 0, Wish.START, "", false);
-    QuestionJson.read(
-        json.readValue(json.writeValueAsBytes(enquiry), Enquiry.class).question().json());
+    QuestionJson.read(POLL.request().decode(POLL.request().encode(enquiry)).question().json());
     for (RequestState state :
         List.of(
             new RequestState.Working("", new PlanProgress(0, 0, 0)),
             new RequestState.Published(answer))) {
-      json.readValue(json.writeValueAsBytes(new EnquiryReply(state, false)), EnquiryReply.class);
+      var _ = POLL.reply().decode(POLL.reply().encode(EnquiryReply.of(state, false)));
     }
   }
 
-  private List<OpenRequest> openRequests() {
+  private OpenRequest[] openRequests() {
     synchronized (jobs) {
-      return jobs.values().stream().filter(Job::isOpen).map(Job::describe).toList();
+      return jobs.values().stream()
+          .filter(Job::isOpen)
+          .map(Job::describe)
+          .toArray(OpenRequest[]::new);
     }
   }
 
-  /// Null if this planner does not have the request, and has not started it.
-  private @Nullable EnquiryReply answer(Enquiry enquiry) throws InterruptedException {
+  private EnquiryReply answer(Enquiry enquiry, Deadline deadline) throws InterruptedException {
     Job job;
     synchronized (jobs) {
       job = jobs.get(enquiry.request());
@@ -194,7 +203,7 @@ public final class PlanJobServer {
         if (job != null) {
           job.leases.release(enquiry.follower());
         }
-        return null;
+        return EnquiryReply.UNKNOWN;
       }
       if (enquiry.wish() == Wish.WITHDRAW) {
         return withdraw(enquiry, job);
@@ -204,17 +213,17 @@ public final class PlanJobServer {
         return admit(enquiry);
       }
     }
-    RequestState state = job.bulletin.readAfter(HOLD);
+    RequestState state = job.bulletin.readAfter(Timeouts.within(deadline, Timeouts.LONG_POLL));
     return job.leases.isAbandoned() && !job.bulletin.hasEnded()
-        ? null
-        : new EnquiryReply(state, !job.firstFollower.equals(enquiry.follower()));
+        ? EnquiryReply.UNKNOWN
+        : EnquiryReply.of(state, !job.firstFollower.equals(enquiry.follower()));
   }
 
   /// Even an unknown request is remembered, since this planner might be asked to take it over.
   private EnquiryReply withdraw(Enquiry enquiry, @Nullable Job known) {
     Job job = known == null ? remember(new Job(enquiry)) : known;
     job.bulletin.post(new RequestState.Withdrawn());
-    return new EnquiryReply(job.bulletin.read(), known != null);
+    return EnquiryReply.of(job.bulletin.read(), known != null);
   }
 
   /// False if the request must start again. A refusal is kept only for those who follow the
@@ -227,12 +236,12 @@ public final class PlanJobServer {
     };
   }
 
-  /// Null if the question was withheld, and is needed. The limits hold for each priority apart, so
-  /// what-ifs cannot shut the nightly plan out.
-  private @Nullable EnquiryReply admit(Enquiry enquiry) {
+  /// Cannot start a request whose question was left out. The limits hold for each priority apart,
+  /// so what-ifs cannot shut the nightly plan out.
+  private EnquiryReply admit(Enquiry enquiry) {
     PlanJob asked = enquiry.question();
     if (asked.json().length == 0) {
-      return null;
+      return EnquiryReply.UNKNOWN;
     }
     List<Job> open = jobs.values().stream().filter(Job::isOpen).toList();
     boolean full =
@@ -241,12 +250,12 @@ public final class PlanJobServer {
                 && bulkBytes + asked.bulk() > PlanRequests.MAX_BULK_BYTES);
     if (full || (enquiry.wish() == Wish.START_IF_IDLE && !open.isEmpty())) {
       String reason = "%s is working on %s plans".formatted(node, open.size());
-      return new EnquiryReply(new RequestState.Busy(reason), false);
+      return EnquiryReply.of(new RequestState.Busy(reason), false);
     }
     Job job = remember(new Job(enquiry));
     bulkBytes += job.bulkBytes;
     Thread.ofPlatform().daemon().name("plan-" + job.request).start(() -> run(job, asked));
-    return new EnquiryReply(job.bulletin.read(), false);
+    return EnquiryReply.of(job.bulletin.read(), false);
   }
 
   private Job remember(Job job) {

@@ -5,8 +5,8 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Topology;
-import depot.cluster.rpc.RpcTransport;
-import depot.cluster.tree.FailureDetector;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.plan.Question;
 import depot.search.Deadline;
 import java.time.Duration;
@@ -92,12 +92,11 @@ public final class PlanRequests {
 
   public PlanRequests(
       Topology topology,
-      RpcTransport wire,
-      FailureDetector suspects,
+      Peers peers,
       PlanArchive archive,
       LongSupplier nanoClock,
       InstantSource calendar) {
-    this.planners = new PlannerClient(topology, wire, suspects);
+    this.planners = new PlannerClient(topology, peers);
     this.archive = archive;
     this.nanoClock = nanoClock;
     this.calendar = calendar;
@@ -174,7 +173,7 @@ public final class PlanRequests {
       Note note = noteIn(trace).orElseThrow();
       bulletin = follow(follower(request, note), note);
     }
-    return Optional.of(bulletin.readAfter(PlanJobServer.HOLD));
+    return Optional.of(bulletin.readAfter(Timeouts.LONG_POLL));
   }
 
   /// Asks every planner for its running and queued requests. One that two planners have is listed

@@ -3,9 +3,10 @@ package depot.cluster.jobs;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
-import depot.cluster.rpc.RpcException;
-import depot.cluster.rpc.RpcTransport;
-import depot.cluster.tree.FailureDetector;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.ReplicaSelector;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,28 +16,23 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import tools.jackson.databind.json.JsonMapper;
 
 /// Calls the [PlanJobServer]s of the cluster's planners.
-record PlannerClient(Topology topology, RpcTransport wire, FailureDetector suspects) {
-  private static final Duration TIMEOUT = PlanJobServer.HOLD.plusMillis(1_500);
-  private static final int SLOWEST_BYTES_PER_MILLISECOND = 4_000;
+record PlannerClient(Topology topology, Peers peers) {
   private static final int MAX_CANDIDATES = 8;
 
-  /// The planners to which a request may be given. Those that are draining or thought to be away
-  /// come last.
-  List<String> candidates() {
-    return planners().stream()
-        .filter(planner -> !suspects.contains(planner))
-        .limit(MAX_CANDIDATES)
-        .toList();
+  /// Offers the planners to which a request may be given. Suspected ones are left out, since a busy
+  /// planner is a better choice than a wait for a paused one.
+  ReplicaSelector select() {
+    return peers.select(
+        () -> peers.detector().unsuspected(planners()).stream().limit(MAX_CANDIDATES).toList());
   }
 
   /// Empty if the planner does not answer, or neither knows the request nor was told its question.
   Optional<PlanJobServer.EnquiryReply> enquire(String planner, PlanJobServer.Enquiry enquiry) {
-    Duration timeout =
-        TIMEOUT.plusMillis(enquiry.question().bulk() / SLOWEST_BYTES_PER_MILLISECOND);
-    return call(planner, PlanJobServer.METHOD, enquiry, timeout, PlanJobServer.EnquiryReply.class);
+    Duration timeout = Timeouts.plannerCall(enquiry.question().bulk());
+    return call(planner, PlanJobServer.POLL, enquiry, timeout)
+        .filter(reply -> reply.state().isPresent());
   }
 
   void tellAll(PlanJobServer.Enquiry enquiry) {
@@ -46,14 +42,16 @@ record PlannerClient(Topology topology, RpcTransport wire, FailureDetector suspe
   /// For each planner, its open requests; or empty if it does not answer.
   SequencedMap<String, Optional<List<OpenRequest>>> openRequests() {
     return callAll(planner ->
-        call(planner, PlanJobServer.LIST_METHOD, "", TIMEOUT, OpenRequest[].class).map(List::of));
+        call(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.plannerCall(0))
+            .map(List::of));
   }
 
-  private List<String> planners() {
-    var staying = Set.copyOf(topology.map().membersWith(NodeRole.PLANNER));
+  /// Those that are draining or marked away come last.
+  List<String> planners() {
+    var active = Set.copyOf(topology.map().membersWith(NodeRole.PLANNER));
     return topology.map().members().stream()
         .filter(member -> member.has(NodeRole.PLANNER))
-        .sorted(Comparator.comparing(planner -> !staying.contains(planner)))
+        .sorted(Comparator.comparing(planner -> !active.contains(planner)))
         .map(Member::id)
         .toList();
   }
@@ -71,21 +69,10 @@ record PlannerClient(Topology topology, RpcTransport wire, FailureDetector suspe
     return replies;
   }
 
-  private <T> Optional<T> call(
-      String planner, String method, Object body, Duration timeout, Class<T> replyType) {
-    Optional<Member> member = topology.map().member(planner);
-    if (member.isEmpty()) {
-      return Optional.empty();
-    }
-    JsonMapper json = JsonMapper.shared();
-    // The ping runs beside the call, so a paused planner is a suspect by the time that it fails.
-    suspects.check(planner);
-    try {
-      byte[] reply =
-          wire.call(member.get().endpoint(), method, json.writeValueAsBytes(body), timeout);
-      return Optional.ofNullable(json.readValue(reply, replyType));
-    } catch (RpcException _) {
-      return Optional.empty();
-    }
+  private <Q, R> Optional<R> call(
+      String planner, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    // The ping runs beside the call, so other requests avoid a paused planner before this fails.
+    peers.detector().probe(planner);
+    return peers.tryCall(planner, method, request, timeout);
   }
 }

@@ -2,11 +2,10 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
-import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
-import java.time.Duration;
+import depot.cluster.rpc.Timeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /// changed address. So until its record is correct, a node also tells the seeds, and learns from
 /// them which other nodes have moved.
 public final class AddressAnnouncements {
-  private static final String METHOD = "node.relocated";
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final RpcMethod<Notice, Notice[]> ANNOUNCE =
+      RpcMethod.of("node.relocated", Notice.class, Notice[].class);
 
   /// @param recorded the outdated description in the map; the notice expires once the map's changes
   record Notice(Member recorded, Member actual) {}
@@ -36,11 +35,11 @@ public final class AddressAnnouncements {
     this.cache = cache;
     this.replicas = replicas;
     this.seeds = seeds;
-    wire.handle(
-        METHOD,
-        notice -> {
-          take(JsonCodec.decode(notice, Notice.class));
-          return JsonCodec.encode(notices.values().stream().filter(this::current).toList());
+    wire.serve(
+        ANNOUNCE,
+        (notice, _) -> {
+          take(notice);
+          return notices.values().stream().filter(this::current).toArray(Notice[]::new);
         });
   }
 
@@ -59,20 +58,16 @@ public final class AddressAnnouncements {
     Optional<Member> recorded = cache.map().member(self.id());
     notices.values().removeIf(notice -> !current(notice));
     if (recorded.isPresent() && !recorded.get().equals(self)) {
-      byte[] notice = JsonCodec.encode(new Notice(recorded.get(), self));
+      var notice = new Notice(recorded.get(), self);
       BoundedFanOut.map(seeds, seed -> tell(seed, notice)).stream()
           .flatMap(List::stream)
           .forEach(this::take);
     }
   }
 
-  private List<Notice> tell(RpcEndpoint seed, byte[] notice) {
-    try {
-      cache.exchange(seed);
-      return List.of(JsonCodec.decode(wire.call(seed, METHOD, notice, TIMEOUT), Notice[].class));
-    } catch (RpcException silent) {
-      return List.of();
-    }
+  private List<Notice> tell(RpcEndpoint seed, Notice notice) {
+    cache.exchange(seed);
+    return wire.tryCall(seed, ANNOUNCE, notice, Timeouts.CALL).map(List::of).orElse(List.of());
   }
 
   private void take(Notice notice) {

@@ -7,13 +7,13 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
-import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /// start and all others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final RpcMethod<RpcMethod.Empty, BootstrapMessage> HELLO =
+      RpcMethod.of(RpcTransport.HELLO, BootstrapMessage.class);
   private static final int ROUNDS_BETWEEN_POLLS = 10;
   private static final int MAX_GROUP_PEERS_ASKED = 8;
 
@@ -68,7 +69,7 @@ public final class Bootstrap {
     this.own = () -> stored;
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
-    wire.handle(RpcTransport.HELLO, _ -> JsonCodec.encode(own.get()));
+    wire.serve(HELLO, (_, _) -> own.get());
   }
 
   private static BootstrapMessage.MapSummary summary(
@@ -273,15 +274,13 @@ public final class Bootstrap {
     Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
     var found = new MapChange.Found(cluster.toString(), config.get(), founders);
     // Only the leader's submission has an effect. The resulting map ends the wait.
-    replica.submit(CatalogState.founding(found), TIMEOUT).join();
+    replica.submit(CatalogState.founding(found), Timeouts.CALL).join();
     return "founding the cluster with the other seeds";
   }
 
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
-      return Optional.of(
-          JsonCodec.decode(
-              wire.call(node, RpcTransport.HELLO, new byte[0], TIMEOUT), BootstrapMessage.class));
+      return Optional.of(wire.call(node, HELLO, new RpcMethod.Empty(), Timeouts.CALL));
     } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();

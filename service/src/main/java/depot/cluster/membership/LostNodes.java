@@ -7,12 +7,11 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
-import depot.cluster.rpc.JsonCodec;
-import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
-import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -26,9 +25,10 @@ import org.slf4j.LoggerFactory;
 /// only selects the nodes to ask about.
 final class LostNodes {
   private static final Logger log = LoggerFactory.getLogger(LostNodes.class);
-  private static final String READ_CLOCK = "node.clock";
-  private static final String DECLARE = "node.lost";
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final RpcMethod<RpcMethod.Empty, ClockReading> READ_CLOCK =
+      RpcMethod.of("node.clock", ClockReading.class);
+  private static final RpcMethod<Declaration, Boolean> DECLARE =
+      RpcMethod.of("node.lost", Declaration.class, Boolean.class);
 
   /// A reading of one process's monotonic clock.
   record ClockReading(String process, long nanos) {}
@@ -47,9 +47,8 @@ final class LostNodes {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
-    wire.handle(READ_CLOCK, _ -> JsonCodec.encode(new ClockReading(process, System.nanoTime())));
-    wire.handle(
-        DECLARE, bytes -> JsonCodec.encode(accept(JsonCodec.decode(bytes, Declaration.class))));
+    wire.serve(READ_CLOCK, (_, _) -> new ClockReading(process, System.nanoTime()));
+    wire.serve(DECLARE, (declaration, _) -> accept(declaration));
   }
 
   private boolean accept(Declaration declaration) {
@@ -77,14 +76,10 @@ final class LostNodes {
   }
 
   private boolean tell(Member peer, String lost) {
-    try {
-      byte[] clock = wire.call(peer.endpoint(), READ_CLOCK, new byte[0], TIMEOUT);
-      var declaration = new Declaration(lost, JsonCodec.decode(clock, ClockReading.class));
-      wire.call(peer.endpoint(), DECLARE, JsonCodec.encode(declaration), TIMEOUT);
-      return true;
-    } catch (RpcException silent) {
-      return false;
-    }
+    return wire.tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
+        .flatMap(clock ->
+            wire.tryCall(peer.endpoint(), DECLARE, new Declaration(lost, clock), Timeouts.CALL))
+        .isPresent();
   }
 
   /// Asks the catalog about each peer of a waiting replica that the cached map shows as lost.
@@ -103,7 +98,7 @@ final class LostNodes {
     for (String peer : peers) {
       long askedAtNanos = System.nanoTime();
       if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
-          && catalog.change(new MapChange.ConfirmLost(peer), TIMEOUT)
+          && catalog.change(new MapChange.ConfirmLost(peer), Timeouts.CALL)
               instanceof CatalogClient.Outcome.Accepted) {
         replicas.stopWaitingFor(peer, askedAtNanos);
       }

@@ -5,6 +5,7 @@ import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.GossipPartners;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcTransport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class MembershipService implements AutoCloseable {
   /// What a node has by the time it has found its cluster.
   public record Parts(
       RpcTransport wire,
+      Peers peers,
       MapCache cache,
       LocalReplicas replicas,
       CatalogState state,

@@ -6,13 +6,12 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
-import depot.cluster.rpc.JsonCodec;
-import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,8 +20,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /// Produces this node's report and collects those of others. Reports are sent only on request.
 public final class NodeReporter {
-  private static final String ONE_REPLICA = "node.replica";
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final RpcMethod<Integer, OneReplica> REPLICA_STATUS =
+      RpcMethod.of("node.replica", Integer.class, OneReplica.class);
 
   private static final long FIRST_RECOUNT_MILLIS = 60;
   private static final long LAST_RECOUNT_MILLIS = 960;
@@ -48,9 +47,7 @@ public final class NodeReporter {
     this.partitions = partitions;
     this.directory = directory;
     this.collector = new StatusCollector(wire, this::own);
-    wire.handle(
-        ONE_REPLICA,
-        group -> JsonCodec.encode(new OneReplica(status(JsonCodec.decode(group, Integer.class)))));
+    wire.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
   }
 
   private Optional<ReplicaStatus> status(int group) {
@@ -175,11 +172,7 @@ public final class NodeReporter {
 
   /// Empty if the node is silent or does not host the group.
   Optional<ReplicaStatus> of(Member node, int group) {
-    try {
-      byte[] reply = wire.call(node.endpoint(), ONE_REPLICA, JsonCodec.encode(group), TIMEOUT);
-      return JsonCodec.decode(reply, OneReplica.class).status();
-    } catch (RpcException silent) {
-      return Optional.empty();
-    }
+    return wire.tryCall(node.endpoint(), REPLICA_STATUS, group, Timeouts.CALL)
+        .flatMap(OneReplica::status);
   }
 }

@@ -1,9 +1,9 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.Member;
-import depot.cluster.rpc.JsonCodec;
-import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 /// nodes (the aggregator), so that no node calls many more than the square root of the number of
 /// nodes.
 final class StatusCollector {
-  private static final String ONE = "node.report";
-  private static final String DISTRICT = "node.district";
+  private static final RpcMethod<RpcMethod.Empty, NodeReport> REPORT =
+      RpcMethod.of("node.report", NodeReport.class);
+  private static final RpcMethod<Member[], Reports> COLLECT =
+      RpcMethod.of("node.collect-reports", Member[].class, Reports.class);
   private static final int MAX_ASKED_DIRECTLY = 64;
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration DEPUTY_TIMEOUT = TIMEOUT.multipliedBy(2);
 
   record Reports(Map<String, NodeReport> byNode) {}
 
@@ -29,10 +29,10 @@ final class StatusCollector {
 
   StatusCollector(RpcTransport wire, Supplier<NodeReport> own) {
     this.wire = wire;
-    wire.handle(ONE, _ -> JsonCodec.encode(own.get()));
-    wire.handle(
-        DISTRICT,
-        subset -> JsonCodec.encode(askEach(List.of(JsonCodec.decode(subset, Member[].class)))));
+    wire.serve(REPORT, (_, _) -> own.get());
+    wire.serve(
+        COLLECT,
+        (members, deadline) -> askEach(List.of(members), Timeouts.within(deadline, Timeouts.CALL)));
   }
 
   /// The reports of those that answer, by name.
@@ -40,7 +40,7 @@ final class StatusCollector {
   /// @param members in order of name, so that the nodes of a machine mostly share an aggregator
   Map<String, NodeReport> of(List<Member> members) {
     if (members.size() <= MAX_ASKED_DIRECTLY) {
-      return askEach(members).byNode();
+      return askEach(members, Timeouts.CALL).byNode();
     }
     List<List<Member>> subsets =
         members.stream().gather(Gatherers.windowFixed((int) Math.sqrt(members.size()))).toList();
@@ -51,20 +51,22 @@ final class StatusCollector {
   }
 
   Optional<NodeReport> of(Member node) {
-    return ask(node, ONE, new byte[0], TIMEOUT, NodeReport.class);
+    return ask(node, Timeouts.CALL);
   }
 
   private Reports askThroughAggregator(List<Member> subset) {
-    byte[] request = JsonCodec.encode(subset);
+    Member[] request = subset.toArray(Member[]::new);
+    // One call to the aggregator, which makes one to each node.
+    Duration timeout = Timeouts.CALL.multipliedBy(2);
     return Stream.of(subset.getFirst(), subset.getLast())
-        .flatMap(aggregator ->
-            ask(aggregator, DISTRICT, request, DEPUTY_TIMEOUT, Reports.class).stream())
+        .flatMap(
+            aggregator -> wire.tryCall(aggregator.endpoint(), COLLECT, request, timeout).stream())
         .findFirst()
-        .orElseGet(() -> askEach(subset));
+        .orElseGet(() -> askEach(subset, Timeouts.CALL));
   }
 
-  private Reports askEach(List<Member> members) {
-    List<Optional<NodeReport>> answers = BoundedFanOut.map(members, this::of);
+  private Reports askEach(List<Member> members, Duration timeout) {
+    List<Optional<NodeReport>> answers = BoundedFanOut.map(members, node -> ask(node, timeout));
     var reports = new HashMap<String, NodeReport>();
     for (int i = 0; i < members.size(); i++) {
       String id = members.get(i).id();
@@ -73,13 +75,7 @@ final class StatusCollector {
     return new Reports(reports);
   }
 
-  private <T> Optional<T> ask(
-      Member node, String method, byte[] request, Duration timeout, Class<T> type) {
-    try {
-      return Optional.of(
-          JsonCodec.decode(wire.call(node.endpoint(), method, request, timeout), type));
-    } catch (RpcException silent) {
-      return Optional.empty();
-    }
+  private Optional<NodeReport> ask(Member node, Duration timeout) {
+    return wire.tryCall(node.endpoint(), REPORT, new RpcMethod.Empty(), timeout);
   }
 }

@@ -1,103 +1,116 @@
 package depot.cluster.partition;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
-import depot.cluster.rpc.RpcException;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.ReplicaSelector;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
-/// Reads a partition's drops at a version, a page at a time, from any node. A page is named by the
-/// place before it, so any replica can serve any page, and nothing is held between them.
+/// Reads a partition's drops at a version, a page at a time, from any node. A page is identified by
+/// the last place of the page before, so any replica can serve any page, and none keeps a cursor.
 public final class DropExporter {
   /// A page with fewer places is the last.
   public static final int PAGE_PLACES = 65_536;
 
-  private static final String PAGE = "partition.page";
-  private static final String DIGEST = "partition.digest";
-  private static final String RECEIPTS = "partition.receipts";
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final RpcMethod<PageRequest, PackedMessage<ReadStatus>> READ_PAGE =
+      new RpcMethod<>(
+          "partition.page",
+          MessageCodec.json(PageRequest.class),
+          MessageCodec.packed(ReadStatus.class));
+  private static final RpcMethod<ReceiptsRequest, PackedMessage<ReadStatus>> READ_RECEIPTS =
+      new RpcMethod<>(
+          "partition.receipts",
+          MessageCodec.json(ReceiptsRequest.class),
+          MessageCodec.packed(ReadStatus.class));
+  private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
+      RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
 
   /// A page, or why there is none.
   public sealed interface Outcome {
     record Page(Segment places) implements Outcome {}
 
-    /// Every replica has passed the version and let it go.
+    /// Every replica has passed the version and compacted it away.
     record Gone() implements Outcome {}
 
     record Unavailable() implements Outcome {}
   }
 
-  /// The whole reply of a replica that has let the version go. One that cannot say sends nothing.
-  private static final byte[] GONE = {0};
+  record PageRequest(int partition, long version, double[] after) {}
+
+  record ReceiptsRequest(int partition, long version, Optional<Digest> after) {}
+
+  record DigestRequest(int partition, long pinned, long version) {}
+
+  /// @param digest empty if the replica cannot serve the pinned version
+  record DigestReply(Optional<Long> digest) {}
+
+  /// The header of a replica's reply with a page of drops or of receipts.
+  enum ReadStatus {
+    /// The page is the payload.
+    @JsonProperty("found")
+    FOUND,
+    @JsonProperty("compacted")
+    COMPACTED,
+    /// The replica is behind, damaged or not running.
+    @JsonProperty("unavailable")
+    UNAVAILABLE
+  }
 
   private final Topology topology;
-  private final RpcTransport wire;
+  private final Peers peers;
   private final PartitionHost host;
 
-  public DropExporter(Topology topology, RpcTransport wire, PartitionHost host) {
+  public DropExporter(Topology topology, Peers peers, PartitionHost host) {
     this.topology = topology;
-    this.wire = wire;
+    this.peers = peers;
     this.host = host;
-    wire.handle(PAGE, this::serve);
-    wire.handle(DIGEST, this::serveDigest);
-    wire.handle(RECEIPTS, this::serveReceipts);
+    peers.serve(READ_PAGE, (request, _) -> servePage(request));
+    peers.serve(READ_RECEIPTS, (request, _) -> serveReceipts(request));
+    peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
   }
 
   /// Asks each replica in turn.
   ///
   /// @param after the coordinates of the last place of the page before; none for the first page
   public Outcome page(int partition, long version, double[] after) {
-    var request = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + after.length * Double.BYTES);
-    request.putInt(partition).putLong(version).asDoubleBuffer().put(after);
-    var replicas = topology.map().replicas(partition);
+    var request = new PageRequest(partition, version, after);
+    List<String> replicas = replicasOf(partition);
     boolean gone = !replicas.isEmpty();
-    for (Member replica : replicas) {
-      byte[] reply = ask(replica, PAGE, request.array());
-      if (reply.length > GONE.length) {
-        return new Outcome.Page(Segment.open(MemorySegment.ofArray(reply)));
+    for (String node : peers.select(() -> replicas)) {
+      var reply = peers.tryCall(node, READ_PAGE, request, Timeouts.SLOW_CALL);
+      ReadStatus status = reply.map(PackedMessage::header).orElse(ReadStatus.UNAVAILABLE);
+      if (status == ReadStatus.FOUND) {
+        return new Outcome.Page(
+            Segment.open(MemorySegment.ofBuffer(reply.orElseThrow().payload())));
       }
-      gone &= Arrays.equals(reply, GONE);
+      gone &= status == ReadStatus.COMPACTED;
     }
     topology.doubt();
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
   }
 
-  /// The digest of a partition's history up to a version, whether or not its drops are still kept
-  /// apart. Empty if no replica answers.
+  /// The digest of a partition's history up to a version, even if that version has been compacted
+  /// away. Empty if no replica answers.
   ///
   /// @param pinned a version that was just pinned, and is not below `version`
-  public OptionalLong digest(int partition, long pinned, long version) {
-    var request = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES);
-    request.putInt(partition).putLong(pinned).putLong(version);
-    for (Member replica : topology.map().replicas(partition)) {
-      byte[] reply = ask(replica, DIGEST, request.array());
-      if (reply.length == Long.BYTES) {
-        return OptionalLong.of(ByteBuffer.wrap(reply).getLong());
-      }
-    }
-    topology.doubt();
-    return OptionalLong.empty();
-  }
-
-  private byte[] serveDigest(byte[] bytes) {
-    var request = ByteBuffer.wrap(bytes);
-    int partition = request.getInt();
-    long pinned = request.getLong();
-    long version = request.getLong();
-    return host.read(partition, pinned, held -> held.digests().applyAsLong(version))
-        .map(digest -> ByteBuffer.allocate(Long.BYTES).putLong(digest).array())
-        .orElse(new byte[0]);
+  public Optional<Long> digest(int partition, long pinned, long version) {
+    var request = new DigestRequest(partition, pinned, version);
+    return select(partition)
+        .firstAnswer(node ->
+            peers
+                .tryCall(node, READ_DIGEST, request, Timeouts.SLOW_CALL)
+                .flatMap(DigestReply::digest));
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -105,52 +118,53 @@ public final class DropExporter {
   ///
   /// @param after the last id of the page before
   public Optional<byte[]> receipts(int partition, long version, Optional<Digest> after) {
-    var request =
-        ByteBuffer.allocate(Integer.BYTES + Long.BYTES + (after.isPresent() ? Digest.BYTES : 0));
-    request.putInt(partition).putLong(version);
-    after.ifPresent(id -> id.write(request));
-    for (Member replica : topology.map().replicas(partition)) {
-      byte[] reply = ask(replica, RECEIPTS, request.array());
-      if (reply.length > 0) {
-        return Optional.of(Arrays.copyOf(reply, reply.length - 1));
-      }
-    }
-    topology.doubt();
-    return Optional.empty();
+    var request = new ReceiptsRequest(partition, version, after);
+    return select(partition)
+        .firstAnswer(node ->
+            peers
+                .tryCall(node, READ_RECEIPTS, request, Timeouts.SLOW_CALL)
+                .filter(reply -> reply.header() == ReadStatus.FOUND)
+                .map(PackedMessage::copyOfPayload));
   }
 
-  /// A page is followed by one byte, which tells an empty page from none.
-  private byte[] serveReceipts(byte[] bytes) {
-    var request = ByteBuffer.wrap(bytes);
-    int partition = request.getInt();
-    long version = request.getLong();
-    Optional<Digest> after =
-        request.hasRemaining() ? Optional.of(Digest.read(request)) : Optional.empty();
-    return host.receipts(partition, version, after)
-        .map(BackupReceipt::encode)
-        .map(page -> Arrays.copyOf(page, page.length + 1))
-        .orElseGet(() -> new byte[0]);
+  private ReplicaSelector select(int partition) {
+    return peers.select(() -> replicasOf(partition));
   }
 
-  private byte[] ask(Member replica, String method, byte[] request) {
-    try {
-      return wire.call(replica.endpoint(), method, request, TIMEOUT);
-    } catch (RpcException silent) {
-      return new byte[0];
-    }
+  private List<String> replicasOf(int partition) {
+    return topology.map().replicas(partition).stream().map(Member::id).toList();
   }
 
-  private byte[] serve(byte[] bytes) {
+  private PackedMessage<ReadStatus> servePage(PageRequest request) {
     Space space = topology.map().space();
-    var request = ByteBuffer.wrap(bytes);
-    int partition = request.getInt();
-    long version = request.getLong();
-    var place = new double[space.axes()];
-    Optional<double[]> after = Optional.of(place).filter(_ -> request.hasRemaining());
-    after.ifPresent(request.asDoubleBuffer()::get);
-    return host.read(
-            partition, version, held -> Segment.page(space, held.segments(), after, PAGE_PLACES))
-        .map(page -> page.bytes().toArray(JAVA_BYTE))
-        .orElseGet(() -> host.hasLetGo(partition, version) ? GONE : new byte[0]);
+    Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
+    Optional<Segment> page =
+        host.read(
+            request.partition(),
+            request.version(),
+            snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES));
+    if (page.isPresent()) {
+      return PackedMessage.of(ReadStatus.FOUND, page.get().bytes().asByteBuffer());
+    }
+    boolean compacted = host.hasCompacted(request.partition(), request.version());
+    return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);
+  }
+
+  private PackedMessage<ReadStatus> serveReceipts(ReceiptsRequest request) {
+    return host.receipts(request.partition(), request.version(), request.after())
+        .map(page -> PackedMessage.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
+        .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
+  }
+
+  private DigestReply serveDigest(DigestRequest request) {
+    return new DigestReply(
+        host.read(
+            request.partition(),
+            request.pinned(),
+            snapshot -> snapshot.digests().applyAsLong(request.version())));
+  }
+
+  private static PackedMessage<ReadStatus> noPage(ReadStatus status) {
+    return PackedMessage.of(status, new byte[0]);
   }
 }

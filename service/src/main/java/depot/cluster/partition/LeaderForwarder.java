@@ -6,13 +6,14 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcException;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,76 +24,72 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
 
-/// Carries a command to whichever node leads its partition, from any node. Commands may be applied
-/// twice, so one whose fate is unknown is simply sent again.
+/// Sends a command to whichever node leads its partition, from any node. Commands are idempotent,
+/// so one whose outcome is unknown is simply sent again.
 final class LeaderForwarder {
-  static final String SUBMIT = "partition.submit";
-
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final Duration SUSPICION = Duration.ofMillis(300);
+  static final RpcMethod<byte[], PartitionReply> SUBMIT =
+      new RpcMethod<>(
+          "partition.submit",
+          MessageCodec.LOG_ENTRY,
+          new MessageCodec<>(PartitionReply::encode, PartitionReply::decode));
 
   private final Topology topology;
-  private final RpcTransport wire;
+  private final Peers peers;
   private final IntFunction<Optional<HostedPartition>> local;
-  private final LeaderHints rumours;
+  private final LeaderHints hints;
   private final Map<Integer, String> lastLeader = new ConcurrentHashMap<>();
 
   /// Partitions in which a round of attempts found no leader, and none has answered since.
   private final Set<Integer> leaderless = ConcurrentHashMap.newKeySet();
 
   /// @param local this node's own replica of a partition
-  LeaderForwarder(
-      Topology topology, RpcTransport wire, IntFunction<Optional<HostedPartition>> local) {
+  LeaderForwarder(Topology topology, Peers peers, IntFunction<Optional<HostedPartition>> local) {
     this.topology = topology;
-    this.wire = wire;
+    this.peers = peers;
     this.local = local;
-    wire.handle(SUBMIT, command -> submitHere(command, COMMIT_TIMEOUT).encode());
-    this.rumours = new LeaderHints(wire, this::believedLeader);
+    peers.serve(SUBMIT, this::submitHere);
+    this.hints = new LeaderHints(peers, this::believedLeader);
   }
 
-  /// Returns a leader's answer, or [Kind#UNKNOWN] once the deadline has passed.
+  /// Returns a leader's reply, or [Kind#UNKNOWN] once the deadline has passed.
   ///
   /// [Kind#BUSY] promises that the command had no effect. So it is not passed on once an attempt
-  /// has ended in doubt: the command is sent until its fate is known.
+  /// has had an unknown outcome: the command is sent until its outcome is known.
   PartitionReply submit(PartitionCommand command, Deadline deadline) throws InterruptedException {
     if (aboveFormatLevel(command)) {
       return PartitionReply.of(
           Kind.REFUSED,
           FormatLevels.notReached(command.formatLevel(), topology.map().formatLevel()));
     }
+    int partition = command.partition();
     byte[] encoded = command.encode();
-    String trouble = "it has no leader";
-    boolean inDoubt = false;
-    while (!deadline.passed()) {
-      var untried = likeliestFirst(command.partition());
-      var tried = new HashSet<String>();
-      while (!untried.isEmpty() && !deadline.passed()) {
-        String node = untried.removeFirst();
-        if (!tried.add(node)) {
-          continue;
+    String reason = "it has no leader";
+    boolean mayHaveApplied = false;
+    ReplicaSelector selector = peers.select(() -> likeliestFirst(partition));
+    do {
+      for (String node : selector) {
+        if (deadline.passed()) {
+          break;
         }
-        PartitionReply answer = attempt(command.partition(), node, encoded, deadline);
-        if (answer.kind() == Kind.ELSEWHERE) {
-          answer.leader().ifPresent(untried::addFirst);
-        } else if (answer.kind() == Kind.UNKNOWN || (answer.kind() == Kind.BUSY && inDoubt)) {
-          inDoubt = true;
-          trouble = answer.text();
+        PartitionReply reply = attempt(partition, node, encoded, deadline);
+        if (reply.kind() == Kind.ELSEWHERE) {
+          reply.leader().ifPresent(selector::tryNext);
+        } else if (reply.kind() == Kind.UNKNOWN || (reply.kind() == Kind.BUSY && mayHaveApplied)) {
+          mayHaveApplied = true;
+          reason = reply.text();
         } else {
-          lastLeader.put(command.partition(), node);
-          leaderless.remove(command.partition());
-          return answer.from(node);
+          lastLeader.put(partition, node);
+          leaderless.remove(partition);
+          return reply.from(node);
         }
       }
-      leaderless.add(command.partition());
-      topology.doubt();
-      Thread.sleep(PAUSE);
-    }
-    return PartitionReply.of(Kind.UNKNOWN, trouble);
+      leaderless.add(partition);
+    } while (selector.awaitNextRound(Timeouts.PARTITION_RETRY_PAUSE, deadline));
+    return PartitionReply.of(Kind.UNKNOWN, reason);
   }
 
-  private Deque<String> likeliestFirst(int partition) {
-    var nodes = new ArrayDeque<String>();
+  private List<String> likeliestFirst(int partition) {
+    var nodes = new ArrayList<String>();
     believedLeader(partition).ifPresent(nodes::add);
     Optional.ofNullable(lastLeader.get(partition)).ifPresent(nodes::add);
     topology.map().replicas(partition).forEach(replica -> nodes.add(replica.id()));
@@ -102,27 +99,32 @@ final class LeaderForwarder {
   private PartitionReply attempt(int partition, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
     if (node.equals(topology.self().id())) {
-      return submitHere(command, deadline.timeLeft());
+      return submitHere(command, deadline);
     }
-    Optional<Member> member = topology.map().member(node);
-    if (member.isEmpty()) {
+    if (topology.map().member(node).isEmpty()) {
       return PartitionReply.of(Kind.ELSEWHERE, "");
     }
-    Optional<String> other =
-        leaderless.contains(partition)
-            ? rumours.from(member.get(), partition).filter(leader -> !leader.equals(node))
+    // A batch may be large, so a node that probably does not lead is first asked whether it does.
+    Optional<LeaderHints.Hint> elsewhere =
+        isLeaderInDoubt(partition)
+            ? hints.from(node, partition).filter(hint -> !hint.names(node))
             : Optional.empty();
-    return other.isPresent()
-        ? PartitionReply.of(Kind.ELSEWHERE, other.get())
-        : forward(partition, member.get(), command, deadline);
+    return elsewhere.isPresent()
+        ? PartitionReply.of(Kind.ELSEWHERE, elsewhere.get().leader().orElse(""))
+        : forward(partition, node, command, deadline);
   }
 
-  private PartitionReply submitHere(byte[] encoded, Duration timeout) throws InterruptedException {
+  private boolean isLeaderInDoubt(int partition) {
+    String last = lastLeader.get(partition);
+    return leaderless.contains(partition) || (last != null && peers.detector().isSuspected(last));
+  }
+
+  private PartitionReply submitHere(byte[] encoded, Deadline deadline) throws InterruptedException {
     PartitionCommand command = PartitionCommand.decode(encoded);
     Optional<HostedPartition> here = local.apply(command.partition());
     return here.isEmpty() || aboveFormatLevel(command)
         ? PartitionReply.of(Kind.ELSEWHERE, "")
-        : here.get().submit(command, encoded, timeout);
+        : here.get().submit(command, encoded, deadline.timeLeft());
   }
 
   /// Whether some member may be unable to parse it. If only this node's map is behind, the sender
@@ -139,26 +141,26 @@ final class LeaderForwarder {
     return local.apply(partition).flatMap(HostedPartition::leader);
   }
 
-  /// A slow leader and a paused one look alike. Sending again would only add to a slow one's load,
+  /// A slow leader and a paused one look alike. Sending again would only add to a slow one's work,
   /// so this waits for as long as the other replicas have elected nobody else.
-  private PartitionReply forward(int partition, Member node, byte[] command, Deadline deadline)
+  private PartitionReply forward(int partition, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
     var call = new FutureTask<>(() -> call(node, command, deadline));
     Thread.startVirtualThread(call);
     try {
       while (!deadline.passed()) {
         try {
-          return call.get(
-              Math.min(SUSPICION.toNanos(), deadline.timeLeft().toNanos()), NANOSECONDS);
+          return call.get(Timeouts.within(deadline, Timeouts.LEADER_HINT).toNanos(), NANOSECONDS);
         } catch (TimeoutException slow) {
           Optional<String> successor = successorOf(node, partition, deadline);
           if (successor.isPresent() && !call.isDone()) {
             lastLeader.put(partition, successor.get());
-            return PartitionReply.of(Kind.UNKNOWN, "node %s no longer leads".formatted(node.id()));
+            peers.detector().probe(node);
+            return PartitionReply.of(Kind.UNKNOWN, "node %s no longer leads".formatted(node));
           }
         }
       }
-      return PartitionReply.of(Kind.UNKNOWN, "node %s did not answer in time".formatted(node.id()));
+      return PartitionReply.of(Kind.UNKNOWN, "node %s did not answer in time".formatted(node));
     } catch (ExecutionException bug) {
       throw new IllegalStateException(bug.getCause());
     } finally {
@@ -166,23 +168,21 @@ final class LeaderForwarder {
     }
   }
 
-  private PartitionReply call(Member node, byte[] command, Deadline deadline) {
+  private PartitionReply call(String node, byte[] command, Deadline deadline) {
     try {
-      Duration timeout = deadline.timeLeft().plus(PAUSE);
-      return PartitionReply.decode(wire.call(node.endpoint(), SUBMIT, command, timeout));
+      return peers.call(node, SUBMIT, command, deadline.timeLeft());
     } catch (RpcException failure) {
       Kind kind = failure.kind() == RpcException.Kind.OVERLOADED ? Kind.BUSY : Kind.UNKNOWN;
-      return PartitionReply.of(kind, "node %s: %s".formatted(node.id(), failure.getMessage()));
+      return PartitionReply.of(kind, "node %s: %s".formatted(node, failure.getMessage()));
     }
   }
 
   /// Another replica that says that it leads.
-  private Optional<String> successorOf(Member node, int partition, Deadline deadline) {
-    List<Member> replicas = topology.map().replicas(partition);
-    return replicas.stream()
-        .filter(other -> !other.id().equals(node.id()) && !deadline.passed())
-        .filter(other -> rumours.from(other, partition).equals(Optional.of(other.id())))
+  private Optional<String> successorOf(String node, int partition, Deadline deadline) {
+    return topology.map().replicas(partition).stream()
         .map(Member::id)
+        .filter(other -> !other.equals(node) && !deadline.passed())
+        .filter(other -> hints.from(other, partition).filter(it -> it.names(other)).isPresent())
         .findFirst();
   }
 }

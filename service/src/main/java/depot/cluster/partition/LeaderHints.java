@@ -1,12 +1,9 @@
 package depot.cluster.partition;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import depot.cluster.catalog.Member;
+import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcException;
-import depot.cluster.rpc.RpcTransport;
-import java.nio.ByteBuffer;
-import java.time.Duration;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,49 +11,55 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
-/// Whom other replicas believe to lead. Hundreds of commands may be waiting for one election, and
-/// if each asked for itself they would smother it; so they share a question, and its answer.
+/// Asks other replicas who leads a partition. Hundreds of commands may be waiting for one election,
+/// and a call for each would delay it; so they share one call, and its reply for a short time.
 final class LeaderHints {
-  static final String METHOD = "partition.leader";
+  static final RpcMethod<Request, Hint> WHO_LEADS =
+      RpcMethod.of("partition.leader", Request.class, Hint.class);
 
-  private static final Duration TIMEOUT = Duration.ofMillis(300);
-  private static final long FRESH_MILLIS = 50;
+  private static final long CACHE_MILLIS = 50;
 
-  private record Subject(String node, int partition) {}
+  record Request(int partition) {}
 
-  private final RpcTransport wire;
-  private final Map<Subject, CompletableFuture<Optional<String>>> fresh = new ConcurrentHashMap<>();
-
-  /// @param believedLeader by this node's own replica of a partition
-  LeaderHints(RpcTransport wire, IntFunction<Optional<String>> believedLeader) {
-    this.wire = wire;
-    wire.handle(
-        METHOD,
-        request ->
-            believedLeader.apply(ByteBuffer.wrap(request).getInt()).orElse("").getBytes(UTF_8));
+  /// @param leader the node that a replica follows, or its own; empty if it knows of none
+  record Hint(Optional<String> leader) {
+    boolean names(String node) {
+      return leader.equals(Optional.of(node));
+    }
   }
 
-  /// The id of the node that a replica follows, or its own; blank if it knows of none or is down.
-  /// Empty if it is slow to answer, when it may well be a busy leader.
-  Optional<String> from(Member node, int partition) {
-    var subject = new Subject(node.id(), partition);
-    return fresh
+  private record Key(String node, int partition) {}
+
+  private final Peers peers;
+  private final Map<Key, CompletableFuture<Optional<Hint>>> recent = new ConcurrentHashMap<>();
+
+  /// @param believedLeader by this node's own replica of a partition
+  LeaderHints(Peers peers, IntFunction<Optional<String>> believedLeader) {
+    this.peers = peers;
+    peers.serve(WHO_LEADS, (request, _) -> new Hint(believedLeader.apply(request.partition())));
+  }
+
+  /// A node that is down names no leader. Empty if the node is slow to answer: it may well be a
+  /// busy leader.
+  Optional<Hint> from(String node, int partition) {
+    return recent
         .computeIfAbsent(
-            subject,
-            _ ->
-                CompletableFuture.supplyAsync(() -> ask(node, subject), Thread::startVirtualThread))
+            new Key(node, partition),
+            key -> CompletableFuture.supplyAsync(() -> ask(key), Thread::startVirtualThread))
         .join();
   }
 
-  private Optional<String> ask(Member node, Subject subject) {
-    byte[] question = ByteBuffer.allocate(Integer.BYTES).putInt(subject.partition).array();
+  private Optional<Hint> ask(Key key) {
     try {
-      return Optional.of(new String(wire.call(node.endpoint(), METHOD, question, TIMEOUT), UTF_8));
+      return Optional.of(
+          peers.call(key.node(), WHO_LEADS, new Request(key.partition()), Timeouts.LEADER_HINT));
     } catch (RpcException failure) {
-      return failure.kind() == RpcException.Kind.UNREACHABLE ? Optional.of("") : Optional.empty();
+      return failure.kind() == RpcException.Kind.UNREACHABLE
+          ? Optional.of(new Hint(Optional.empty()))
+          : Optional.empty();
     } finally {
-      CompletableFuture.delayedExecutor(FRESH_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(() -> fresh.remove(subject));
+      CompletableFuture.delayedExecutor(CACHE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> recent.remove(key));
     }
   }
 }

@@ -2,7 +2,8 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
@@ -55,22 +56,18 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Starts with no replica.
   ///
   /// @param scratch a directory of its own, on the checkpoints' file system; it is emptied
-  public PartitionHost(Topology topology, RpcTransport wire, Path scratch, InstantSource clock)
+  public PartitionHost(Topology topology, Peers peers, Path scratch, InstantSource clock)
       throws IOException {
-    this(topology, wire, scratch, clock, new DiskSpaceGuard(emptied(scratch)));
+    this(topology, peers, scratch, clock, new DiskSpaceGuard(emptied(scratch)));
   }
 
   PartitionHost(
-      Topology topology,
-      RpcTransport wire,
-      Path scratch,
-      InstantSource clock,
-      LongSupplier roomBytes) {
+      Topology topology, Peers peers, Path scratch, InstantSource clock, LongSupplier roomBytes) {
     this.topology = topology;
     this.scratch = scratch;
     this.clock = clock;
     this.roomBytes = roomBytes;
-    this.leaders = new LeaderForwarder(topology, wire, this::find);
+    this.leaders = new LeaderForwarder(topology, peers, this::find);
     this.upkeep = new PartitionMaintenance(hosted.values(), plans);
   }
 
@@ -172,7 +169,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       var command =
           new PartitionCommand.Save(
               partition, part, request, inLoad, ByteBuffer.wrap(batch.blocks().get(index)));
-      answer = leaders.submit(command, after(patience));
+      answer = leaders.submit(command, Timeouts.after(patience));
     }
     return answer;
   }
@@ -180,19 +177,21 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new PartitionCommand.OpenLoad(partition, manifest), after(timeout));
+    return leaders.submit(
+        new PartitionCommand.OpenLoad(partition, manifest), Timeouts.after(timeout));
   }
 
   /// Ends a load as it stands. The answer holds the load.
   public PartitionReply closeLoad(int partition, String id, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new PartitionCommand.CloseLoad(partition, id), after(timeout));
+    return leaders.submit(new PartitionCommand.CloseLoad(partition, id), Timeouts.after(timeout));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new PartitionCommand.ListLoads(partition, query), after(timeout));
+    return leaders.submit(
+        new PartitionCommand.ListLoads(partition, query), Timeouts.after(timeout));
   }
 
   /// See [PartitionStore#restore].
@@ -204,13 +203,14 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       Duration timeout)
       throws InterruptedException {
     return leaders.submit(
-        new PartitionCommand.Restore(partition, restoreId, loads, receipts), after(timeout));
+        new PartitionCommand.Restore(partition, restoreId, loads, receipts),
+        Timeouts.after(timeout));
   }
 
   @Override
   public Optional<Coverage> pin(int partition, Duration patience) {
     plans.claim();
-    Deadline deadline = after(patience);
+    Deadline deadline = Timeouts.after(patience);
     try {
       PartitionReply answer = leaders.submit(new PartitionCommand.Pin(partition), deadline);
       while (answer.kind() == Kind.BUSY && !deadline.passed()) {
@@ -248,17 +248,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   /// After a read has failed: whether this node's replica is past the version, rather than unwell.
-  boolean hasLetGo(int partition, long version) {
+  boolean hasCompacted(int partition, long version) {
     return find(partition).filter(here -> here.replica().status().phase().running()).isPresent()
         && statistics(partition).filter(held -> held.version() > version).isPresent();
   }
 
   private Optional<HostedPartition> find(int partition) {
     return Optional.ofNullable(hosted.get(partition));
-  }
-
-  private static Deadline after(Duration patience) {
-    return Deadline.after(patience.toNanos() / 1e9, System::nanoTime);
   }
 
   private static Path emptied(Path directory) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.tls.TlsErrorMessages;
 import depot.cluster.rpc.RpcException.Kind;
+import depot.search.Deadline;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -28,8 +29,8 @@ import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
-/// The wire as `POST /wire/{node}/{method}` on the port of the API. The server hands such requests
-/// to [#handler].
+/// Calls between nodes as `POST /wire/{node}/{method}` on the port of the API. The server hands
+/// such requests to [#handler].
 public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   public static final String PATH = "/wire/{node}/{method}";
 
@@ -37,11 +38,15 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// The identity is empty until the caller has one.
   public static final String CLUSTER_HEADER = "Depot-Cluster";
 
+  /// How long the caller waits for the reply, in milliseconds. It is a duration and not a time of
+  /// day, so the nodes' clocks need not agree.
+  public static final String TIMEOUT_HEADER = "Depot-Timeout-Millis";
+
   /// The status for a node, cluster or method that is not here.
   public static final int MISDIRECTED = 421;
 
   /// The statuses for a caller without TLS, the secret or a certificate.
-  private static final Set<Integer> SHUT_OUT = Set.of(400, 401, 403);
+  private static final Set<Integer> REJECTED_CALLER = Set.of(400, 401, 403);
 
   static {
     // A node may meet thousands of others. Idle connections close before the server's 30 s.
@@ -59,9 +64,9 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private final String cluster;
   private final String self;
   private final String scheme;
-  private final RejectedPeerLog misfits = new RejectedPeerLog();
+  private final RejectedPeerLog rejectedPeers = new RejectedPeerLog();
   private final Optional<String> secret;
-  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, Handler<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpClient client;
   private volatile String identity = "";
@@ -76,7 +81,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(Duration.ofSeconds(3))
+            .connectTimeout(Timeouts.SLOW_CALL)
             .sslContext(tls.orElseGet(NoTls::new))
             .sslParameters(new SSLParameters())
             .executor(threads)
@@ -89,23 +94,23 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   }
 
   @Override
-  public void handle(String method, Handler handler) {
+  public void handle(String method, Handler<byte[], byte[]> handler) {
     if (handlers.putIfAbsent(method, handler) != null) {
       throw new IllegalStateException("the method " + method + " already has a handler");
     }
   }
 
-  /// From now on every call, in either direction, must bear this identity, except [#HELLO].
+  /// From now on every call, in either direction, must carry this identity, except [#HELLO].
   public void setIdentity(UUID clusterIdentity) {
     identity = clusterIdentity.toString();
   }
 
   /// The handler for a call that arrived.
   ///
-  /// @throws WireException of kind [Kind#UNREACHABLE] if the call was meant for another node or
+  /// @throws RpcException of kind [Kind#UNREACHABLE] if the call was meant for another node or
   ///   cluster, and [Kind#FAILED] if the caller runs an incompatible version
-  public Handler handler(String node, Optional<String> callersCluster, String method)
-      throws RpcException {
+  public Handler<byte[], byte[]> handler(
+      String node, Optional<String> callersCluster, String method) throws RpcException {
     String[] caller = callersCluster.orElse("").split("/", 2);
     if (caller.length < 2) {
       throw refuse(
@@ -114,7 +119,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     }
     boolean addressed =
         caller[0].equals(cluster) && (node.equals(self) || node.equals(RpcEndpoint.ANY_NODE));
-    Handler handler = handlers.get(method);
+    Handler<byte[], byte[]> handler = handlers.get(method);
     if (!addressed || handler == null) {
       throw new RpcException(
           Kind.UNREACHABLE,
@@ -130,46 +135,52 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   }
 
   private RpcException refuse(Kind kind, String reason) {
-    misfits.note("a caller", reason);
+    rejectedPeers.note("a caller", reason);
     return new RpcException(kind, reason);
   }
 
   @Override
-  public byte[] call(RpcEndpoint node, String method, byte[] request, Duration timeout)
+  public byte[] send(RpcEndpoint node, String method, byte[] request, Duration timeout)
       throws RpcException {
     String call = "%s on %s at %s".formatted(method, node.node(), url(node));
-    if (request.length > LARGEST_MESSAGE_BYTES) {
-      throw new RpcException(Kind.FAILED, "%s: %s bytes".formatted(call, request.length));
+    if (request.length > MAX_MESSAGE_BYTES) {
+      throw new RpcException(
+          Kind.FAILED,
+          "%s: the request has %s bytes, and the limit is %s"
+              .formatted(call, request.length, MAX_MESSAGE_BYTES));
     }
     if (node.node().equals(self)) {
-      Handler handler = handlers.get(method);
+      Handler<byte[], byte[]> handler = handlers.get(method);
       if (handler == null) {
         throw new RpcException(Kind.UNREACHABLE, call + ": not served yet");
       }
-      return await(call, threads.submit(() -> handler.answer(request)), timeout, Kind.FAILED);
+      Deadline deadline = Timeouts.forCallee(timeout);
+      return await(
+          call, threads.submit(() -> handler.answer(request, deadline)), timeout, Kind.FAILED);
     }
     // The request's own timeout would not cover a reply that stalls half way.
-    Future<HttpResponse<byte[]>> sent = threads.submit(() -> send(node, method, request));
+    Future<HttpResponse<byte[]>> sent = threads.submit(() -> post(node, method, request, timeout));
     return bodyOf(call, await(call, sent, timeout, Kind.NO_REPLY));
   }
 
-  private HttpResponse<byte[]> send(RpcEndpoint node, String method, byte[] body)
+  private HttpResponse<byte[]> post(RpcEndpoint node, String method, byte[] body, Duration timeout)
       throws IOException, InterruptedException {
     URI uri = URI.create("%s/wire/%s/%s".formatted(url(node), node.node(), method));
     var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
     secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
     request.header(CLUSTER_HEADER, cluster + "/" + identity);
+    request.header(TIMEOUT_HEADER, Long.toString(timeout.toMillis()));
     try {
       HttpResponse<byte[]> response =
           client.send(
               request.build(),
-              BodyHandlers.limiting(BodyHandlers.ofByteArray(), LARGEST_MESSAGE_BYTES));
-      if (SHUT_OUT.contains(response.statusCode())) {
-        misfits.note(node, "it answers " + reason(response));
+              BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_MESSAGE_BYTES));
+      if (REJECTED_CALLER.contains(response.statusCode())) {
+        rejectedPeers.note(node, "it answers " + reason(response));
       }
       return response;
     } catch (IOException e) {
-      TlsErrorMessages.explain(e).ifPresent(trouble -> misfits.note(node, trouble));
+      TlsErrorMessages.explain(e).ifPresent(reason -> rejectedPeers.note(node, reason));
       throw e;
     }
   }
@@ -193,7 +204,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   }
 
   /// A local handler is left to finish, as a remote one would be: an interrupt would close any file
-  /// channel that it is using. A request in flight is abandoned.
+  /// channel that it is using. A remote request is cancelled.
   private static <T> T await(String call, Future<T> reply, Duration timeout, Kind ifThrown)
       throws RpcException {
     boolean remote = ifThrown == Kind.NO_REPLY;
@@ -204,7 +215,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
           Kind.NO_REPLY, "%s: no reply in %s ms".formatted(call, timeout.toMillis()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new RpcException(Kind.NO_REPLY, call + ": abandoned");
+      throw new RpcException(Kind.NO_REPLY, call + ": cancelled");
     } catch (ExecutionException e) {
       Throwable cause = e.getCause();
       boolean neverSent =

@@ -1,17 +1,25 @@
 package depot.cluster.rpc;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import depot.store.UnknownFormatException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Encodes the records that nodes send and store: a format byte, then JSON, plain (1) or gzipped
@@ -23,9 +31,28 @@ public final class JsonCodec {
   private static final int MAX_JSON_BYTES = 32 << 20;
   private static final JsonMapper JSON =
       JsonMapper.builder()
-          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+          .annotationIntrospector(new NullableComponents())
+          .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
           .build();
+
+  /// A null or absent value is an error, unless it is an [Optional] or is declared [Nullable].
+  private static final class NullableComponents extends JacksonAnnotationIntrospector {
+    @Override
+    public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
+      return annotated.getRawType() == Optional.class
+              || (annotated instanceof AnnotatedParameter parameter && isNullable(parameter))
+          ? JsonSetter.Value.forValueNulls(Nulls.SET)
+          : super.findSetterInfo(config, annotated);
+    }
+
+    private static boolean isNullable(AnnotatedParameter parameter) {
+      RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
+      return components != null
+          && components[parameter.getIndex()]
+              .getAnnotatedType()
+              .isAnnotationPresent(Nullable.class);
+    }
+  }
 
   private JsonCodec() {}
 
@@ -77,9 +104,28 @@ public final class JsonCodec {
         bytes, type, JSON.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
   }
 
+  /// Plain JSON with no format byte, for the header of a [PackedMessage].
+  static byte[] toJson(Object value) {
+    return JSON.writeValueAsBytes(value);
+  }
+
+  static <T> T fromJson(byte[] json, int offset, int length, Class<T> type) {
+    return parse(json, offset, length, type, JSON.readerFor(type));
+  }
+
   private static <T> T read(byte[] bytes, Class<T> type, ObjectReader reader) {
     try {
-      T value = type.cast(reader.readValue(json(bytes)));
+      byte[] json = json(bytes);
+      return parse(json, 0, json.length, type, reader);
+    } catch (IOException e) {
+      throw new UnknownFormatException("not a " + type.getSimpleName(), e);
+    }
+  }
+
+  private static <T> T parse(
+      byte[] json, int offset, int length, Class<T> type, ObjectReader reader) {
+    try {
+      T value = type.cast(reader.readValue(json, offset, length));
       if (value == null) {
         throw new IOException("null");
       }

@@ -36,7 +36,7 @@ public final class Timeouts {
 
   /// The share of a caller's remaining time that the callee is given. The rest is for the reply, so
   /// that a partial result or a reason arrives before the caller gives up.
-  public static final double CALLEE_SHARE = 0.95;
+  private static final double CALLEE_SHARE = 0.95;
 
   private static final long TRANSFER_BYTES_PER_MILLISECOND = 20_000;
   private static final long QUESTION_BYTES_PER_MILLISECOND = 4_000;
@@ -66,6 +66,11 @@ public final class Timeouts {
   public static Duration within(Deadline deadline, Duration limit) {
     Duration left = deadline.timeLeft();
     return left.compareTo(limit) < 0 ? left : limit;
+  }
+
+  /// The deadline of a callee whose caller waits for this long from now.
+  public static Deadline forCallee(Duration callersTimeout) {
+    return Deadline.after(CALLEE_SHARE * callersTimeout.toNanos() / 1e9, System::nanoTime);
   }
 
   /// A deadline on the system's monotonic clock.

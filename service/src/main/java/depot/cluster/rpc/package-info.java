@@ -1,2 +1,2 @@
-/// Calls between nodes: bytes to a named method, and bytes back.
+/// Typed calls between nodes, which carry the caller's deadline; start at [RpcMethod] and [Peers].
 package depot.cluster.rpc;

@@ -1,16 +1,18 @@
 package depot.cluster.tree;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,23 +22,22 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/// This node's place in the tree that carries pins and surveys to the partitions. Any node can be
-/// the root, an inner node or a leaf, and keeps nothing between errands.
+/// This node's place in the tree that carries pins and queries to the partitions. Any node can be
+/// the root, an inner node or a leaf, and keeps no state between operations.
 public final class AggregationTree {
   /// The most children of a node; see journal/tree-against-flat-merge.md.
   public static final int FAN_IN = 16;
 
-  private static final double WAKE_SECONDS = 3;
-
-  /// A plan's share of a node's cores, while its surveys compete with others'.
+  /// A plan's share of a node's cores, while its queries compete with others'.
   public enum Priority {
+    @JsonProperty("normal")
     NORMAL(1),
     /// The nightly plan's: about half, even beside all the what-ifs that two planners admit.
+    @JsonProperty("scheduled")
     SCHEDULED(64);
 
     private final int weight;
@@ -50,41 +51,40 @@ public final class AggregationTree {
     }
   }
 
-  private final AtomicLong rootsMade = new AtomicLong();
-  private final BranchCaller courier;
-  private final FailureDetector suspects;
-  private final PartitionOutages absences = new PartitionOutages();
+  private final AtomicLong rootsCreated = new AtomicLong();
+  private final Topology topology;
+  private final BranchCaller caller;
+  private final PartitionOutages outages = new PartitionOutages();
   private final int fanIn;
   private final LongSupplier nanoClock;
 
-  /// @param surveyThreads platform threads, as many as are asked for
-  /// @param cores how many surveys run at once
+  /// @param queryThreads platform threads, as many as are asked for
+  /// @param cores how many queries run at once
   public AggregationTree(
       Topology topology,
-      RpcTransport wire,
-      FailureDetector suspects,
+      Peers peers,
       PartitionAccess partitions,
-      Executor surveyThreads,
+      Executor queryThreads,
       int cores,
       int fanIn,
       LongSupplier nanoClock) {
-    this.courier =
+    this.topology = topology;
+    this.caller =
         new BranchCaller(
-            topology,
-            wire,
+            topology.self().id(),
+            peers,
             partitions,
-            new QueryExecutor(surveyThreads, cores, nanoClock),
+            new QueryExecutor(queryThreads, cores, nanoClock),
             new QueryResultCache(nanoClock));
-    this.suspects = suspects;
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
-    RpcTransport.CancellableHandler handler =
-        (request, abandoned) -> obey(TreeRequest.decode(request), abandoned);
-    wire.handle(BranchCaller.METHOD, handler);
+    peers.serve(
+        BranchCaller.GATHER,
+        (request, deadline) -> answerParent(TreeRequest.unpack(request), deadline));
   }
 
   /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes,
-  /// and its surveys have one share of each node's cores.
+  /// and its queries have one share of each node's cores.
   public DropSource drops(Priority priority) {
     return new Root(priority);
   }
@@ -93,88 +93,82 @@ public final class AggregationTree {
     return drops(Priority.NORMAL);
   }
 
-  /// Keeps the links of the tree below this node open, and its list of suspects fresh, so that a
-  /// plan after a quiet hour pays for neither.
-  public void wake() {
+  /// Keeps the connections of the tree below this node open, and the failure detectors up to date,
+  /// so that a plan after an idle hour waits for neither.
+  public void keepAlive() {
     var root = new Root(Priority.NORMAL);
-    root.run(
-        new TreeOperation.Wake(),
-        unpinned(root.partitions()),
-        Deadline.after(WAKE_SECONDS, nanoClock));
+    Deadline deadline = Timeouts.after(Timeouts.SLOW_CALL);
+    root.run(new TreeOperation.KeepAlive(), unpinned(root.partitions()), deadline, deadline);
   }
 
   private static List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
     return partitions.stream().map(partition -> new Coverage.Entry(partition, 0, 0)).toList();
   }
 
-  private <R> byte[] obey(TreeRequest<R> order, BooleanSupplier abandoned) throws IOException {
-    Deadline patience = Deadline.after(order.seconds(), nanoClock).orWhen(abandoned);
-    return gather(order.errand(), order.owner(), order.tasks(), order.depth(), patience)
-        .encode(order.errand());
-  }
-
-  private <R> TreeResponse<R> gather(
-      TreeOperation<R> errand,
-      QueryOwner owner,
-      List<PartitionTask> tasks,
-      int depth,
-      Deadline patience) {
-    return new ScatterGather<>(courier, suspects, fanIn, errand, owner, tasks, depth, patience)
-        .run();
+  /// Only the root retries: retries at every level would multiply.
+  private <R> PackedMessage<TreeResponse.Header> answerParent(
+      TreeRequest<R> request, Deadline deadline) {
+    return new ScatterGather<>(caller, fanIn, request, 0, deadline).run().pack(request.operation());
   }
 
   private final class Root implements DropSource {
     private final AtomicLong bytesMoved = new AtomicLong();
     private final AtomicLong summaryBytesMoved = new AtomicLong();
 
-    /// Who last answered for each partition, so that a plan pays for a slow replica once. The next
-    /// plan starts again from the placement, which is what balances the load.
+    /// Who last answered for each partition, so that a plan waits for a slow replica only once. The
+    /// next plan starts again from the placement, which is what balances the work.
     private final Map<Integer, String> lastServedBy = new ConcurrentHashMap<>();
 
     private final QueryOwner owner;
 
     Root(Priority priority) {
-      long node = courier.topology().self().id().hashCode();
-      owner = new QueryOwner((node << 32) + rootsMade.incrementAndGet(), priority);
+      long node = topology.self().id().hashCode();
+      owner = new QueryOwner((node << 32) + rootsCreated.incrementAndGet(), priority);
     }
 
     @Override
     public Space space() {
-      return courier.topology().map().space();
+      return topology.map().space();
     }
 
     @Override
     public SortedSet<Integer> partitions() {
-      return IntStream.range(0, courier.topology().map().partitions())
+      return IntStream.range(0, topology.map().partitions())
           .boxed()
           .collect(Collectors.toCollection(TreeSet::new));
     }
 
     @Override
-    public Coverage pin(Deadline patience) {
-      return pin(partitions(), patience);
+    public Coverage pin(Deadline deadline) {
+      return pin(partitions(), deadline);
     }
 
     @Override
-    public Coverage pin(SortedSet<Integer> wanted, Deadline patience) {
-
+    public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
       long startNanos = nanoClock.getAsLong();
-      Coverage cut = run(new TreeOperation.Pin(), unpinned(wanted), patience).coverage();
+      Coverage cut = run(new TreeOperation.Pin(), unpinned(wanted), deadline, deadline).coverage();
       // A pin that was cancelled says nothing of the partitions that it did not wait for.
-      if (!patience.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
-        absences.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
+      if (!deadline.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+        outages.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
       }
       return cut;
     }
 
     @Override
     public Set<Integer> absentFor(double seconds) {
-      return absences.lasting(seconds, nanoClock.getAsLong());
+      return outages.lasting(seconds, nanoClock.getAsLong());
     }
 
     @Override
-    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
-      return run(new TreeOperation.Ask<>(survey, survey.encode()), cut.entries(), patience);
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+      return ask(cut, query, deadline, deadline);
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(
+        Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
+      var operation = new TreeOperation.Query<>(query, query.encode());
+      return run(operation, cut.entries(), retryUntil, deadline);
     }
 
     @Override
@@ -188,20 +182,25 @@ public final class AggregationTree {
     }
 
     private <R> CoveredResult<R> run(
-        TreeOperation<R> errand, List<Coverage.Entry> entries, Deadline patience) {
-      TreeResponse<R> report =
-          gather(errand, owner, entries.stream().map(this::taskFor).toList(), 0, patience);
-      bytesMoved.addAndGet(report.bytesMoved());
-      if (errand instanceof TreeOperation.Ask<R> ask && ask.survey().returnsNet()) {
-        summaryBytesMoved.addAndGet(report.bytesMoved());
+        TreeOperation<R> operation,
+        List<Coverage.Entry> entries,
+        Deadline retryUntil,
+        Deadline deadline) {
+      var request =
+          new TreeRequest<>(operation, owner, entries.stream().map(this::taskFor).toList(), 0);
+      TreeResponse<R> response =
+          new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
+      bytesMoved.addAndGet(response.bytesMoved());
+      if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsNet()) {
+        summaryBytesMoved.addAndGet(response.bytesMoved());
       }
-      lastServedBy.putAll(report.servedBy());
-      return report.covered();
+      lastServedBy.putAll(response.servedBy());
+      return response.covered();
     }
 
     private PartitionTask taskFor(Coverage.Entry entry) {
       var nodes = new ArrayList<String>();
-      for (Member replica : courier.topology().map().replicas(entry.partition())) {
+      for (Member replica : topology.map().replicas(entry.partition())) {
         boolean last = replica.id().equals(lastServedBy.get(entry.partition()));
         nodes.add(last ? 0 : nodes.size(), replica.id());
       }

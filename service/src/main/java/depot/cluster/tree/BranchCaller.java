@@ -1,13 +1,13 @@
 package depot.cluster.tree;
 
-import depot.cluster.catalog.Member;
-import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.MessageCodec;
+import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcException;
-import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.RpcMethod;
 import depot.plan.Coverage;
 import depot.search.Deadline;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,125 +21,134 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Takes one branch of an errand to its node, this one or another, and brings back a report that
-/// has been checked against what was asked.
+/// Runs one branch of a request on its node, this one or another, and checks the response against
+/// what was asked.
+///
+/// @param self the name of this node
 record BranchCaller(
-    Topology topology,
-    RpcTransport wire,
+    String self,
+    Peers peers,
     PartitionAccess partitions,
-    QueryExecutor surveyors,
-    QueryResultCache recall) {
-  static final String METHOD = "tree.gather";
+    QueryExecutor executor,
+    QueryResultCache cache) {
+  static final RpcMethod<PackedMessage<TreeRequest.Header>, PackedMessage<TreeResponse.Header>>
+      GATHER =
+          new RpcMethod<>(
+              "tree.gather",
+              MessageCodec.packed(TreeRequest.Header.class),
+              MessageCodec.packed(TreeResponse.Header.class));
 
   private static final Logger log = LoggerFactory.getLogger(BranchCaller.class);
 
-  /// A child gets less time than its parent, so that what it has gathered arrives in time.
-  private static final double CHILD_SHARE_OF_TIME = 0.95;
-
-  /// A trip under way.
+  /// Controls a branch that has been started.
   ///
-  /// @param hangs known only of this node's own surveys; other nodes watch theirs
-  record Sent(Runnable abandon, BooleanSupplier hangs) {}
+  /// @param hangs known only of this node's own queries; other nodes watch theirs
+  record Handle(Runnable cancel, BooleanSupplier hangs) {}
 
-  /// Starts the trip. Its end is told once, as empty if there is no report, unless it is abandoned.
-  <R> Sent send(
-      TreeOperation<R> errand,
-      QueryOwner owner,
+  /// Starts a branch. Unless it is cancelled, `onEnd` is called once, with the response if any.
+  ///
+  /// @param parent the request that this node is working on
+  <R> Handle start(
+      TreeRequest<R> parent,
       TreeBranch branch,
-      int depth,
       Deadline deadline,
-      Consumer<Optional<TreeResponse<R>>> end) {
+      Consumer<Optional<TreeResponse<R>>> onEnd) {
+    TreeOperation<R> operation = parent.operation();
     boolean local = isSelf(branch.node());
-    if (local && errand instanceof TreeOperation.Ask) {
-      return survey(errand, owner, branch, end);
+    if (local && operation instanceof TreeOperation.Query) {
+      return startLocalQuery(parent, branch, deadline, onEnd);
     }
-    Callable<TreeResponse<R>> trip =
+    Callable<TreeResponse<R>> work =
         local
-            ? () -> serve(errand, branch, () -> {})
-            : () -> call(errand, owner, branch, depth, deadline);
-    var future = new FutureTask<>(() -> travel(errand, branch, trip, end), branch);
+            ? () -> runLocally(operation, branch, deadline, () -> {})
+            : () -> callChild(parent, branch, deadline);
+    var future = new FutureTask<>(() -> complete(operation, branch, work, onEnd), branch);
     Thread.startVirtualThread(future);
     // An interrupt closes a call's connection, which tells the other node to stop. It would close
     // any file that its thread is using too, so a local pin is left to finish.
-    return new Sent(() -> future.cancel(!local), () -> false);
-  }
-
-  private <R> Sent survey(
-      TreeOperation<R> errand,
-      QueryOwner owner,
-      TreeBranch branch,
-      Consumer<Optional<TreeResponse<R>>> end) {
-    try {
-      QueryExecutor.Job job =
-          surveyors.start(
-              owner,
-              yieldPoint -> travel(errand, branch, () -> serve(errand, branch, yieldPoint), end));
-      return new Sent(job::cancel, job::hangs);
-    } catch (RejectedExecutionException full) {
-      end.accept(Optional.empty());
-      return new Sent(() -> {}, () -> false);
-    }
+    return new Handle(() -> future.cancel(!local), () -> false);
   }
 
   boolean isSelf(String node) {
-    return node.equals(topology.self().id());
+    return node.equals(self);
   }
 
-  private <R> void travel(
-      TreeOperation<R> errand,
+  private <R> Handle startLocalQuery(
+      TreeRequest<R> parent,
       TreeBranch branch,
-      Callable<TreeResponse<R>> trip,
-      Consumer<Optional<TreeResponse<R>>> end) {
-    Optional<TreeResponse<R>> report = Optional.empty();
+      Deadline deadline,
+      Consumer<Optional<TreeResponse<R>>> onEnd) {
+    TreeOperation<R> operation = parent.operation();
+    Consumer<Runnable> query =
+        yieldPoint ->
+            complete(
+                operation,
+                branch,
+                () -> runLocally(operation, branch, deadline, yieldPoint),
+                onEnd);
     try {
-      report = Optional.of(checked(errand, branch, trip.call()));
+      QueryExecutor.Job job = executor.start(parent.owner(), query);
+      return new Handle(job::cancel, job::hangs);
+    } catch (RejectedExecutionException full) {
+      onEnd.accept(Optional.empty());
+      return new Handle(() -> {}, () -> false);
+    }
+  }
+
+  private static <R> void complete(
+      TreeOperation<R> operation,
+      TreeBranch branch,
+      Callable<TreeResponse<R>> work,
+      Consumer<Optional<TreeResponse<R>>> onEnd) {
+    Optional<TreeResponse<R>> response = Optional.empty();
+    try {
+      response = Optional.of(checked(operation, branch, work.call()));
     } catch (RpcException e) {
       if (e.kind() == RpcException.Kind.FAILED) {
-        log.warn("{} failed its part of an errand: {}", branch.node(), e.getMessage());
+        log.warn("A pin or query failed on {}: {}", branch.node(), e.getMessage());
       }
     } catch (Exception | OutOfMemoryError e) {
-      log.warn("No use can be made of {}'s part of an errand", branch.node(), e);
+      log.warn("A pin or query on {} gave no usable result", branch.node(), e);
     } finally {
-      end.accept(report);
+      onEnd.accept(response);
     }
   }
 
-  private <R> TreeResponse<R> serve(
-      TreeOperation<R> errand, TreeBranch branch, Runnable yieldPoint) {
+  private <R> TreeResponse<R> runLocally(
+      TreeOperation<R> operation, TreeBranch branch, Deadline deadline, Runnable yieldPoint) {
     PartitionTask task = branch.tasks().getFirst();
-    return errand
-        .run(partitions, recall, task.entry(), yieldPoint)
+    return operation
+        .run(task.entry(), new TreeOperation.Context(partitions, cache, deadline, yieldPoint))
         .map(covered -> new TreeResponse<>(covered, Map.of(task.partition(), branch.node()), 0))
-        .orElseGet(() -> TreeResponse.nothing(errand));
+        .orElseGet(() -> TreeResponse.empty(operation));
   }
 
-  private <R> TreeResponse<R> call(
-      TreeOperation<R> errand, QueryOwner owner, TreeBranch branch, int depth, Deadline deadline)
-      throws IOException {
-    Optional<Member> member = topology.map().member(branch.node());
-    if (member.isEmpty()) {
-      throw new RpcException(RpcException.Kind.UNREACHABLE, "no node is named " + branch.node());
-    }
-    double seconds = deadline.secondsLeft() * CHILD_SHARE_OF_TIME;
+  private <R> TreeResponse<R> callChild(TreeRequest<R> parent, TreeBranch branch, Deadline deadline)
+      throws RpcException {
     Set<Integer> asked =
         branch.tasks().stream().map(PartitionTask::partition).collect(Collectors.toSet());
-    byte[] order =
-        new TreeRequest<>(errand.about(asked), owner, branch.tasks(), depth + 1, seconds).encode();
-    byte[] reply = wire.call(member.get().endpoint(), METHOD, order, deadline.timeLeft());
-    TreeResponse<R> report = TreeResponse.decode(errand, reply);
-    return report.withBytesMoved(report.bytesMoved() + order.length + reply.length);
+    var request =
+        new TreeRequest<>(
+                parent.operation().restrictedTo(asked),
+                parent.owner(),
+                branch.tasks(),
+                parent.depth() + 1)
+            .pack();
+    var reply = peers.call(branch.node(), GATHER, request, deadline.timeLeft());
+    TreeResponse<R> response = TreeResponse.unpack(parent.operation(), reply);
+    return response.withBytesMoved(response.bytesMoved() + request.sizeBytes() + reply.sizeBytes());
   }
 
   private static <R> TreeResponse<R> checked(
-      TreeOperation<R> errand, TreeBranch branch, TreeResponse<R> report) {
+      TreeOperation<R> operation, TreeBranch branch, TreeResponse<R> response) {
     var asked = new HashMap<Integer, Coverage.Entry>();
     branch.tasks().forEach(task -> asked.put(task.partition(), task.entry()));
-    for (Coverage.Entry answered : report.covered().coverage().entries()) {
+    for (Coverage.Entry answered : response.covered().coverage().entries()) {
       Coverage.Entry entry = asked.get(answered.partition());
-      if (entry == null || !errand.accepts(entry, answered)) {
+      if (entry == null || !operation.accepts(entry, answered)) {
         throw new IllegalStateException("asked for %s but got %s".formatted(entry, answered));
       }
     }
-    return report;
+    return response;
   }
 }

@@ -24,7 +24,7 @@ final class HedgePolicy {
 
   /// A hedge gets more slack, since a partition that is slow on two replicas is probably large. An
   /// inner node gets twice a leaf's time, in which to hedge for itself.
-  double allowanceSeconds(TreeBranch branch, boolean firstCall) {
+  double hedgeAfterSeconds(TreeBranch branch, boolean firstCall) {
     double typical = Double.isFinite(halfDoneSeconds) ? halfDoneSeconds : 2 * anyDoneSeconds;
     boolean prompt = firstCall && Double.isFinite(halfDoneSeconds);
     double slack = prompt ? FIRST_CALL_SLACK_SECONDS : LATER_CALL_SLACK_SECONDS;

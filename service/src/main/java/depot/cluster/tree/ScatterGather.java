@@ -3,6 +3,7 @@ package depot.cluster.tree;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import depot.cluster.rpc.FailureDetector;
 import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,207 +15,206 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/// One node's part in one errand: it sends the tasks down, and merges what comes up. The root,
-/// inner nodes and leaves all run this.
+/// One node's part in one tree operation: it sends the tasks down, and merges what comes up. The
+/// root, inner nodes and leaves all run this.
 ///
-/// A task is sent to another replica when its call fails, when its node falls silent, when it
+/// A task is sent to another replica when its call fails, when its node is suspected, when it
 /// hangs, or when it lags far behind the rest. The earlier call stays open, and the
 /// [ResponseMerger] counts only one of them. A node below the root tries each replica once and
-/// reports what it has. The root goes on trying for as long as its patience lasts, which outlasts
-/// an election, and then does the same. Whatever is still under way when a node reports, or is
-/// cancelled, is abandoned, and so stops on every node below.
+/// responds with what it has. The root first retries for a time that outlasts an election. A call
+/// that is making progress is waited for until the deadline. Calls still in flight when a node
+/// responds, or is cancelled, are cancelled, and so stop on every node below.
 final class ScatterGather<R> {
   private static final long TICK_MILLIS = 20;
   private static final double PING_AFTER_SECONDS = 0.1;
-  private static final double MAX_RETRY_GAP_SECONDS = 0.2;
+  private static final double MAX_RETRY_INTERVAL_SECONDS = 0.2;
 
-  /// A call under way.
+  /// A call in flight.
   ///
   /// @param first whether it is the first call for its tasks
-  private record Trip(TreeBranch branch, double startSeconds, boolean first) {}
+  private record Call(TreeBranch branch, double startSeconds, boolean first) {}
 
-  private record End<R>(Trip trip, Optional<TreeResponse<R>> report) {}
+  private record Completion<R>(Call call, Optional<TreeResponse<R>> response) {}
 
-  private final BranchCaller courier;
-  private final FailureDetector suspects;
+  private final BranchCaller caller;
+  private final FailureDetector detector;
   private final int fanIn;
-  private final TreeOperation<R> errand;
-  private final QueryOwner owner;
-  private final List<PartitionTask> tasks;
-  private final int depth;
-  private final Deadline retrying;
+  private final TreeRequest<R> request;
+  private final Deadline retryUntil;
   private final Deadline deadline;
 
-  private final ResponseMerger<R> tally;
-  private final HedgePolicy pace = new HedgePolicy();
+  private final ResponseMerger<R> merger;
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
 
-  private final Map<Trip, BranchCaller.Sent> trips = new HashMap<>();
+  private final Map<Call, BranchCaller.Handle> calls = new HashMap<>();
 
-  /// Holds at most one element for each trip.
-  private final BlockingQueue<End<R>> ends = new LinkedBlockingQueue<>();
+  /// Holds at most one element for each call.
+  private final BlockingQueue<Completion<R>> completions = new LinkedBlockingQueue<>();
 
-  /// For each partition, the nodes that have let it down since the last retry.
-  private final Map<Integer, Set<String>> tried = new HashMap<>();
+  /// For each partition, the nodes that have failed to answer for it since the last retry.
+  private final Map<Integer, Set<String>> failed = new HashMap<>();
 
   private boolean anySent;
-  private double retrySeconds;
+  private double nextRetrySeconds;
   private long bytesMoved;
 
+  /// @param retrySeconds for how long replicas that have failed are asked again
   ScatterGather(
-      BranchCaller courier,
-      FailureDetector suspects,
+      BranchCaller caller,
       int fanIn,
-      TreeOperation<R> errand,
-      QueryOwner owner,
-      List<PartitionTask> tasks,
-      int depth,
-      Deadline patience) {
-    this.courier = courier;
-    this.suspects = suspects;
+      TreeRequest<R> request,
+      double retrySeconds,
+      Deadline deadline) {
+    this.caller = caller;
+    this.detector = caller.peers().detector();
     this.fanIn = fanIn;
-    this.errand = errand;
-    this.owner = owner;
-    this.tasks = tasks;
-    this.depth = depth;
-    double seconds = patience.secondsLeft();
-    this.retrying = patience.fromNow(depth == 0 ? seconds : 0);
-    this.deadline = patience.fromNow(depth == 0 ? seconds + errand.overtimeSeconds() : seconds);
-    this.tally = new ResponseMerger<>(errand);
+    this.request = request;
+    this.retryUntil = deadline.fromNow(retrySeconds);
+    // The same end, but its elapsed time counts from now.
+    this.deadline = deadline.fromNow(deadline.secondsLeft());
+    this.merger = new ResponseMerger<>(request.operation());
   }
 
   TreeResponse<R> run() {
     try {
-      while (tally.size() < tasks.size() && !deadline.passed()) {
+      while (merger.size() < request.tasks().size() && !deadline.passed()) {
         dispatch();
-        if (retrying.passed() && trips.keySet().stream().noneMatch(this::promising)) {
+        if (retryUntil.passed() && calls.keySet().stream().noneMatch(this::mayAnswer)) {
           break;
         }
-        awaitEnds();
+        awaitCompletions();
         retryIfDue();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
-      trips.values().forEach(sent -> sent.abandon().run());
+      calls.values().forEach(handle -> handle.cancel().run());
     }
-    return tally.total(bytesMoved);
+    return merger.total(bytesMoved);
   }
 
   private void dispatch() {
     var remote = new ArrayList<PartitionTask>();
     // This node's own partitions count as children too, which bounds the results in memory.
-    long room = fanIn - trips.keySet().stream().filter(this::isLocal).count();
-    for (PartitionTask task : neglected()) {
+    long localSlots = fanIn - calls.keySet().stream().filter(this::isLocal).count();
+    for (PartitionTask task : tasksToSend()) {
       String node = task.nodes().getFirst();
-      if (!courier.isSelf(node)) {
+      if (!caller.isSelf(node)) {
         remote.add(task);
-      } else if (room-- > 0) {
+      } else if (localSlots-- > 0) {
         send(TreeBranch.leaf(node, List.of(task)));
       }
     }
-    TreeBranch.split(remote, fanIn, depth).forEach(this::send);
+    TreeBranch.split(remote, fanIn, request.depth()).forEach(this::send);
     anySent = true;
   }
 
   /// The tasks that no timely call is working on, each with the nodes still worth asking.
-  private List<PartitionTask> neglected() {
-    var attended = new HashSet<Integer>();
+  private List<PartitionTask> tasksToSend() {
+    var inProgress = new HashSet<Integer>();
     var asked = new HashMap<Integer, Set<String>>();
-    for (Trip trip : trips.keySet()) {
-      boolean timely = promising(trip) && !lags(trip);
-      for (PartitionTask task : trip.branch().tasks()) {
+    for (Call call : calls.keySet()) {
+      boolean timely = isTimely(call);
+      for (PartitionTask task : call.branch().tasks()) {
         if (timely) {
-          attended.add(task.partition());
+          inProgress.add(task.partition());
         } else {
-          nodesOf(asked, task).add(trip.branch().node());
+          nodesOf(asked, task).add(call.branch().node());
         }
       }
     }
-    var neglected = new ArrayList<PartitionTask>();
-    for (PartitionTask task : tasks) {
-      if (!tally.covers(task.partition()) && !attended.contains(task.partition())) {
+    var toSend = new ArrayList<PartitionTask>();
+    for (PartitionTask task : request.tasks()) {
+      if (!merger.covers(task.partition()) && !inProgress.contains(task.partition())) {
         var nodes = new ArrayList<>(task.nodes());
         nodes.removeAll(nodesOf(asked, task));
-        nodes.removeAll(nodesOf(tried, task));
-        nodes.removeIf(suspects::contains);
+        nodes.removeAll(nodesOf(failed, task));
+        nodes.removeIf(detector::isSuspected);
         if (!nodes.isEmpty()) {
-          neglected.add(task.on(nodes));
+          toSend.add(task.withNodes(nodes));
         }
       }
     }
-    return neglected;
+    return toSend;
   }
 
   private void send(TreeBranch branch) {
-    var trip = new Trip(branch, deadline.secondsElapsed(), !anySent);
-    trips.put(
-        trip,
-        courier.send(
-            errand, owner, branch, depth, deadline, report -> ends.add(new End<>(trip, report))));
+    var call = new Call(branch, deadline.secondsElapsed(), !anySent);
+    calls.put(
+        call,
+        caller.start(
+            request,
+            branch,
+            deadline,
+            response -> completions.add(new Completion<>(call, response))));
   }
 
-  private void awaitEnds() throws InterruptedException {
-    for (End<R> end = ends.poll(TICK_MILLIS, MILLISECONDS); end != null; end = ends.poll()) {
-      settle(end.trip(), end.report());
+  private void awaitCompletions() throws InterruptedException {
+    Completion<R> completion = completions.poll(TICK_MILLIS, MILLISECONDS);
+    for (; completion != null; completion = completions.poll()) {
+      onCompletion(completion.call(), completion.response());
     }
-    var underWay = new HashSet<Integer>();
-    for (Trip trip : trips.keySet()) {
-      trip.branch().tasks().forEach(task -> underWay.add(task.partition()));
-      if (age(trip) > PING_AFTER_SECONDS) {
-        suspects.check(trip.branch().node());
+    var inFlight = new HashSet<Integer>();
+    for (Call call : calls.keySet()) {
+      call.branch().tasks().forEach(task -> inFlight.add(task.partition()));
+      if (ageSeconds(call) > PING_AFTER_SECONDS) {
+        detector.probe(call.branch().node());
       }
     }
-    tally.mergeAllBut(underWay);
-    pace.note(deadline.secondsElapsed(), tally.size(), tasks.size(), trips.size() == 1);
+    merger.mergeAllBut(inFlight);
+    hedgePolicy.note(
+        deadline.secondsElapsed(), merger.size(), request.tasks().size(), calls.size() == 1);
   }
 
-  private void settle(Trip trip, Optional<TreeResponse<R>> report) {
-    trips.remove(trip);
-    TreeBranch branch = trip.branch();
-    if (report.isEmpty()) {
-      suspects.check(branch.node());
-      branch.tasks().forEach(task -> nodesOf(tried, task).add(branch.node()));
+  private void onCompletion(Call call, Optional<TreeResponse<R>> response) {
+    calls.remove(call);
+    TreeBranch branch = call.branch();
+    if (response.isEmpty()) {
+      branch.tasks().forEach(task -> nodesOf(failed, task).add(branch.node()));
       return;
     }
-    bytesMoved += report.get().bytesMoved();
-    tally.offer(report.get());
+    bytesMoved += response.get().bytesMoved();
+    merger.offer(response.get());
     for (PartitionTask task : branch.tasks()) {
-      if (!report.get().partitions().contains(task.partition())) {
-        nodesOf(tried, task).addAll(task.nodes());
+      if (!response.get().partitions().contains(task.partition())) {
+        nodesOf(failed, task).addAll(task.nodes());
       }
     }
   }
 
-  /// Gives every replica of a partition a new chance, once they have all had one.
+  /// Lets every replica of a partition be asked again, once they have all failed.
   private void retryIfDue() {
     double now = deadline.secondsElapsed();
-    if (!retrying.passed() && now >= retrySeconds) {
-      retrySeconds = now + Math.min(now, MAX_RETRY_GAP_SECONDS);
-      var hopeful = new HashSet<Integer>();
-      neglected().forEach(task -> hopeful.add(task.partition()));
-      trips.keySet().stream()
-          .filter(trip -> promising(trip) && !lags(trip))
-          .forEach(trip -> trip.branch().tasks().forEach(task -> hopeful.add(task.partition())));
-      tried.keySet().retainAll(hopeful);
+    if (!retryUntil.passed() && now >= nextRetrySeconds) {
+      nextRetrySeconds = now + Math.min(now, MAX_RETRY_INTERVAL_SECONDS);
+      var notExhausted = new HashSet<Integer>();
+      tasksToSend().forEach(task -> notExhausted.add(task.partition()));
+      calls.keySet().stream()
+          .filter(this::isTimely)
+          .flatMap(call -> call.branch().tasks().stream())
+          .forEach(task -> notExhausted.add(task.partition()));
+      failed.keySet().retainAll(notExhausted);
     }
   }
 
-  private boolean promising(Trip trip) {
-    return !suspects.contains(trip.branch().node())
-        && !requireNonNull(trips.get(trip)).hangs().getAsBoolean()
-        && trip.branch().tasks().stream().anyMatch(task -> !tally.covers(task.partition()));
+  /// Whether a call may still bring a partition that is missing.
+  private boolean mayAnswer(Call call) {
+    return !detector.isSuspected(call.branch().node())
+        && !requireNonNull(calls.get(call)).hangs().getAsBoolean()
+        && call.branch().tasks().stream().anyMatch(task -> !merger.covers(task.partition()));
   }
 
-  private boolean lags(Trip trip) {
-    return age(trip) > pace.allowanceSeconds(trip.branch(), trip.first());
+  private boolean isTimely(Call call) {
+    return mayAnswer(call)
+        && ageSeconds(call) <= hedgePolicy.hedgeAfterSeconds(call.branch(), call.first());
   }
 
-  private double age(Trip trip) {
-    return deadline.secondsElapsed() - trip.startSeconds();
+  private double ageSeconds(Call call) {
+    return deadline.secondsElapsed() - call.startSeconds();
   }
 
-  private boolean isLocal(Trip trip) {
-    return courier.isSelf(trip.branch().node());
+  private boolean isLocal(Call call) {
+    return caller.isSelf(call.branch().node());
   }
 
   private static Set<String> nodesOf(Map<Integer, Set<String>> nodes, PartitionTask task) {

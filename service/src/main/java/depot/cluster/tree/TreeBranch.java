@@ -27,7 +27,8 @@ record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
 
   /// A leaf answers for itself alone: whoever called it turns to the other replicas.
   static TreeBranch leaf(String node, List<PartitionTask> tasks) {
-    return new TreeBranch(node, tasks.stream().map(task -> task.on(List.of(node))).toList(), true);
+    return new TreeBranch(
+        node, tasks.stream().map(task -> task.withNodes(List.of(node))).toList(), true);
   }
 
   private static TreeBranch headedByFirstNode(List<PartitionTask> tasks) {

@@ -1,43 +1,61 @@
 package depot.cluster.tree;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.Timeouts;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
+import depot.search.Deadline;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 
-/// What each partition is asked to do. Pins and surveys travel the same tree in the same way.
+/// What each partition is asked to do. Pins and queries travel the same tree in the same way.
 sealed interface TreeOperation<R> {
-  /// Empty if this node cannot answer, though another replica may.
+  /// Names the operation in a request.
+  enum Kind {
+    @JsonProperty("pin")
+    PIN,
+    @JsonProperty("keep-alive")
+    KEEP_ALIVE,
+    @JsonProperty("query")
+    QUERY
+  }
+
+  /// What an operation may use on the node that runs it.
   ///
   /// @param yieldPoint see [QueryExecutor]
-  Optional<CoveredResult<R>> run(
-      PartitionAccess partitions,
-      QueryResultCache recall,
-      Coverage.Entry entry,
-      Runnable yieldPoint);
+  record Context(
+      PartitionAccess partitions, QueryResultCache cache, Deadline deadline, Runnable yieldPoint) {}
+
+  static TreeOperation<?> of(Kind kind, byte[] encodedQuery) {
+    return switch (kind) {
+      case PIN -> new Pin();
+      case KEEP_ALIVE -> new KeepAlive();
+      case QUERY -> new Query<>(PartitionQuery.decode(ByteBuffer.wrap(encodedQuery)), encodedQuery);
+    };
+  }
+
+  Kind kind();
+
+  byte[] encodedQuery();
+
+  /// Empty if this node cannot answer, though another replica may.
+  Optional<CoveredResult<R>> run(Coverage.Entry entry, Context context);
 
   /// Whether a partition that was asked about `asked` may answer for `answered`.
   boolean accepts(Coverage.Entry asked, Coverage.Entry answered);
-
-  /// How long past its patience the root waits for nodes that are alive and still at work. To give
-  /// up on a heavy survey would only start it again, behind the one abandoned.
-  double overtimeSeconds();
 
   CoveredResult<R> none();
 
   CoveredResult<R> merge(CoveredResult<R> left, CoveredResult<R> right);
 
-  byte[] encoded();
-
   /// See [PartitionQuery#restrictedTo].
-  default TreeOperation<R> about(Set<Integer> partitions) {
+  default TreeOperation<R> restrictedTo(Set<Integer> partitions) {
     return this;
   }
 
@@ -45,110 +63,98 @@ sealed interface TreeOperation<R> {
 
   R decodeResult(ByteBuffer bytes);
 
-  /// Every survey's encoding is longer than a roll's.
-  static TreeOperation<?> decode(byte[] encoded) {
-    return switch (encoded.length) {
-      case 0 -> new Pin();
-      case 1 -> new Wake();
-      default -> new Ask<>(PartitionQuery.decode(ByteBuffer.wrap(encoded)), encoded);
-    };
-  }
+  /// An operation with no query and no result: its coverage is its whole answer.
+  sealed interface CoverageOnly extends TreeOperation<CoverageOnly> {
+    @Override
+    default byte[] encodedQuery() {
+      return new byte[0];
+    }
 
-  /// An errand whose coverage is its whole answer.
-  sealed interface Roll extends TreeOperation<Roll> {
     @Override
     default boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
       return asked.partition() == answered.partition();
     }
 
     @Override
-    default double overtimeSeconds() {
-      return 0;
-    }
-
-    @Override
-    default CoveredResult<Roll> none() {
+    default CoveredResult<CoverageOnly> none() {
       return new CoveredResult<>(Coverage.NONE, this);
     }
 
     @Override
-    default CoveredResult<Roll> merge(CoveredResult<Roll> left, CoveredResult<Roll> right) {
+    default CoveredResult<CoverageOnly> merge(
+        CoveredResult<CoverageOnly> left, CoveredResult<CoverageOnly> right) {
       return new CoveredResult<>(left.coverage().disjointUnion(right.coverage()), this);
     }
 
     @Override
-    default byte[] encodeResult(Roll result) {
+    default byte[] encodeResult(CoverageOnly result) {
       return new byte[0];
     }
 
     @Override
-    default Roll decodeResult(ByteBuffer bytes) {
+    default CoverageOnly decodeResult(ByteBuffer bytes) {
       return this;
     }
   }
 
   /// Asks for the current version.
-  record Pin() implements Roll {
-    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
+  record Pin() implements CoverageOnly {
+    @Override
+    public Kind kind() {
+      return Kind.PIN;
+    }
 
     @Override
-    public Optional<CoveredResult<Roll>> run(
-        PartitionAccess partitions,
-        QueryResultCache recall,
-        Coverage.Entry entry,
-        Runnable yieldPoint) {
-      return partitions
-          .pin(entry.partition(), COMMIT_TIMEOUT)
+    public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
+      return context
+          .partitions()
+          .pin(entry.partition(), Timeouts.within(context.deadline(), Timeouts.CALL))
           .map(pinned -> new CoveredResult<>(pinned, this));
     }
-
-    @Override
-    public byte[] encoded() {
-      return new byte[0];
-    }
   }
 
-  /// Asks nothing. It travels the links that a plan would, and so keeps them open.
-  record Wake() implements Roll {
+  /// Asks nothing. It uses the connections that a plan would, and so keeps them open.
+  record KeepAlive() implements CoverageOnly {
     @Override
-    public Optional<CoveredResult<Roll>> run(
-        PartitionAccess partitions,
-        QueryResultCache recall,
-        Coverage.Entry entry,
-        Runnable yieldPoint) {
+    public Kind kind() {
+      return Kind.KEEP_ALIVE;
+    }
+
+    @Override
+    public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
       return Optional.of(new CoveredResult<>(Coverage.of(entry), this));
     }
-
-    @Override
-    public byte[] encoded() {
-      return new byte[1];
-    }
   }
 
-  /// Puts a survey, which is encoded once however many nodes pass it on.
-  record Ask<R>(PartitionQuery<R> survey, byte[] encoded) implements TreeOperation<R> {
+  /// Runs a query, which is encoded once however many nodes pass it on.
+  record Query<R>(PartitionQuery<R> query, byte[] encodedQuery) implements TreeOperation<R> {
     @Override
-    public Optional<CoveredResult<R>> run(
-        PartitionAccess partitions,
-        QueryResultCache recall,
-        Coverage.Entry entry,
-        Runnable yieldPoint) {
+    public Kind kind() {
+      return Kind.QUERY;
+    }
+
+    @Override
+    public Optional<CoveredResult<R>> run(Coverage.Entry entry, Context context) {
       // The cancellation is caught here, so that the store does not take it for a failed read.
       Function<PartitionSnapshot, Optional<CoveredResult<R>>> reader =
-          holding -> {
+          snapshot -> {
             try {
-              return Optional.of(recall.run(survey, encoded, holding, yieldPoint));
+              return Optional.of(
+                  context.cache().run(query, encodedQuery, snapshot, context.yieldPoint()));
             } catch (CancellationException _) {
               return Optional.empty();
             }
           };
-      return partitions.read(entry.partition(), entry.version(), reader).flatMap(found -> found);
+      return context
+          .partitions()
+          .read(entry.partition(), entry.version(), reader)
+          .flatMap(found -> found);
     }
 
     @Override
-    public TreeOperation<R> about(Set<Integer> partitions) {
-      PartitionQuery<R> narrower = survey.restrictedTo(partitions);
-      return narrower.equals(survey) ? this : new Ask<>(narrower, narrower.encode());
+    public TreeOperation<R> restrictedTo(Set<Integer> partitions) {
+      PartitionQuery<R> narrower = query.restrictedTo(partitions);
+      return narrower.equals(query) ? this : new Query<>(narrower, narrower.encode());
     }
 
     @Override
@@ -157,28 +163,23 @@ sealed interface TreeOperation<R> {
     }
 
     @Override
-    public double overtimeSeconds() {
-      return 120;
-    }
-
-    @Override
     public CoveredResult<R> none() {
-      return survey.emptyCoveredResult();
+      return query.emptyCoveredResult();
     }
 
     @Override
     public CoveredResult<R> merge(CoveredResult<R> left, CoveredResult<R> right) {
-      return survey.merge(left, right);
+      return query.merge(left, right);
     }
 
     @Override
     public byte[] encodeResult(R result) {
-      return survey.encodeResult(result);
+      return query.encodeResult(result);
     }
 
     @Override
     public R decodeResult(ByteBuffer bytes) {
-      return survey.decodeResult(bytes);
+      return query.decodeResult(bytes);
     }
   }
 }

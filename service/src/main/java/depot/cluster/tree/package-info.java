@@ -1,2 +1,2 @@
-/// Carries pins and surveys to the partitions and merges their answers; start at [AggregationTree].
+/// Sends pins and queries to the partitions and merges their results; start at [AggregationTree].
 package depot.cluster.tree;

@@ -3,10 +3,14 @@ package depot.server.api;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
+import depot.search.Deadline;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +27,7 @@ public final class RpcRoute {
   private static HttpReply answer(HttpRpcTransport wire, HttpCall call) {
     String node = call.path("node");
     String method = call.path("method");
-    RpcTransport.Handler handler;
+    RpcTransport.Handler<byte[], byte[]> handler;
     try {
       handler = wire.handler(node, call.header(HttpRpcTransport.CLUSTER_HEADER), method);
     } catch (RpcException refused) {
@@ -31,14 +35,25 @@ public final class RpcRoute {
           refused.kind() == RpcException.Kind.UNREACHABLE ? HttpRpcTransport.MISDIRECTED : 403;
       throw new ProblemException(status, String.valueOf(refused.getMessage()));
     }
-    byte[] request = call.body(RpcTransport.LARGEST_MESSAGE_BYTES);
+    Deadline deadline = Timeouts.forCallee(callersTimeout(call)).orWhen(call::clientDisconnected);
+    byte[] request = call.body(RpcTransport.MAX_MESSAGE_BYTES);
     try {
-      return HttpReply.of(
-          200, "application/octet-stream", handler.answer(request, call::clientDisconnected));
+      return HttpReply.of(200, "application/octet-stream", handler.answer(request, deadline));
     } catch (Exception e) {
       log.warn("{} failed: {}", method, e.toString());
       log.debug("{} failed", method, e);
       throw new ProblemException(500, e.toString());
+    }
+  }
+
+  /// A call that states none, such as an operator's `node.hello` by curl, counts as a small one.
+  private static Duration callersTimeout(HttpCall call) {
+    Optional<String> header = call.header(HttpRpcTransport.TIMEOUT_HEADER);
+    try {
+      return header.map(Integer::parseInt).map(Duration::ofMillis).orElse(Timeouts.CALL);
+    } catch (NumberFormatException _) {
+      throw new ProblemException(
+          400, HttpRpcTransport.TIMEOUT_HEADER + " must be a whole number of milliseconds");
     }
   }
 }

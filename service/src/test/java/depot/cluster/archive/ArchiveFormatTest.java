@@ -11,6 +11,7 @@ class ArchiveFormatTest {
     FormatSamples.checkJson("archive entry", PlanChainCommand.class);
     FormatSamples.checkJson("archive reply", PlanChainReply.class);
     FormatSamples.checkCodec("stored plans", PlanBodyClient.Stored.class);
+    FormatSamples.checkCodec("body request", PlanBodyClient.BodyRequest.class);
     FormatSamples.checkJson("question kinds", Question.Kind[].class);
     FormatSamples.check(
         "archive checkpoint",

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
-import depot.cluster.tree.FailureDetector;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -40,11 +39,9 @@ class DelayedMoveTest {
   void publishAndDrainTheHolders() throws IOException {
     for (Member member : network.members()) {
       var topology = network.topologyOf(member.id());
-      var rpc = network.wireOf(member.id());
-      var detector = new FailureDetector(topology, rpc, System::nanoTime);
+      var peers = network.peersOf(member.id());
       Path plans = directory.resolve(member.id());
-      archives.put(
-          member.id(), new PlanArchive(topology, rpc, this::submit, detector, plans, 1 << 20));
+      archives.put(member.id(), new PlanArchive(topology, peers, this::submit, plans, 1 << 20));
     }
     publish("n0", 1);
     await().until(() -> archive("n0").countCopies(archives.keySet()).missingCopies() == 0);

@@ -10,7 +10,6 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
-import depot.cluster.tree.FailureDetector;
 import depot.plan.Plan;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
@@ -45,10 +44,10 @@ class PlanArchiveTest {
   void start() throws IOException {
     for (Member member : network.members()) {
       var topology = network.topologyOf(member.id());
-      var wire = network.wireOf(member.id());
-      var suspects = new FailureDetector(topology, wire, System::nanoTime);
+      var peers = network.peersOf(member.id());
+
       Path store = directory.resolve(member.id());
-      archives.add(new PlanArchive(topology, wire, catalog, suspects, store, LIMIT_BYTES));
+      archives.add(new PlanArchive(topology, peers, catalog, store, LIMIT_BYTES));
     }
   }
 

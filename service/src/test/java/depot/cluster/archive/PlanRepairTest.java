@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
-import depot.cluster.tree.FailureDetector;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import depot.store.DurableFiles;
@@ -200,10 +199,9 @@ class PlanRepairTest {
 
   private void start(String node) throws IOException {
     var topology = network.topologyOf(node);
-    var wire = network.wireOf(node);
-    var suspects = new FailureDetector(topology, wire, System::nanoTime);
-    archives.put(
-        node, new PlanArchive(topology, wire, catalog, suspects, directory.resolve(node), 1 << 20));
+    var peers = network.peersOf(node);
+
+    archives.put(node, new PlanArchive(topology, peers, catalog, directory.resolve(node), 1 << 20));
   }
 
   private PlanArchive archive(String node) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MapCacheTest {
   @TempDir Path directory;
-  private final Map<String, RpcTransport.Handler> handlers = new HashMap<>();
+  private final Map<String, RpcTransport.Handler<byte[], byte[]>> handlers = new HashMap<>();
   private final Set<String> links = new HashSet<>();
   private long bytesMoved;
 
@@ -108,14 +109,16 @@ class MapCacheTest {
     var wire =
         new RpcTransport() {
           @Override
-          public byte[] call(RpcEndpoint node, String method, byte[] request, Duration timeout)
+          public byte[] send(RpcEndpoint node, String method, byte[] request, Duration timeout)
               throws RpcException {
             links.add(self.id() + " to " + node.node());
             if (!handlers.containsKey(node.node())) {
               throw new RpcException(RpcException.Kind.UNREACHABLE, node.node() + " is dead");
             }
             try {
-              byte[] reply = Objects.requireNonNull(handlers.get(node.node())).answer(request);
+              byte[] reply =
+                  Objects.requireNonNull(handlers.get(node.node()))
+                      .answer(request, Timeouts.forCallee(timeout));
               bytesMoved += (long) request.length + reply.length;
               return reply;
             } catch (Exception e) {
@@ -124,7 +127,7 @@ class MapCacheTest {
           }
 
           @Override
-          public void handle(String method, Handler handler) {
+          public void handle(String method, Handler<byte[], byte[]> handler) {
             handlers.put(self.id(), handler);
           }
         };

@@ -13,7 +13,6 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.SamplePlans;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
-import depot.cluster.tree.FailureDetector;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.PlanProgress;
@@ -64,16 +63,14 @@ class PlanRequestsTest {
     var catalog = new FakeCatalog();
     for (Member member : network.members()) {
       var topology = network.topologyOf(member.id());
-      var wire = network.wireOf(member.id());
-      var suspects = new FailureDetector(topology, wire, System::nanoTime);
-      var archive =
-          new PlanArchive(topology, wire, catalog, suspects, directory.resolve(member.id()), 0);
+      var peers = network.peersOf(member.id());
+
+      var archive = new PlanArchive(topology, peers, catalog, directory.resolve(member.id()), 0);
       archives.add(archive);
       nodes.add(
           new PlanRequests(
               topology,
-              wire,
-              suspects,
+              peers,
               archive,
               () -> System.nanoTime() + skippedNanos,
               InstantSource.system()));
@@ -84,7 +81,7 @@ class PlanRequestsTest {
                 new PlannerCapacity(16, 0),
                 workOn(member.id()),
                 () -> System.nanoTime() + skippedNanosOnPlanners));
-        desks.getLast().serve(wire);
+        desks.getLast().serve(peers);
       }
     }
   }

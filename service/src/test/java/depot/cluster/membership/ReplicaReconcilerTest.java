@@ -10,7 +10,6 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
-import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -49,23 +48,25 @@ class ReplicaReconcilerTest {
     state.apply(CatalogState.founding(new MapChange.Found("identity", config, founders)));
 
     Replica leader = replica(state, status(Phase.LEADING, members, term, applied));
-    var leadersRpc = network.wireOf("n0");
+    var leadersRpc = network.peersOf("n0");
     var _ =
         new CatalogClient(leadersRpc, cache, Member::endpoint, state, () -> Optional.of(leader));
-    leadersRpc.handle(
-        "node.replica",
-        _ -> JsonCodec.encode(new NodeReporter.OneReplica(Optional.of(leader.status()))));
+    leadersRpc.serve(
+        NodeReporter.REPLICA_STATUS,
+        (_, _) -> new NodeReporter.OneReplica(Optional.of(leader.status())));
 
     Replica own = replica(state, status(Phase.FOLLOWING, members, 5, 20));
     var replicas = new LocalReplicas(fake(Replication.class, (_, _, _) -> own));
     replicas.host(GROUP, members, state);
+    var peers = network.peersOf("n3");
     var parts =
         new MembershipService.Parts(
             rpc,
+            peers,
             cache,
             replicas,
             state,
-            new CatalogClient(rpc, cache, Member::endpoint, state, Optional::empty),
+            new CatalogClient(peers, cache, Member::endpoint, state, Optional::empty),
             new AddressAnnouncements(rpc, cache, replicas, List.of()));
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
     var reporter = new NodeReporter(rpc, cache, replicas, partitions, directory);

@@ -15,5 +15,12 @@ class PartitionFormatTest {
     FormatSamples.checkBinary(
         "partition reply", PartitionReply.class, PartitionReply::decode, PartitionReply::encode);
     FormatSamples.checkJson("partition reply kinds", PartitionReply.Kind[].class);
+    FormatSamples.checkCodec("leader request", LeaderHints.Request.class);
+    FormatSamples.checkCodec("leader hint", LeaderHints.Hint.class);
+    FormatSamples.checkCodec("page request", DropExporter.PageRequest.class);
+    FormatSamples.checkCodec("receipts request", DropExporter.ReceiptsRequest.class);
+    FormatSamples.checkCodec("read statuses", DropExporter.ReadStatus[].class);
+    FormatSamples.checkCodec("digest request", DropExporter.DigestRequest.class);
+    FormatSamples.checkCodec("digest reply", DropExporter.DigestReply.class);
   }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.RpcMethod;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -50,12 +51,12 @@ class PartitionHostTest {
     Path empty = Files.createDirectory(root.resolve("empty"));
     for (String node : List.of("n0", "n1", "n2", "n3")) {
       var topology = network.topologyOf(node);
-      var wire = network.wireOf(node);
+      var peers = network.peersOf(node);
       var host =
           new PartitionHost(
-              topology, wire, root.resolve(node), InstantSource.system(), roomBytes::get);
+              topology, peers, root.resolve(node), InstantSource.system(), roomBytes::get);
       hosts.add(host);
-      exports.add(new DropExporter(topology, wire, host));
+      exports.add(new DropExporter(topology, peers, host));
       if (!node.equals("n3")) {
         host.host(0, machine -> group.join(node, machine, empty));
       }
@@ -88,10 +89,20 @@ class PartitionHostTest {
     network.paused.add("n0");
     var saving = new FutureTask<>(() -> save("a", 5));
     Thread.startVirtualThread(saving);
-    await().until(() -> sent(LeaderHints.METHOD) >= 4);
+    await().until(() -> sent(LeaderHints.WHO_LEADS) >= 4);
     assertThat(sent(LeaderForwarder.SUBMIT)).isEqualTo(1);
     group.leader = "n1";
     assertThat(saving.get()).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n1"));
+  }
+
+  @Test
+  void aPausedNodeThatAnotherCallHasMetIsNotWaitedFor() throws Exception {
+    network.paused.add("n0");
+    group.leader = "n1";
+    assertThat(exports.get(3).digest(0, 0, 0)).isPresent();
+    assertThat(save("a", 5).version()).isEqualTo(1);
+    assertThat(network.sent)
+        .doesNotContain(new FakeNetwork.Sent("n3", "n0", LeaderForwarder.SUBMIT.name()));
   }
 
   @Test
@@ -145,8 +156,9 @@ class PartitionHostTest {
     byte[] command =
         new PartitionCommand.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
     var leader = network.replicas(0).getFirst().endpoint();
-    byte[] reply = network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
-    assertThat(PartitionReply.decode(reply).kind()).isEqualTo(Kind.REFUSED);
+    PartitionReply reply =
+        network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
+    assertThat(reply.kind()).isEqualTo(Kind.REFUSED);
     assertThat(save("a", 5).version()).isEqualTo(1);
   }
 
@@ -156,8 +168,8 @@ class PartitionHostTest {
     assertThat(save("a", 5).text()).contains("needs format level 1");
     var leader = network.replicas(0).getFirst().endpoint();
     byte[] pin = new PartitionCommand.Pin(0).encode();
-    byte[] reply = network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);
-    assertThat(PartitionReply.decode(reply).kind()).isEqualTo(Kind.ELSEWHERE);
+    PartitionReply reply = network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);
+    assertThat(reply.kind()).isEqualTo(Kind.ELSEWHERE);
 
     network.setFormatLevel(FormatLevels.FIRST);
     assertThat(save("b", 5).version()).isEqualTo(1);
@@ -208,8 +220,8 @@ class PartitionHostTest {
     return outsider().save(0, batch(id, drops), TIMEOUT);
   }
 
-  private long sent(String method) {
-    return network.sent.stream().filter(call -> call.method().equals(method)).count();
+  private long sent(RpcMethod<?, ?> method) {
+    return network.sent.stream().filter(call -> call.method().equals(method.name())).count();
   }
 
   private static Batch batch(String id, int drops) {

@@ -222,7 +222,7 @@ class NodeTlsTest {
     Ports(SSLContext context, Path directory) throws IOException {
       var router = new Router();
       RpcRoute.addTo(router, wire);
-      wire.handle("echo", request -> request);
+      wire.handle("echo", (request, _) -> request);
       var open = new Credentials(Optional.empty(), Map.of());
       Optional<SSLContext> tls = Optional.of(context);
       api =
@@ -259,7 +259,7 @@ class NodeTlsTest {
     private void callWire(SSLContext tls) throws IOException {
       try (var caller =
           new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.of(tls))) {
-        caller.call(
+        caller.send(
             new RpcEndpoint("node", HOST, api.port()), "echo", new byte[0], TestCluster.TIMEOUT);
       }
     }

@@ -109,7 +109,7 @@ class AggregationTreeTest {
   @Test
   void wakingReachesEveryLeader() {
 
-    trees.getFirst().wake();
+    trees.getFirst().keepAlive();
 
     assertThat(
             network.sent.stream()
@@ -160,7 +160,7 @@ class AggregationTreeTest {
     assertWhole(answer.join());
   }
 
-  /// Its patience would otherwise be followed by two minutes of overtime.
+  /// It would otherwise be waited for until the deadline, two minutes later.
   @Test
   @Timeout(90)
   void aPartitionThatHangsOnEveryReplicaIsLeftOut() {
@@ -173,9 +173,9 @@ class AggregationTreeTest {
     var pace = new HedgePolicy();
     TreeBranch leaf = TreeBranch.leaf("n1", List.of());
     pace.note(30, 0, 10, false);
-    assertThat(pace.allowanceSeconds(leaf, true)).isInfinite();
+    assertThat(pace.hedgeAfterSeconds(leaf, true)).isInfinite();
     pace.note(40, 5, 10, false);
-    assertThat(pace.allowanceSeconds(leaf, true)).isBetween(80.0, 160.0);
+    assertThat(pace.hedgeAfterSeconds(leaf, true)).isBetween(80.0, 160.0);
   }
 
   @Test
@@ -220,7 +220,7 @@ class AggregationTreeTest {
     assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
     var children =
         network.sent.stream()
-            .filter(sent -> sent.method().equals(BranchCaller.METHOD))
+            .filter(sent -> sent.method().equals(BranchCaller.GATHER.name()))
             .collect(groupingBy(FakeNetwork.Sent::from, counting()));
     return network.sent.stream()
         .filter(sent -> sent.from().equals("n0") && children.containsKey(sent.to()))
@@ -231,12 +231,12 @@ class AggregationTreeTest {
 
   private long ordersTo(String node) {
     return network.sent.stream()
-        .filter(new FakeNetwork.Sent("n0", node, BranchCaller.METHOD)::equals)
+        .filter(new FakeNetwork.Sent("n0", node, BranchCaller.GATHER.name())::equals)
         .count();
   }
 
   private CoveredResult<AuditResult> ask(double seconds) {
-    return drops.ask(CUT, SURVEY, patience(seconds));
+    return drops.ask(CUT, SURVEY, patience(seconds), patience(seconds + 120));
   }
 
   private static void assertWhole(CoveredResult<AuditResult> answer) {
@@ -263,11 +263,10 @@ class AggregationTreeTest {
 
   private AggregationTree treeOn(Member member) {
     var topology = network.topologyOf(member.id());
-    var wire = network.wireOf(member.id());
+
     return new AggregationTree(
         topology,
-        wire,
-        new FailureDetector(topology, wire, System::nanoTime),
+        network.peersOf(member.id()),
         new FakePartitions(member.id()),
         Executors.newVirtualThreadPerTaskExecutor(),
         Integer.MAX_VALUE,

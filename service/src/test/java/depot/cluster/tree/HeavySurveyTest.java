@@ -68,6 +68,13 @@ class HeavySurveyTest {
   }
 
   @Test
+  void aSecondOneEndsAtItsCallersDeadline() {
+    var heavy = new AreaQuery<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), CENSUS);
+    assertThat(root.drops().ask(CUT, heavy, Deadline.after(1, System::nanoTime)).coverage())
+        .isEqualTo(Coverage.NONE);
+  }
+
+  @Test
   void anotherPlansSurveyDoesNotWaitForIt() {
     assertThat(root.drops().ask(CUT, CENSUS, Deadline.after(30, System::nanoTime)).coverage())
         .isEqualTo(CUT);
@@ -89,11 +96,10 @@ class HeavySurveyTest {
 
   private AggregationTree treeOn(Member member) {
     var topology = network.topologyOf(member.id());
-    var wire = network.wireOf(member.id());
+
     return new AggregationTree(
         topology,
-        wire,
-        new FailureDetector(topology, wire, System::nanoTime),
+        network.peersOf(member.id()),
         new CountedReads(),
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory()),
         1,

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ResponseMergerTest {
   private final TreeOperation.Pin pin = new TreeOperation.Pin();
-  private final ResponseMerger<TreeOperation.Roll> tally = new ResponseMerger<>(pin);
+  private final ResponseMerger<TreeOperation.CoverageOnly> tally = new ResponseMerger<>(pin);
 
   @Test
   void aSlowCallThatEndsTakesThePlaceOfItsHedgesParts() {
@@ -42,7 +42,7 @@ class ResponseMergerTest {
     assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "first", 2, "first"));
   }
 
-  private TreeResponse<TreeOperation.Roll> report(String node, Integer... partitions) {
+  private TreeResponse<TreeOperation.CoverageOnly> report(String node, Integer... partitions) {
     List<Coverage.Entry> entries =
         Stream.of(partitions).map(partition -> new Coverage.Entry(partition, 1, 1)).toList();
     return new TreeResponse<>(

@@ -9,6 +9,7 @@ import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcException.Kind;
+import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
@@ -52,15 +53,15 @@ class HttpWireTest {
             router,
             new PrometheusRegistry());
     endpoint = new RpcEndpoint("callee", loopback.getAddress().getHostAddress(), server.port());
-    callee.handle("echo", request -> request);
+    callee.handle("echo", (request, _) -> request);
     callee.handle(
         "fail",
-        _ -> {
+        (_, _) -> {
           throw new IOException("out of luck");
         });
     callee.handle(
         "hang",
-        request -> {
+        (request, _) -> {
           finished.await();
           return request;
         });
@@ -76,10 +77,10 @@ class HttpWireTest {
 
   @Test
   void messagesFromEmptyToTheLargestComeBackWhole() throws RpcException {
-    for (int length : List.of(0, 1, 20_000, RpcTransport.LARGEST_MESSAGE_BYTES)) {
+    for (int length : List.of(0, 1, 20_000, RpcTransport.MAX_MESSAGE_BYTES)) {
       byte[] message = new byte[length];
       new Random(length).nextBytes(message);
-      assertThat(Arrays.mismatch(caller.call(endpoint, "echo", message, TIMEOUT), message))
+      assertThat(Arrays.mismatch(caller.send(endpoint, "echo", message, TIMEOUT), message))
           .isEqualTo(-1);
     }
   }
@@ -94,6 +95,26 @@ class HttpWireTest {
           .isEqualTo(Kind.NO_REPLY);
       assertThat(failure(wire, endpoint, "unknown", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
     }
+  }
+
+  @Test
+  void aHandlerHasALittleLessTimeThanItsCaller() throws RpcException {
+    var secondsLeft = RpcMethod.of("seconds-left", Double.class);
+    callee.serve(secondsLeft, (_, deadline) -> deadline.secondsLeft());
+    for (RpcTransport transport : List.of(caller, callee)) {
+      assertThat(
+              transport.call(
+                  endpoint, secondsLeft, new RpcMethod.Empty(), Duration.ofSeconds(1_000)))
+          .isBetween(900.0, 950.0);
+    }
+  }
+
+  @Test
+  void aReplyOfAnotherTypeIsAFailedCall() {
+    var mistyped = RpcMethod.of("echo", String.class, RpcEndpoint.class);
+    assertThatThrownBy(() -> caller.call(endpoint, mistyped, "text", TIMEOUT))
+        .isInstanceOf(RpcException.class)
+        .hasMessageContaining("malformed reply");
   }
 
   @Test
@@ -115,16 +136,16 @@ class HttpWireTest {
 
   @Test
   void aCallerOfAnotherIdentityOrOfNoneMayOnlySayHello() throws RpcException {
-    callee.handle(RpcTransport.HELLO, request -> request);
+    callee.handle(RpcTransport.HELLO, (request, _) -> request);
     callee.setIdentity(new UUID(1, 1));
     assertThat(failure(caller, endpoint, "echo", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
 
     caller.setIdentity(new UUID(2, 2));
     assertThat(failure(caller, endpoint, "echo", TIMEOUT)).hasMessageContaining("same name");
-    assertThat(caller.call(endpoint, RpcTransport.HELLO, new byte[1], TIMEOUT)).hasSize(1);
+    assertThat(caller.send(endpoint, RpcTransport.HELLO, new byte[1], TIMEOUT)).hasSize(1);
 
     caller.setIdentity(new UUID(1, 1));
-    assertThat(caller.call(endpoint, "echo", new byte[1], TIMEOUT)).hasSize(1);
+    assertThat(caller.send(endpoint, "echo", new byte[1], TIMEOUT)).hasSize(1);
   }
 
   @Test
@@ -142,6 +163,6 @@ class HttpWireTest {
   private static RpcException failure(
       RpcTransport wire, RpcEndpoint node, String method, Duration timeout) {
     return catchThrowableOfType(
-        RpcException.class, () -> wire.call(node, method, new byte[0], timeout));
+        RpcException.class, () -> wire.send(node, method, new byte[0], timeout));
   }
 }

@@ -1,0 +1,114 @@
+package depot.cluster.rpc;
+
+import depot.raft.AdaptiveTimeout;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/// Tells a dead or paused node from a busy one, by pinging it, and remembers the result.
+///
+/// A plan makes dozens of round trips, and only the first should wait for a paused node. No ping is
+/// sent unless someone is waiting on a node or wants to use a suspected one, so an idle cluster is
+/// quiet. A wrong suspicion costs some repeated work and never a wrong answer.
+public final class FailureDetector {
+  private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /// Sends one ping, and waits for its reply.
+  interface Pinger {
+    void ping(String node, Duration timeout) throws RpcException;
+  }
+
+  /// The latest ping to a node.
+  ///
+  /// @param failed whether the latest ping or long call to have ended went unanswered
+  private record Ping(long sentNanos, boolean inFlight, boolean failed) {
+    Ping withFailed(boolean failed) {
+      return new Ping(sentNanos, inFlight, failed);
+    }
+  }
+
+  private final String self;
+  private final Pinger pinger;
+  private final LongSupplier nanoClock;
+  private final AdaptiveTimeout adaptiveTimeout;
+  private final Map<String, Ping> pings = new ConcurrentHashMap<>();
+
+  FailureDetector(String self, Pinger pinger, LongSupplier nanoClock) {
+    this.self = self;
+    this.pinger = pinger;
+    this.nanoClock = nanoClock;
+    this.adaptiveTimeout = new AdaptiveTimeout(nanoClock);
+  }
+
+  /// Whether a node should be avoided for now. If so it is pinged again, so that it can return.
+  public boolean isSuspected(String node) {
+    Ping ping = pings.get(node);
+    boolean suspected =
+        ping != null
+            && (ping.failed()
+                || (ping.inFlight()
+                    && nanoClock.getAsLong() - ping.sentNanos() > suspectAfter().toNanos()));
+    if (suspected) {
+      probe(node);
+    }
+    return suspected;
+  }
+
+  /// Those of the nodes that are not suspected, in the same order.
+  public List<String> unsuspected(List<String> nodes) {
+    return nodes.stream().filter(node -> !isSuspected(node)).toList();
+  }
+
+  /// Pings a node in the background, unless that has just been done.
+  public void probe(String node) {
+    long now = nanoClock.getAsLong();
+    Ping last = pings.get(node);
+    if (node.equals(self)
+        || (last != null
+            && (last.inFlight() || now - last.sentNanos() < MIN_PING_INTERVAL_NANOS))) {
+      return;
+    }
+    var next = new Ping(now, true, last != null && last.failed());
+    if (last == null ? pings.putIfAbsent(node, next) == null : pings.replace(node, last, next)) {
+      Thread.startVirtualThread(() -> pings.put(node, new Ping(now, false, !answersPing(node))));
+    }
+  }
+
+  /// Any reply shows that a node is back.
+  void noteReply(String node) {
+    Ping last = pings.get(node);
+    if (last != null && last.failed()) {
+      pings.replace(node, last, last.withFailed(false));
+    }
+  }
+
+  /// After a long call that got no reply, the node is suspected until it answers the ping.
+  /// Otherwise the caller's next attempt would wait for the same paused node again.
+  void noteFailure(String node, RpcException.Kind kind, Duration timeout) {
+    if (kind == RpcException.Kind.OVERLOADED || node.equals(self)) {
+      return;
+    }
+    if (kind == RpcException.Kind.NO_REPLY && timeout.compareTo(suspectAfter()) > 0) {
+      var due = new Ping(nanoClock.getAsLong() - MIN_PING_INTERVAL_NANOS, false, true);
+      pings.merge(node, due, (last, _) -> last.inFlight() ? last.withFailed(true) : due);
+    }
+    probe(node);
+  }
+
+  private Duration suspectAfter() {
+    return adaptiveTimeout.stretch(Timeouts.SUSPECT_AFTER);
+  }
+
+  private boolean answersPing(String node) {
+    try {
+      long sentNanos = nanoClock.getAsLong();
+      pinger.ping(node, adaptiveTimeout.stretch(Timeouts.SLOW_CALL));
+      adaptiveTimeout.noteArrival(sentNanos);
+      return true;
+    } catch (RpcException e) {
+      return e.kind() == RpcException.Kind.OVERLOADED;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package depot.cluster.rpc;
+
+import java.util.function.Function;
+
+/// The bytes of one type of request or reply.
+///
+/// @param decoder throws [IllegalArgumentException] if the bytes are not such a message
+public record MessageCodec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
+  public static final MessageCodec<RpcMethod.Empty> EMPTY =
+      new MessageCodec<>(_ -> new byte[0], _ -> new RpcMethod.Empty());
+
+  /// For a command that goes into a Raft log exactly as it was sent.
+  public static final MessageCodec<byte[]> LOG_ENTRY =
+      new MessageCodec<>(Function.identity(), Function.identity());
+
+  public static <T> MessageCodec<T> json(Class<T> type) {
+    return new MessageCodec<>(JsonCodec::encode, bytes -> JsonCodec.decode(bytes, type));
+  }
+
+  public static <H> MessageCodec<PackedMessage<H>> packed(Class<H> header) {
+    return new MessageCodec<>(PackedMessage::bytes, bytes -> PackedMessage.decode(bytes, header));
+  }
+
+  /// The same bytes, for a type that converts to this one and back.
+  public <U> MessageCodec<U> as(Function<T, U> from, Function<U, T> to) {
+    return new MessageCodec<>(to.andThen(encoder), decoder.andThen(from));
+  }
+
+  public byte[] encode(T message) {
+    return encoder.apply(message);
+  }
+
+  public T decode(byte[] bytes) {
+    return decoder.apply(bytes);
+  }
+}

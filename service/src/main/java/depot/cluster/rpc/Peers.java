@@ -1,0 +1,95 @@
+package depot.cluster.rpc;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Calls to the cluster's members by name. A node has one, and with it one [FailureDetector], which
+/// learns from every call. So a dead node that a write has met is also avoided by the next plan.
+public final class Peers {
+  private static final Logger log = LoggerFactory.getLogger(Peers.class);
+  private static final RpcMethod<RpcMethod.Empty, RpcMethod.Empty> PING =
+      new RpcMethod<>("node.ping", MessageCodec.EMPTY, MessageCodec.EMPTY);
+
+  private final RpcTransport transport;
+  private final Function<String, Optional<RpcEndpoint>> addresses;
+  private final Runnable refreshMap;
+  private final FailureDetector detector;
+
+  /// @param self the name of this node
+  /// @param addresses looks a member up in the cached map
+  /// @param refreshMap is run when that map looks out of date, and must not block
+  public Peers(
+      String self,
+      RpcTransport transport,
+      Function<String, Optional<RpcEndpoint>> addresses,
+      Runnable refreshMap,
+      LongSupplier nanoClock) {
+    this.transport = transport;
+    this.addresses = addresses;
+    this.refreshMap = refreshMap;
+    this.detector = new FailureDetector(self, this::ping, nanoClock);
+    transport.serve(PING, (request, _) -> request);
+  }
+
+  public FailureDetector detector() {
+    return detector;
+  }
+
+  /// See [RpcTransport#serve].
+  public <Q, R> void serve(RpcMethod<Q, R> method, RpcTransport.Handler<Q, R> handler) {
+    transport.serve(method, handler);
+  }
+
+  /// See [RpcTransport#call]. A suspected node is called like any other.
+  public <Q, R> R call(String node, RpcMethod<Q, R> method, Q request, Duration timeout)
+      throws RpcException {
+    try {
+      R reply = transport.call(addressOf(node), method, request, timeout);
+      detector.noteReply(node);
+      return reply;
+    } catch (RpcException e) {
+      // A call that was cancelled says nothing of the node.
+      if (!Thread.currentThread().isInterrupted()) {
+        detector.noteFailure(node, e.kind(), timeout);
+      }
+      throw e;
+    }
+  }
+
+  /// The same as [#call]; empty if it fails.
+  public <Q, R> Optional<R> tryCall(
+      String node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    try {
+      return Optional.of(call(node, method, request, timeout));
+    } catch (RpcException e) {
+      if (e.kind() == RpcException.Kind.FAILED) {
+        log.warn("A call failed: {}", e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  /// @param candidates the nodes that may be able to answer, the best first; read for each round
+  public ReplicaSelector select(Supplier<List<String>> candidates) {
+    return new ReplicaSelector(candidates, detector, refreshMap);
+  }
+
+  private void ping(String node, Duration timeout) throws RpcException {
+    transport.call(addressOf(node), PING, new RpcMethod.Empty(), timeout);
+  }
+
+  private RpcEndpoint addressOf(String node) throws RpcException {
+    Optional<RpcEndpoint> address = addresses.apply(node);
+    if (address.isEmpty()) {
+      refreshMap.run();
+      throw new RpcException(RpcException.Kind.UNREACHABLE, "no node is named " + node);
+    }
+    return address.get();
+  }
+}

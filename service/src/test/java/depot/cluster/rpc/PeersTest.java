@@ -1,0 +1,69 @@
+package depot.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.FakeNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+  private static final RpcMethod<String, String> ECHO =
+      RpcMethod.of("echo", String.class, String.class);
+
+  private final FakeNetwork network = new FakeNetwork(5, 1);
+  private final Peers peers =
+      Stream.of("n0", "n1", "n2", "n3", "n4").map(network::peersOf).toList().getFirst();
+  private final ReplicaSelector selector = peers.select(() -> List.of("n1", "n2", "n1", "n3"));
+
+  @Test
+  void aRoundOffersEachNodeOnceAndFollowsHintsThatFormACycle() {
+    assertThat(round(Map.of())).containsExactly("n1", "n2", "n3");
+    assertThat(round(Map.of("n1", "n3", "n3", "n1"))).containsExactly("n1", "n3", "n2");
+    assertThat(round(Map.of("n1", "n4"))).containsExactly("n1", "n4", "n2", "n3");
+  }
+
+  @Test
+  void aNodeThatLeavesACallUnansweredComesLastDespiteHintsUntilItReturns() {
+    network.peersOf("n1").serve(ECHO, (text, _) -> text);
+    network.paused.add("n1");
+    assertThat(peers.tryCall("n1", ECHO, "", Duration.ofMillis(600))).isEmpty();
+    network.dead.add("n1");
+    assertThat(round(Map.of("n2", "n1"))).containsExactly("n2", "n3", "n1");
+
+    network.dead.clear();
+    network.paused.clear();
+    await().until(() -> round(Map.of()).getFirst().equals("n1"));
+  }
+
+  @Test
+  void aFailedCallToALiveNodeLeavesItUnsuspected() {
+    assertThat(peers.tryCall("n1", ECHO, "not served", Timeouts.CALL)).isEmpty();
+    await().until(() -> network.sent.contains(new FakeNetwork.Sent("n0", "n1", "node.ping")));
+    await().until(() -> !peers.detector().isSuspected("n1"));
+  }
+
+  @Test
+  void noRoundBeginsAfterTheDeadline() throws InterruptedException {
+    assertThat(selector.awaitNextRound(Duration.ZERO, Timeouts.after(Duration.ofHours(1))))
+        .isTrue();
+    assertThat(selector.awaitNextRound(Duration.ofHours(1), Timeouts.after(Duration.ZERO)))
+        .isFalse();
+  }
+
+  private List<String> round(Map<String, String> hints) {
+    var offered = new ArrayList<String>();
+    for (String node : selector) {
+      offered.add(node);
+      String hint = hints.get(node);
+      if (hint != null) {
+        selector.tryNext(hint);
+      }
+    }
+    return offered;
+  }
+}
