@@ -2,6 +2,7 @@ package depot;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
@@ -35,8 +36,11 @@ import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.WorkClock;
 import java.util.List;
+import java.util.Timer;
+import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +54,7 @@ class LayersTest {
           "cluster",
           "raft",
           "store",
+          "runtime",
           "files",
           "client",
           "formats",
@@ -154,6 +159,27 @@ class LayersTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .check(SHIPPED);
+  }
+
+  /// A single short task may use `Thread.startVirtualThread`.
+  @Test
+  void theServiceMakesItsPoolsAndThreadsInOnePlace() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(layers(LAYERS.subList(0, LAYERS.indexOf("runtime"))))
+        .should()
+        .dependOnClassesThat(belongToAnyOf(Executors.class, Timer.class))
+        .orShould()
+        .dependOnClassesThat(equivalentTo(ScheduledExecutorService.class))
+        .orShould()
+        .callConstructorWhere(
+            target(
+                owner(assignableTo(Thread.class).or(assignableTo(AbstractExecutorService.class)))))
+        .orShould()
+        .callMethod(Thread.class, "ofPlatform")
+        .orShould()
+        .callMethod(Thread.class, "ofVirtual")
         .check(SHIPPED);
   }
 

@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.runtime.Threads;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -33,7 +34,7 @@ final class HeapTrimmer implements AutoCloseable {
 
   /// @param whileBusy whether to trim a busy node too; a planner is better left to its collector
   HeapTrimmer(boolean whileBusy) {
-    thread = Thread.ofPlatform().daemon().name("heap").start(() -> watch(whileBusy));
+    thread = Threads.daemon("heap").start(() -> watch(whileBusy));
   }
 
   /// The old generation grows only during a collection, so this checks after each one, and

@@ -14,6 +14,7 @@ import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
 import depot.query.WarmUpDropSource;
+import depot.runtime.Threads;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,7 +62,7 @@ final class JitWarmUp implements AutoCloseable {
     this.topology = topology;
     this.partitions = partitions;
     this.jobRunner = jobRunner;
-    this.thread = Thread.ofPlatform().daemon().name("warm-up").start(this::run);
+    this.thread = Threads.daemon("warm-up").start(this::run);
   }
 
   @Override

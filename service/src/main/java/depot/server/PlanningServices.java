@@ -12,11 +12,13 @@ import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
-import depot.cluster.membership.PeriodicTask;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.query.DropSource;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.server.api.MapRoutes;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
@@ -27,9 +29,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,19 +38,14 @@ import org.slf4j.LoggerFactory;
 final class PlanningServices implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PlanningServices.class);
 
-  /// Well below the time after which an idle connection between nodes is closed.
-  private static final long WAKING_GAP_SECONDS = 10;
-
-  private final ScheduledExecutorService tending =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofVirtual().name("waking-the-tree").factory());
-  private final ScheduledExecutorService scheduleThread =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("nightly").factory());
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final PeriodicTask planRepair;
+  private final PeriodicTask treeKeepAlive;
   private final PlanJobRunner jobRunner;
   private final PlanRequests requests;
+  private volatile Optional<PeriodicTask> nightlyTask = Optional.empty();
+  private volatile Optional<Thread> nameReservation = Optional.empty();
   private @Nullable PlanJobServer jobServer;
 
   PlanningServices(
@@ -64,8 +58,7 @@ final class PlanningServices implements AutoCloseable {
       throws IOException {
     Runtime runtime = Runtime.getRuntime();
 
-    var queryThreads =
-        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-", 0).factory());
+    var queryThreads = Threads.cachedPool("query");
     tree =
         new AggregationTree(
             topology,
@@ -83,10 +76,15 @@ final class PlanningServices implements AutoCloseable {
       jobServer = new PlanJobServer(topology.self().id(), capacity, jobRunner, System::nanoTime);
       jobServer.serve(peers);
     }
-    var _ =
-        tending.scheduleWithFixedDelay(
-            () -> wakeTree(topology), WAKING_GAP_SECONDS, WAKING_GAP_SECONDS, TimeUnit.SECONDS);
-    planRepair = new PeriodicTask("repairing-plans", Duration.ofSeconds(1), archive::maintainIfDue);
+    treeKeepAlive =
+        PeriodicTask.withFixedDelay(
+            Threads.virtual("tree-keep-alive"),
+            Timing.Planning.TREE_KEEP_ALIVE_DELAY,
+            Timing.Planning.TREE_KEEP_ALIVE_DELAY,
+            () -> wakeTree(topology));
+    planRepair =
+        new PeriodicTask(
+            "repairing-plans", Timing.Membership.RECONCILE_PERIOD, archive::maintainIfDue);
   }
 
   DropSource drops() {
@@ -108,16 +106,18 @@ final class PlanningServices implements AutoCloseable {
   /// That comes before the schedule's first request.
   void reserveName(Optional<NightlySchedule> schedule) {
     String name = schedule.map(it -> it.question().name()).orElse(null);
-    scheduleThread.execute(() -> {
-      while (!Thread.currentThread().isInterrupted()) {
-        try {
-          archive.reserveName(name);
-          return;
-        } catch (ArchiveUnavailableException e) {
-          log.debug("The schedule's name is not recorded yet: {}", e.getMessage());
-        }
-      }
-    });
+    Runnable reserve =
+        () -> {
+          while (!Thread.currentThread().isInterrupted()) {
+            try {
+              archive.reserveName(name);
+              return;
+            } catch (ArchiveUnavailableException e) {
+              log.debug("The schedule's name is not recorded yet: {}", e.getMessage());
+            }
+          }
+        };
+    nameReservation = Optional.of(Threads.virtual("reserve-name").start(reserve));
   }
 
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
@@ -134,16 +134,21 @@ final class PlanningServices implements AutoCloseable {
                         () -> false)
                     .state(),
             InstantSource.system());
-    var _ = scheduleThread.scheduleWithFixedDelay(() -> look(nightly), 0, 1, TimeUnit.SECONDS);
+    nightlyTask =
+        Optional.of(
+            PeriodicTask.withFixedDelay(
+                Threads.virtual("nightly"),
+                Duration.ZERO,
+                Timing.Planning.SCHEDULE_CHECK_DELAY,
+                () -> checkSchedule(nightly)));
     return nightly;
   }
 
-  private static void look(NightlyScheduler nightly) {
-    try {
-      nightly.look();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+  private void checkSchedule(NightlyScheduler nightly) throws InterruptedException {
+    if (nameReservation.isPresent()) {
+      nameReservation.get().join();
     }
+    nightly.look();
   }
 
   PlanArchive archive() {
@@ -155,8 +160,9 @@ final class PlanningServices implements AutoCloseable {
     if (jobServer != null) {
       jobServer.close();
     }
-    scheduleThread.shutdownNow();
-    tending.shutdown();
+    nightlyTask.ifPresent(PeriodicTask::closeNow);
+    nameReservation.ifPresent(Thread::interrupt);
+    treeKeepAlive.close();
     planRepair.close();
   }
 

@@ -1,12 +1,12 @@
 package depot.cli.common;
 
+import depot.runtime.Threads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /// Does blocking work on many items at once. The first failure stops the rest.
 public final class ParallelTasks {
@@ -17,7 +17,7 @@ public final class ParallelTasks {
   private ParallelTasks() {}
 
   public static <T> void forEach(List<T> items, int threads, Work<T> work) throws IOException {
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+    try (ExecutorService pool = Threads.fixedPool("task", threads)) {
       var finished = new ExecutorCompletionService<T>(pool);
       try {
         for (T item : items) {

@@ -1,5 +1,6 @@
 package depot.cli.common;
 
+import depot.runtime.Threads;
 import java.io.IOException;
 
 /// Runs a cleanup if the process is terminated, as by Ctrl-C, before this is closed.
@@ -13,8 +14,9 @@ public final class ShutdownCleanup implements AutoCloseable {
   private final Thread hook;
 
   public ShutdownCleanup(Cleanup cleanup) {
-    hook = new Thread(() -> await(Thread.startVirtualThread(() -> attempt(cleanup))));
-    Runtime.getRuntime().addShutdownHook(hook);
+    hook =
+        Threads.addShutdownHook(
+            "cleanup", () -> await(Thread.startVirtualThread(() -> attempt(cleanup))));
   }
 
   @Override

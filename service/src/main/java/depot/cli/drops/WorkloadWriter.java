@@ -11,6 +11,7 @@ import depot.client.PartitionClient;
 import depot.files.DropFile;
 import depot.formats.BadInputException;
 import depot.formats.DropCsv;
+import depot.runtime.Threads;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,7 +22,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +43,7 @@ public record WorkloadWriter(
     Files.createDirectories(directory);
     requireNoLeftovers(directory);
     LongConsumer meter = terminal.meter("Generating", drops(), "drops");
-    try (ExecutorService generators = Executors.newFixedThreadPool(threads)) {
+    try (ExecutorService generators = Threads.fixedPool("generate", threads)) {
       ParallelTasks.forEach(
           largestFirst(),
           threads,

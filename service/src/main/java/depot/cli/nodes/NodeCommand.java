@@ -8,6 +8,7 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.geometry.Space;
 import depot.plan.Question;
+import depot.runtime.Threads;
 import depot.server.Node;
 import depot.server.NodeSettings;
 import depot.server.http.AllowedHosts;
@@ -167,7 +168,7 @@ public final class NodeCommand implements Callable<Integer> {
     int carriers = Math.max(8, Runtime.getRuntime().availableProcessors());
     System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "" + carriers);
     var node = new Node(settings());
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    Threads.addShutdownHook("shutdown", () -> stop(node));
     node.start();
     Thread.sleep(Long.MAX_VALUE);
     return ExitCode.DONE;
@@ -175,7 +176,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static void stop(Node node) {
     try {
-      Thread.ofPlatform().daemon().start(node::close).join(STOP_TIMEOUT.toMillis());
+      Threads.daemon("close-node").start(node::close).join(STOP_TIMEOUT.toMillis());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

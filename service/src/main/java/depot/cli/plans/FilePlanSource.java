@@ -15,6 +15,7 @@ import depot.planner.PlanOutcome;
 import depot.query.DensityQuery;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
+import depot.runtime.Threads;
 import depot.search.Deadline;
 import depot.verify.Verifier;
 import depot.web.MapPage;
@@ -25,7 +26,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -75,7 +75,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
 
   private Answer plan(
       Question question, Space space, Map<Integer, SegmentAccumulator> accumulators) {
-    try (var pool = new ForkJoinPool(threads)) {
+    try (var pool = Threads.forkJoinPool(threads)) {
       List<PartitionSnapshot> snapshots =
           pool.submit(() ->
                   List.copyOf(accumulators.entrySet()).parallelStream()

@@ -7,6 +7,7 @@ import depot.cluster.membership.PlanCopies;
 import depot.cluster.rpc.Peers;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,13 +19,6 @@ import org.jspecify.annotations.Nullable;
 /// The published plans, from any node: their order is in the catalog, and their bodies are stored
 /// on three machines.
 public final class PlanArchive {
-  /// Longer than an election in the catalog.
-  private static final Duration TIMEOUT = Duration.ofSeconds(8);
-
-  /// An earlier plan is only a warm start, so it is not worth a long wait.
-  private static final Duration WARM_START_TIMEOUT = Duration.ofMillis(500);
-
-  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
 
   private record CachedFront(String key, PlanBody front) {}
 
@@ -58,25 +52,26 @@ public final class PlanArchive {
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
   /// only its id is found.
   public PlanChainReply latest(@Nullable String name) throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Latest(name), TIMEOUT);
+    return chain.submit(new PlanChainCommand.Latest(name), Timing.CLIENT_COMMIT);
   }
 
   /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
   public void delete(long id) throws ArchiveUnavailableException {
-    chain.submit(new PlanChainCommand.Delete(id), TIMEOUT);
+    chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
   }
 
   /// Reserves the name of this node's schedule, in place of any that it had before.
   ///
   /// @param name absent if it has no schedule
   public void reserveName(@Nullable String name) throws ArchiveUnavailableException {
-    chain.submit(new PlanChainCommand.ReserveName(topology.self().id(), name), TIMEOUT);
+    chain.submit(
+        new PlanChainCommand.ReserveName(topology.self().id(), name), Timing.CLIENT_COMMIT);
   }
 
   /// Up to `limit` plans with ids below `id`, the newest first.
   public PlanChainReply before(long id, @Nullable String name, int limit)
       throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Before(id, name, limit), TIMEOUT);
+    return chain.submit(new PlanChainCommand.Before(id, name, limit), Timing.CLIENT_COMMIT);
   }
 
   /// The plan that answered a request, and the note stored with the request. Only the notes on the
@@ -85,7 +80,7 @@ public final class PlanArchive {
   /// @param note replaces the note, if given
   public PlanChainReply trace(String request, @Nullable String note)
       throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Trace(request, note), TIMEOUT);
+    return chain.submit(new PlanChainCommand.Trace(request, note), Timing.CLIENT_COMMIT);
   }
 
   /// The same as [#trace] without a new note; or empty if the catalog does not answer in time.
@@ -100,12 +95,12 @@ public final class PlanArchive {
   /// Ends a request with a final note, so that no plan is published for it afterwards. Returns the
   /// plan or final note that was recorded earlier, if there is one.
   public PlanChainReply close(String request, String note) throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Close(request, note), TIMEOUT);
+    return chain.submit(new PlanChainCommand.Close(request, note), Timing.CLIENT_COMMIT);
   }
 
   /// Undoes [#close], for a request that is asked again.
   public void reopen(String request) throws ArchiveUnavailableException {
-    chain.submit(new PlanChainCommand.Reopen(request), TIMEOUT);
+    chain.submit(new PlanChainCommand.Reopen(request), Timing.CLIENT_COMMIT);
   }
 
   /// A plan whose certificate has its bound but not its rows.
@@ -128,7 +123,7 @@ public final class PlanArchive {
   public Optional<Plan> earlier(Question question) {
     try {
       var earlier = new PlanChainCommand.Earlier(PlanHeader.subjectOf(question), question.name());
-      List<PlanListing> found = chain.submit(earlier, WARM_START_TIMEOUT).listings();
+      List<PlanListing> found = chain.submit(earlier, Timing.Archive.WARM_START_TIMEOUT).listings();
       return found.isEmpty() ? Optional.empty() : Optional.of(read(found.getFirst()));
     } catch (ArchiveUnavailableException _) {
       return Optional.empty();
@@ -140,7 +135,8 @@ public final class PlanArchive {
     List<PlanListing> plans =
         chain
             .submit(
-                new PlanChainCommand.Before(Long.MAX_VALUE, null, Integer.MAX_VALUE), COUNT_TIMEOUT)
+                new PlanChainCommand.Before(Long.MAX_VALUE, null, Integer.MAX_VALUE),
+                Timing.Archive.COUNT_TIMEOUT)
             .listings();
     List<String> holders =
         plans.stream()
@@ -166,12 +162,12 @@ public final class PlanArchive {
     var header = PlanHeader.of("rehearsal", body.plan(), body);
     chain.submit(
         new PlanChainCommand.JoinQueue("", true, List.of(new PublicationQueue.Place("", 0))),
-        TIMEOUT);
+        Timing.CLIENT_COMMIT);
     return chain
         .submit(
             new PlanChainCommand.Publish(
                 header, Requester.USER, LeaderTime.NONE, new long[0], List.of(), 0, 0),
-            TIMEOUT)
+            Timing.CLIENT_COMMIT)
         .first()
         .orElseThrow();
   }

@@ -3,8 +3,8 @@ package depot.cluster.archive;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.runtime.Timing;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 /// has the other holders fetch theirs, and replaces those that cannot. A node that holds no plan
 /// asks the catalog once, at its start, and not again.
 final class PlanRepair {
-  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
-
-  /// Longer than a restart, which should not move all of a node's plans.
-  private static final Duration SILENCE_BEFORE_REPLACING = Duration.ofSeconds(20);
 
   private static final Comparator<PlanListing> NAMED_THEN_NEWEST =
       Comparator.<PlanListing, Boolean>comparing(plan -> plan.header().name() == null)
@@ -86,7 +81,7 @@ final class PlanRepair {
   void runIfDue() throws IOException {
     if (nanoClock.getAsLong() - nextRoundNanos >= 0) {
       run();
-      nextRoundNanos = nanoClock.getAsLong() + ROUND_INTERVAL.toNanos();
+      nextRoundNanos = nanoClock.getAsLong() + Timing.Archive.REPAIR_INTERVAL.toNanos();
     }
   }
 
@@ -97,7 +92,8 @@ final class PlanRepair {
     }
     store.scrub();
     Set<String> present = store.files();
-    PlanChainReply held = chain.submit(new PlanChainCommand.HeldBy(self), CATALOG_TIMEOUT);
+    PlanChainReply held =
+        chain.submit(new PlanChainCommand.HeldBy(self), Timing.Membership.BACKGROUND_COMMIT);
     List<PlanListing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
     var round = new Round(plans, held.newestId());
     assignedPlans = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
@@ -184,7 +180,7 @@ final class PlanRepair {
             .toList()
             .forEach(holders::add);
         var move = new PlanChainCommand.Move(plan.id(), plan.holders(), holders, newestSeen);
-        newestSeen = chain.submit(move, CATALOG_TIMEOUT).newestId();
+        newestSeen = chain.submit(move, Timing.Membership.BACKGROUND_COMMIT).newestId();
       }
     }
 
@@ -194,7 +190,7 @@ final class PlanRepair {
         long silenceNanos = nanoClock.getAsLong() - silentSince;
         return usable.contains(node)
             && !atRisk
-            && silenceNanos < SILENCE_BEFORE_REPLACING.toNanos();
+            && silenceNanos < Timing.Archive.SILENCE_BEFORE_REPLACING.toNanos();
       }
       return usable.contains(node) && (sound.contains(node) || copyTo(node, plan));
     }

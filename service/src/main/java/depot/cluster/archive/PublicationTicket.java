@@ -1,7 +1,7 @@
 package depot.cluster.archive;
 
+import depot.runtime.Timing;
 import depot.search.Deadline;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,14 +13,8 @@ import java.util.Optional;
 /// It measures the silence of the tickets ahead by the time that it has itself slept between polls.
 /// So an outage of the catalog, during which no ticket can send a heartbeat, causes no eviction.
 final class PublicationTicket implements AutoCloseable {
-  private static final long HEARTBEAT_MILLIS = 200;
-  private static final long MAX_SILENCE_MILLIS = 1_200;
-
-  /// A planner must pin again after five seconds anyway.
-  private static final long MAX_TURN_MILLIS = 6_000;
 
   private static final long POLL_MILLIS_PER_PLACE = 20;
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final PlanChainClient chain;
   private final String name;
@@ -48,11 +42,14 @@ final class PublicationTicket implements AutoCloseable {
           return Optional.of(reply);
         }
         stalled = stalledAmong(reply.ahead());
-        long pause = Math.min(HEARTBEAT_MILLIS, POLL_MILLIS_PER_PLACE * reply.ahead().size());
+        long pause =
+            Math.min(
+                Timing.Archive.TICKET_HEARTBEAT_PERIOD.toMillis(),
+                POLL_MILLIS_PER_PLACE * reply.ahead().size());
         Thread.sleep(pause);
         sleptMillis += pause;
       } catch (ArchiveUnavailableException _) {
-        Thread.sleep(HEARTBEAT_MILLIS);
+        Thread.sleep(Timing.Archive.TICKET_HEARTBEAT_PERIOD.toMillis());
       }
     }
     return Optional.empty();
@@ -71,7 +68,7 @@ final class PublicationTicket implements AutoCloseable {
     for (PublicationQueue.Place place : ahead) {
       long sinceMillis = seenSinceMillis.getOrDefault(place, sleptMillis);
       seen.put(place, sinceMillis);
-      if (sleptMillis - sinceMillis > MAX_SILENCE_MILLIS) {
+      if (sleptMillis - sinceMillis > Timing.Archive.TICKET_MAX_SILENCE.toMillis()) {
         stalled.add(place);
       }
     }
@@ -79,7 +76,7 @@ final class PublicationTicket implements AutoCloseable {
     if (!ahead.getFirst().ticket().equals(first)) {
       first = ahead.getFirst().ticket();
       firstSinceMillis = sleptMillis;
-    } else if (sleptMillis - firstSinceMillis > MAX_TURN_MILLIS) {
+    } else if (sleptMillis - firstSinceMillis > Timing.Archive.MAX_TURN.toMillis()) {
       stalled.add(ahead.getFirst().anyHeartbeats());
     }
     return stalled;
@@ -87,10 +84,10 @@ final class PublicationTicket implements AutoCloseable {
 
   private void sendHeartbeats() {
     try {
-      Thread.sleep(HEARTBEAT_MILLIS);
+      Thread.sleep(Timing.Archive.TICKET_HEARTBEAT_PERIOD.toMillis());
       while (!closed) {
         tell(new PlanChainCommand.JoinQueue(name, false, List.of()));
-        Thread.sleep(HEARTBEAT_MILLIS);
+        Thread.sleep(Timing.Archive.TICKET_HEARTBEAT_PERIOD.toMillis());
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -99,7 +96,7 @@ final class PublicationTicket implements AutoCloseable {
 
   private void tell(PlanChainCommand command) {
     try {
-      chain.submit(command, TIMEOUT);
+      chain.submit(command, Timing.Membership.BACKGROUND_COMMIT);
     } catch (ArchiveUnavailableException _) {
       // At worst the ticket is evicted, which only costs its turn.
     }

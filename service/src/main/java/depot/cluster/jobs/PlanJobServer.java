@@ -11,6 +11,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.runtime.Threads;
 import depot.search.Deadline;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -254,7 +255,7 @@ public final class PlanJobServer {
     }
     Job job = remember(new Job(enquiry));
     bulkBytes += job.bulkBytes;
-    Thread.ofPlatform().daemon().name("plan-" + job.request).start(() -> run(job, asked));
+    Threads.daemon("plan-" + job.request).start(() -> run(job, asked));
     return EnquiryReply.of(job.bulletin.read(), false);
   }
 

@@ -11,6 +11,8 @@ import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,13 +33,7 @@ import org.slf4j.LoggerFactory;
 /// by whichever node leads then.
 final class LeaderReconciler {
   private static final Logger log = LoggerFactory.getLogger(LeaderReconciler.class);
-  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(5);
 
-  /// Writes wait during a leadership transfer, so it has a short timeout and is not retried soon.
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(20);
   private static final long MAX_SUCCESSOR_LAG_ENTRIES = 32;
   private static final int MAX_GROUPS_AT_ONCE = 16;
 
@@ -80,7 +76,7 @@ final class LeaderReconciler {
           .anyMatch(follower ->
               follower.peer().id().equals(node)
                   && follower.lagEntries() <= MAX_SUCCESSOR_LAG_ENTRIES
-                  && follower.silence().compareTo(HANDOVER_TIMEOUT) < 0);
+                  && follower.silence().compareTo(Timing.Membership.HANDOVER_TIMEOUT) < 0);
     }
   }
 
@@ -109,11 +105,11 @@ final class LeaderReconciler {
             .map(GroupAssignment::group)
             .toList();
     if (!unfounded.isEmpty()) {
-      catalog.change(new MapChange.Founded(unfounded), CATALOG_TIMEOUT);
+      catalog.change(new MapChange.Founded(unfounded), Timing.Membership.BACKGROUND_COMMIT);
     }
     for (MapChange.MarkAway report : replacementTimer.review(map, silences(led))) {
       log.warn("{} stays silent: asking for its replacement", report.node());
-      catalog.change(report, CATALOG_TIMEOUT);
+      catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }
   }
 
@@ -135,8 +131,7 @@ final class LeaderReconciler {
   private void inBackground(LedGroup led, Runnable step) {
     int group = led.group().group();
     if (busy.size() < MAX_GROUPS_AT_ONCE && busy.add(group)) {
-      Thread.ofVirtual()
-          .name("reconcile-" + LocalReplicas.name(group))
+      Threads.virtual("reconcile-" + LocalReplicas.name(group))
           .start(() -> {
             try {
               step.run();
@@ -152,7 +147,8 @@ final class LeaderReconciler {
   private void move(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
     var confirm = new MapChange.Confirm(group.group(), group.epoch());
-    if (!(catalog.change(confirm, CATALOG_TIMEOUT) instanceof CatalogClient.Outcome.Accepted)
+    if (!(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
+            instanceof CatalogClient.Outcome.Accepted)
         || !group.joining().stream()
             .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()))) {
       return;
@@ -160,11 +156,14 @@ final class LeaderReconciler {
     List<RaftMember> target = LocalReplicas.peers(map, group.target());
     if (led.replica()
             .changeMembers(
-                target, nodes -> cache.map().majoritySpansMachines(nodes), CHANGE_TIMEOUT)
+                target,
+                nodes -> cache.map().majoritySpansMachines(nodes),
+                Timing.Membership.BACKGROUND_COMMIT)
             .join()
         instanceof RaftReply.Done) {
       log.info("{} has moved to {}", LocalReplicas.name(group.group()), group.target());
-      catalog.change(new MapChange.Moved(group.group(), group.epoch()), CATALOG_TIMEOUT);
+      catalog.change(
+          new MapChange.Moved(group.group(), group.epoch()), Timing.Membership.BACKGROUND_COMMIT);
       BoundedFanOut.map(
           group.hosts(), node -> cache.exchange(map.requireNode(node).member().endpoint()));
     }
@@ -184,7 +183,8 @@ final class LeaderReconciler {
   private boolean mayTransfer(LedGroup led, String node) {
     Long last = lastTransferNanos.get(led.group().group());
     return led.keepsUp(node)
-        && (last == null || nanoClock.getAsLong() - last > MIN_TRANSFER_INTERVAL.toNanos());
+        && (last == null
+            || nanoClock.getAsLong() - last > Timing.Membership.MIN_HANDOVER_INTERVAL.toNanos());
   }
 
   /// The two nodes exchange maps first, so that they do not transfer leadership back and forth.
@@ -197,7 +197,7 @@ final class LeaderReconciler {
             && reports.of(successor, group).filter(it -> it.phase().running()).isPresent();
     if (fit) {
       lastTransferNanos.put(group, nanoClock.getAsLong());
-      led.replica().transferLeadership(node, HANDOVER_TIMEOUT).join();
+      led.replica().transferLeadership(node, Timing.Membership.HANDOVER_TIMEOUT).join();
     }
   }
 }

@@ -1,5 +1,7 @@
 package depot.cluster.membership;
 
+import static depot.runtime.Timing.Membership.RECONCILE_PERIOD;
+
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
@@ -7,6 +9,7 @@ import depot.cluster.catalog.GossipPartners;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcTransport;
+import depot.runtime.PeriodicTask;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +18,6 @@ import java.util.stream.Stream;
 
 /// Runs a node's membership and placement tasks, once it has found its cluster.
 public final class MembershipService implements AutoCloseable {
-  private static final Duration ROUND = Duration.ofSeconds(1);
 
   private static final int RECORDS_SAVED_PER_SECOND = 100;
 
@@ -54,16 +56,19 @@ public final class MembershipService implements AutoCloseable {
 
     List<PeriodicTask> wokenByMapChanges =
         List.of(
-            new PeriodicTask("hosting", ROUND, replicaReconciler::hostAll),
-            new PeriodicTask("removing-replicas", ROUND, replicaReconciler::removeReleased),
-            new PeriodicTask("leading", ROUND.dividedBy(2), leaderReconciler::reconcile),
-            new PeriodicTask("placing", ROUND, placement::place),
-            new PeriodicTask("confirming-losses", ROUND, lostNodes::confirmWithCatalog));
+            new PeriodicTask("hosting", RECONCILE_PERIOD, replicaReconciler::hostAll),
+            new PeriodicTask(
+                "removing-replicas", RECONCILE_PERIOD, replicaReconciler::removeReleased),
+            new PeriodicTask("leading", RECONCILE_PERIOD.dividedBy(2), leaderReconciler::reconcile),
+            new PeriodicTask("placing", RECONCILE_PERIOD, placement::place),
+            new PeriodicTask("confirming-losses", RECONCILE_PERIOD, lostNodes::confirmWithCatalog));
     List<PeriodicTask> periodicOnly =
         List.of(
-            new PeriodicTask("joining", ROUND, registration::check),
-            new PeriodicTask("announcing-address", ROUND, parts.announcements()::announce),
-            new PeriodicTask("gossip", ROUND, new GossipPartners(cache, new Random())::round),
+            new PeriodicTask("joining", RECONCILE_PERIOD, registration::check),
+            new PeriodicTask(
+                "announcing-address", RECONCILE_PERIOD, parts.announcements()::announce),
+            new PeriodicTask(
+                "gossip", RECONCILE_PERIOD, new GossipPartners(cache, new Random())::round),
             new PeriodicTask("saving-the-map", saveInterval(cache.map().config()), cache::save));
     cache.onChange(() -> wokenByMapChanges.forEach(PeriodicTask::wake));
     tasks = Stream.concat(wokenByMapChanges.stream(), periodicOnly.stream()).toList();
@@ -73,7 +78,7 @@ public final class MembershipService implements AutoCloseable {
   /// saving it every second took half of their processor time. An old map on disk costs only some
   /// gossip.
   private static Duration saveInterval(ClusterConfig config) {
-    return ROUND.multipliedBy(
+    return RECONCILE_PERIOD.multipliedBy(
         1 + (config.nodesToForm() + config.partitions()) / RECORDS_SAVED_PER_SECOND);
   }
 

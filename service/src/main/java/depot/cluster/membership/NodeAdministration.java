@@ -6,14 +6,13 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.membership.ClusterStatus.Group;
-import java.time.Duration;
+import depot.runtime.Timing;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
 /// The operator's commands on nodes: drain, activate, remove and declare lost.
 public final class NodeAdministration {
-  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
   private final CatalogClient catalog;
   private final NodeReporter reports;
@@ -71,6 +70,7 @@ public final class NodeAdministration {
       }
       lostNodes.announce(node.id());
     }
-    return catalog.change(new MapChange.SetNodeState(node.id(), state), CATALOG_TIMEOUT);
+    return catalog.change(
+        new MapChange.SetNodeState(node.id(), state), Timing.Membership.NODE_STATE_COMMIT);
   }
 }

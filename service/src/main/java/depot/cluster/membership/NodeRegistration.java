@@ -5,6 +5,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.NodeRecord;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +18,6 @@ import org.slf4j.LoggerFactory;
 /// correct.
 final class NodeRegistration {
   private static final Logger log = LoggerFactory.getLogger(NodeRegistration.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /// When a replica was first and last seen failed, since it last ran.
   private record FailurePeriod(long firstNanos, long lastNanos) {}
@@ -52,10 +52,12 @@ final class NodeRegistration {
       log.error(
           "this node's disk has been failing for {} s: asking to be replaced",
           repairDelay.toSeconds());
-      catalog.change(new MapChange.MarkAway(cache.self().id(), record.get().epoch()), TIMEOUT);
+      catalog.change(
+          new MapChange.MarkAway(cache.self().id(), record.get().epoch()),
+          Timing.Membership.NODE_STATE_COMMIT);
     } else if (!failing
         && record.filter(it -> !it.away() && it.member().equals(cache.self())).isEmpty()) {
-      if (catalog.change(new MapChange.Join(cache.self()), TIMEOUT)
+      if (catalog.change(new MapChange.Join(cache.self()), Timing.Membership.NODE_STATE_COMMIT)
           instanceof CatalogClient.Outcome.Accepted) {
         log.info("joined the cluster at epoch {}", cache.map().epoch());
       }

@@ -12,6 +12,7 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
 /// format level once every member supports a higher one.
 final class PlacementDriver {
   private static final Logger log = LoggerFactory.getLogger(PlacementDriver.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_STEPS_PER_COMMAND = 1000;
 
   /// This many of the affected nodes are sent the new map directly. Gossip reaches the rest.
@@ -71,7 +71,7 @@ final class PlacementDriver {
     int level = FormatLevels.newestCommonTo(map.members());
     if (level > map.formatLevel()) {
       log.info("every member supports format level {}: raising the cluster to it", level);
-      catalog.change(new MapChange.RaiseFormatLevel(level), TIMEOUT);
+      catalog.change(new MapChange.RaiseFormatLevel(level), Timing.Membership.BACKGROUND_COMMIT);
       return;
     }
     List<Step> steps = PlacementPolicy.next(map);
@@ -85,7 +85,8 @@ final class PlacementDriver {
     log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
     for (int from = 0; from < steps.size(); from += MAX_STEPS_PER_COMMAND) {
       int to = Math.min(from + MAX_STEPS_PER_COMMAND, steps.size());
-      catalog.change(new MapChange.PlaceGroups(steps.subList(from, to)), TIMEOUT);
+      catalog.change(
+          new MapChange.PlaceGroups(steps.subList(from, to)), Timing.Membership.BACKGROUND_COMMIT);
     }
     steps.stream()
         .flatMap(step -> step.target().stream())
@@ -111,7 +112,7 @@ final class PlacementDriver {
         replacementTimer.review(
             map, silent.stream().collect(Collectors.toMap(Member::id, _ -> silence)))) {
       log.warn("{} stays silent: forming the cluster without it", report.node());
-      catalog.change(report, TIMEOUT);
+      catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }
     return silent.isEmpty();
   }

@@ -10,8 +10,8 @@ import depot.cluster.catalog.NodeRecord;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Timing;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +22,6 @@ import org.slf4j.LoggerFactory;
 /// Starts the replicas that the map assigns to this node, and removes those that it no longer does.
 final class ReplicaReconciler {
   private static final Logger log = LoggerFactory.getLogger(ReplicaReconciler.class);
-
-  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
   private final MapCache cache;
   private final LocalReplicas replicas;
@@ -131,7 +129,9 @@ final class ReplicaReconciler {
   }
 
   private boolean confirmed(GroupAssignment group) {
-    return catalog.change(new MapChange.Confirm(group.group(), group.epoch()), CATALOG_TIMEOUT)
+    return catalog.change(
+            new MapChange.Confirm(group.group(), group.epoch()),
+            Timing.Membership.BACKGROUND_COMMIT)
         instanceof CatalogClient.Outcome.Accepted;
   }
 

@@ -1,5 +1,8 @@
 package depot.cluster.partition;
 
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.store.PartitionStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -7,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,35 +20,36 @@ final class PartitionMaintenance implements AutoCloseable {
   /// Two, so that one long merge does not hold up every other partition's short ones.
   private static final int MERGE_THREADS = 2;
 
-  private static final Duration MERGE_REST = Duration.ofSeconds(1);
-
   private final Collection<HostedPartition> replicas;
-  private final List<Thread> threads = new ArrayList<>();
+  private final List<PeriodicTask> tasks = new ArrayList<>();
   private volatile boolean closed;
 
   /// @param replicas a live view, safe for threads
   PartitionMaintenance(Collection<HostedPartition> replicas, CompactionThrottle plans) {
     this.replicas = replicas;
     for (int i = 0; i < MERGE_THREADS; i++) {
-      threads.add(Thread.ofPlatform().name("merge-" + i).daemon().start(() -> merge(plans)));
+      tasks.add(
+          PeriodicTask.withFixedDelay(
+              Threads.daemon("merge-" + i),
+              Duration.ZERO,
+              Timing.Disk.MERGE_DELAY,
+              () -> merge(plans)));
     }
   }
 
   @Override
   public void close() {
     closed = true;
-    threads.forEach(LockSupport::unpark);
+    tasks.forEach(PeriodicTask::close);
   }
 
-  /// Rests after a round in which no replica had a merge due.
+  /// Goes on until no replica has a merge due.
   private void merge(CompactionThrottle plans) {
-    while (!closed) {
-      boolean worked = false;
+    boolean worked = true;
+    while (worked && !closed) {
+      worked = false;
       for (HostedPartition hosted : replicas) {
         worked |= attempt(hosted, plans);
-      }
-      if (!worked) {
-        LockSupport.parkNanos(MERGE_REST.toNanos());
       }
     }
   }

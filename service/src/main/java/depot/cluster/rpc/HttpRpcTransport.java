@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.client.tls.TlsErrorMessages;
 import depot.cluster.rpc.RpcException.Kind;
+import depot.runtime.Threads;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -22,7 +23,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -67,7 +67,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private final RejectedPeerLog rejectedPeers = new RejectedPeerLog();
   private final Optional<String> secret;
   private final Map<String, Handler<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads = Threads.virtualPerTask("rpc");
   private final HttpClient client;
   private volatile String identity = "";
 

@@ -1,5 +1,8 @@
 package depot.cluster.tls;
 
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,14 +17,13 @@ import org.slf4j.LoggerFactory;
 /// been replaced yet, leave the last good ones in use. See journal/tls.md.
 public final class NodeTls implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeTls.class);
-  private static final Duration RELOAD_PERIOD = Duration.ofSeconds(5);
 
   private record Loaded(TlsIdentity identity, SSLContext context) {}
 
   private final TlsFiles files;
   private final String host;
   private final InstantSource clock;
-  private final Thread watcher = Thread.ofVirtual().name("tls").unstarted(this::watch);
+  private final PeriodicTask reloading;
   private volatile Loaded loaded;
   private volatile Optional<String> problem = Optional.empty();
 
@@ -34,7 +36,8 @@ public final class NodeTls implements AutoCloseable {
     this.clock = clock;
     TlsIdentity identity = TlsIdentity.read(files);
     loaded = new Loaded(identity, identity.contextFor(host));
-    watcher.start();
+    Duration delay = Timing.Disk.TLS_RELOAD_DELAY;
+    reloading = PeriodicTask.withFixedDelay(Threads.virtual("tls"), delay, delay, this::checkFiles);
   }
 
   public SSLContext context() {
@@ -54,17 +57,6 @@ public final class NodeTls implements AutoCloseable {
   /// What an operator must fix, as of the last check of the files.
   public Optional<String> problem() {
     return problem;
-  }
-
-  private void watch() {
-    try {
-      while (true) {
-        Thread.sleep(RELOAD_PERIOD);
-        checkFiles();
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   synchronized void checkFiles() {
@@ -100,6 +92,6 @@ public final class NodeTls implements AutoCloseable {
 
   @Override
   public void close() {
-    watcher.interrupt();
+    reloading.closeNow();
   }
 }

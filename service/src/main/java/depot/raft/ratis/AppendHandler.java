@@ -3,6 +3,7 @@ package depot.raft.ratis;
 import depot.raft.AdaptiveTimeout;
 import depot.raft.storage.LogPosition;
 import depot.raft.transport.PeerRefusedException;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -25,8 +26,6 @@ import org.apache.ratis.util.ProtoUtils;
 /// A follower's side of an append. Ratis is sound for appends that come once each and in order, so
 /// this takes them one at a time, and passes on only what is new.
 public final class AppendHandler {
-  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(60);
 
   private record Contact(long term, long atNanos) {}
 
@@ -50,7 +49,8 @@ public final class AppendHandler {
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     try {
       if (!request.hasPreviousLog()
-          || !appendLock.tryLock(LOCK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+          || !appendLock.tryLock(
+              Timing.Raft.APPEND_LOCK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
         throw new IOException("an earlier append is still being written");
       }
       try {
@@ -96,7 +96,7 @@ public final class AppendHandler {
     Contact before = lastContact;
     lastContact = new Contact(term, System.nanoTime());
     if (before.term == term) {
-      adaptiveTimeout.noteArrival(before.atNanos + HeartbeatBatcher.PERIOD.toNanos());
+      adaptiveTimeout.noteArrival(before.atNanos + Timing.Raft.HEARTBEAT_PERIOD.toNanos());
     }
   }
 
@@ -104,7 +104,7 @@ public final class AppendHandler {
   void postponeElectionIfLeadersAreSlow() {
     Contact last = lastContact;
     Duration grace =
-        adaptiveTimeout.stretch(HeartbeatBatcher.PERIOD).minus(HeartbeatBatcher.PERIOD);
+        adaptiveTimeout.stretch(Timing.Raft.HEARTBEAT_PERIOD).minus(Timing.Raft.HEARTBEAT_PERIOD);
     if (last.term == division.getInfo().getCurrentTerm()
         && System.nanoTime() - last.atNanos < grace.toNanos()) {
       RatisInternals.postponeElection(division);
@@ -153,11 +153,11 @@ public final class AppendHandler {
       return division
           .getRaftServer()
           .appendEntriesAsync(request)
-          .get(SYNC_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+          .get(Timing.Raft.LOG_SYNC_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } catch (TimeoutException e) {
-      adapter.fail("the log was not synced in " + SYNC_TIMEOUT, e);
+      adapter.fail("the log was not synced in " + Timing.Raft.LOG_SYNC_TIMEOUT, e);
       throw new IOException(e);
     }
   }

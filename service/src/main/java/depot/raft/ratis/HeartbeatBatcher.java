@@ -3,8 +3,8 @@ package depot.raft.ratis;
 import depot.raft.transport.NettyResources;
 import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerMethod;
+import depot.runtime.Timing;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,11 +28,6 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 /// Only accepted heartbeats are handled here. A [GroupHeartbeat] that is refused, lost or late
 /// wakes its [LogSender], which then sends an ordinary append.
 final class HeartbeatBatcher implements AutoCloseable {
-  static final Duration PERIOD = RatisSettings.MIN_ELECTION_TIMEOUT.dividedBy(2);
-
-  /// A peer that is merely slow is given time, since the appends that follow a timeout would slow
-  /// it further.
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private record Entry(LogSender sender, GroupHeartbeat heartbeat) {}
 
@@ -48,7 +43,7 @@ final class HeartbeatBatcher implements AutoCloseable {
 
   HeartbeatBatcher(PeerClient peerClient, NettyResources network) {
     this.peerClient = peerClient;
-    long nanos = PERIOD.toNanos();
+    long nanos = Timing.Raft.HEARTBEAT_PERIOD.toNanos();
     timer =
         network.loop().scheduleWithFixedDelay(this::sendAll, nanos, nanos, TimeUnit.NANOSECONDS);
   }
@@ -123,7 +118,7 @@ final class HeartbeatBatcher implements AutoCloseable {
       Message oldest = unanswered.peek();
       return oldest != null
           && System.nanoTime() - oldest.sentAtNanos
-              > peerClient.adaptiveTimeout().stretch(TIMEOUT).toNanos();
+              > peerClient.adaptiveTimeout().stretch(Timing.Raft.SMALL_CALL).toNanos();
     }
 
     @Override

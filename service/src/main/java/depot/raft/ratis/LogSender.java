@@ -5,6 +5,7 @@ import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
 import depot.raft.transport.PeerStream;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,17 +34,6 @@ import org.slf4j.LoggerFactory;
 /// whereupon the follower commits an entry that nobody compared.
 public final class LogSender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(LogSender.class);
-
-  /// Even while heartbeats are accepted, an append compares the two logs this often.
-  private static final Duration MAX_APPEND_INTERVAL = Duration.ofSeconds(20);
-
-  /// How long a new commit index waits for an entry to travel with. To send each at once would
-  /// double the appends of small batches.
-  private static final Duration COMMIT_LINGER = Duration.ofMillis(100);
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(150);
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
 
   private final PeerClient peerClient;
   private final HeartbeatBatcher heartbeatBatcher;
@@ -140,7 +130,7 @@ public final class LogSender extends LogAppenderBase {
         } else {
           matchFound = false;
           heartbeat = Optional.empty();
-          Thread.sleep(RETRY_DELAY);
+          Thread.sleep(Timing.Raft.APPEND_RETRY_DELAY);
         }
       }
     } finally {
@@ -157,10 +147,11 @@ public final class LogSender extends LogAppenderBase {
   }
 
   private void awaitWork() throws InterruptedException {
-    Duration interval = heartbeat.isPresent() ? MAX_APPEND_INTERVAL : HeartbeatBatcher.PERIOD;
+    Duration interval =
+        heartbeat.isPresent() ? Timing.Raft.MAX_APPEND_INTERVAL : Timing.Raft.HEARTBEAT_PERIOD;
     while (isRunning() && matchFound && !appendRequested && !hasAppendEntries()) {
       boolean committedMore = getRaftLog().getLastCommittedIndex() > sentCommitIndex;
-      long due = sentAtNanos + (committedMore ? COMMIT_LINGER : interval).toNanos();
+      long due = sentAtNanos + (committedMore ? Timing.Raft.COMMIT_LINGER : interval).toNanos();
       waiting = true;
       boolean woken = wakeups.tryAcquire(due - System.nanoTime(), TimeUnit.NANOSECONDS);
       waiting = false;
@@ -201,7 +192,7 @@ public final class LogSender extends LogAppenderBase {
     var notice =
         new PeerMethod.LeaderNotice(adapter.replicaDir().group(), getServer().getId().toString());
     if (reachable) {
-      peerClient.call(followerId, PeerMethod.LOG_TRIMMED, notice, HEARTBEAT_TIMEOUT);
+      peerClient.call(followerId, PeerMethod.LOG_TRIMMED, notice, Timing.Raft.SMALL_CALL);
     }
   }
 
@@ -227,7 +218,7 @@ public final class LogSender extends LogAppenderBase {
     sentAtNanos = System.nanoTime();
     sentCommitIndex = request.getLeaderCommit();
     follower.updateLastRpcSendTime(entries.isEmpty());
-    Duration timeout = entries.isEmpty() ? HEARTBEAT_TIMEOUT : APPEND_TIMEOUT;
+    Duration timeout = entries.isEmpty() ? Timing.Raft.SMALL_CALL : Timing.Raft.BULK_CALL;
     AppendEntriesReplyProto reply = ask(request, timeout);
     noteAnswer();
     switch (reply.getResult()) {

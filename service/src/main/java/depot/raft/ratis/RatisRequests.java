@@ -3,6 +3,8 @@ package depot.raft.ratis;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.storage.GroupMembers;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.Message;
@@ -38,8 +39,7 @@ public final class RatisRequests {
   private final Map<Request, CompletableFuture<RaftReply>> pending = new ConcurrentHashMap<>();
 
   /// Ratis may block the thread that submits, and closes the group if that thread is interrupted.
-  private final ExecutorService submitter =
-      Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+  private final ExecutorService submitter = Threads.serial("raft-submit");
 
   RatisRequests(
       SharedRatisServer ratisServer,
@@ -80,7 +80,6 @@ public final class RatisRequests {
     return submit(new byte[0]);
   }
 
-  /// Writes are refused until the transfer ends, so it is given up early.
   public CompletableFuture<RaftReply> transferLeadership(String peerId) {
     var request =
         new TransferLeadershipRequest(
@@ -89,7 +88,7 @@ public final class RatisRequests {
             groupId(),
             CallId.getAndIncrement(),
             RaftPeerId.valueOf(peerId),
-            RatisSettings.MIN_ELECTION_TIMEOUT.multipliedBy(2).toMillis());
+            Timing.Raft.TRANSFER_TIMEOUT.toMillis());
     return send(() -> division.getRaftServer().transferLeadershipAsync(request));
   }
 

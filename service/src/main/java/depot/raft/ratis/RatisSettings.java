@@ -2,6 +2,7 @@ package depot.raft.ratis;
 
 import depot.raft.Replica;
 import depot.raft.storage.ReplicaDirectory;
+import depot.runtime.Timing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,11 +19,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /// How Ratis is tuned. `journal/ratis-settings.md` has the reasons and the measurements.
 final class RatisSettings {
-  /// A follower looks at the clock only once a timeout, so it may take two to notice that its
-  /// leader is gone.
-  static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(800);
-
-  static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1200);
 
   /// The largest command, and the entry around it.
   static final int MAX_APPEND_BYTES = Replica.MAX_COMMAND_BYTES + 1024;
@@ -37,13 +33,11 @@ final class RatisSettings {
     RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
 
-    Rpc.setTimeoutMin(properties, toRatis(MIN_ELECTION_TIMEOUT));
-    Rpc.setTimeoutMax(properties, toRatis(MAX_ELECTION_TIMEOUT));
-    // Pre-vote keeps a replica that has just started from disturbing a leader.
-    Rpc.setFirstElectionTimeoutMin(properties, toRatis(Duration.ofMillis(150)));
-    setFirstElectionTimeout(properties, MAX_ELECTION_TIMEOUT);
-    // The deposed leader may be the only one that can win the next election.
-    LeaderElection.setLeaderStepDownWaitTime(properties, toRatis(Duration.ofSeconds(2)));
+    Rpc.setTimeoutMin(properties, toRatis(Timing.Raft.MIN_ELECTION_TIMEOUT));
+    Rpc.setTimeoutMax(properties, toRatis(Timing.Raft.MAX_ELECTION_TIMEOUT));
+    Rpc.setFirstElectionTimeoutMin(properties, toRatis(Timing.Raft.MIN_FIRST_ELECTION_TIMEOUT));
+    setFirstElectionTimeout(properties, Timing.Raft.MAX_ELECTION_TIMEOUT);
+    LeaderElection.setLeaderStepDownWaitTime(properties, toRatis(Timing.Raft.STEP_DOWN_WAIT));
     RaftServerConfigKeys.setStagingCatchupGap(properties, 64);
 
     Log.setUnsafeFlushEnabled(properties, false);

@@ -4,10 +4,10 @@ import depot.raft.Replication;
 import depot.raft.storage.GroupMembers;
 import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerMethod;
+import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
@@ -35,7 +35,6 @@ import org.apache.ratis.util.ProtoUtils;
 /// Lets Ratis send its calls through a [PeerClient], as one of its transports.
 final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER = "depot.transport";
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /// Ratis makes one of these from its name.
   static final class Type implements RpcType {
@@ -95,7 +94,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     String recipient = request.getServerRequest().getReplyId().toStringUtf8();
-    return peerClient.call(recipient, PeerMethod.START_ELECTION, request, TIMEOUT);
+    return peerClient.call(recipient, PeerMethod.START_ELECTION, request, Timing.Raft.SMALL_CALL);
   }
 
   @Override

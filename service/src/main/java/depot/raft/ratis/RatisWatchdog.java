@@ -3,6 +3,7 @@ package depot.raft.ratis;
 import depot.raft.AdaptiveTimeout;
 import depot.raft.RaftMember;
 import depot.raft.storage.GroupMembers;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import org.apache.ratis.server.RaftServer;
@@ -11,11 +12,6 @@ import org.apache.ratis.util.LifeCycle;
 
 /// Gets Ratis out of the states that it would not leave by itself.
 public final class RatisWatchdog {
-  /// Ratis checks its majority only when idle, so a leader that gets no replies would never step
-  /// down while it has traffic.
-  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
-
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(5);
 
   /// A pause of the process can make one check find no progress, but not this many.
   private static final int MAX_CHECKS_WITHOUT_PROGRESS = 5;
@@ -77,7 +73,7 @@ public final class RatisWatchdog {
     appendHandler.postponeElectionIfLeadersAreSlow();
     // A follower's election is postponed above, and it may take two more timeouts to start one.
     boolean hasLeader = division.getInfo().isFollower() && division.getInfo().getLeaderId() != null;
-    Duration usual = RatisSettings.MAX_ELECTION_TIMEOUT;
+    Duration usual = Timing.Raft.MAX_ELECTION_TIMEOUT;
     Duration timeout = hasLeader ? usual : adaptiveTimeout.stretch(usual);
     if (timeout.toMillis() != division.properties().maxRpcTimeoutMs()) {
       RatisInternals.setMaxElectionTimeout(division, timeout);
@@ -92,7 +88,10 @@ public final class RatisWatchdog {
   private boolean isResponsive(RaftMember member) {
     LogSender sender = adapter.senders().get(member.id());
     return sender == null
-        || sender.timeSinceRaftReply().compareTo(adaptiveTimeout.stretch(QUORUM_TIMEOUT)) < 0;
+        || sender
+                .timeSinceRaftReply()
+                .compareTo(adaptiveTimeout.stretch(Timing.Raft.QUORUM_TIMEOUT))
+            < 0;
   }
 
   /// Whether a member has an entry that the leader could commit next.
@@ -114,6 +113,6 @@ public final class RatisWatchdog {
     }
     return ++checksWithoutProgress > MAX_CHECKS_WITHOUT_PROGRESS
         && System.nanoTime() - progressAtNanos
-            > adaptiveTimeout.stretch(PROGRESS_TIMEOUT).toNanos();
+            > adaptiveTimeout.stretch(Timing.Raft.PROGRESS_TIMEOUT).toNanos();
   }
 }

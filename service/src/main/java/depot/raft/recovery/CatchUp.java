@@ -9,6 +9,7 @@ import depot.raft.storage.StoredReplica;
 import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
+import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -33,7 +34,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 /// entry of one that is behind. No step removes a committed entry, so a crash in the middle loses
 /// nothing.
 public final class CatchUp {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /// A leader reports entries that reach its files only with the next sync.
   private static final Duration FLUSH_WAIT = Duration.ofMillis(20);
@@ -227,7 +227,7 @@ public final class CatchUp {
 
   private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws DonorException {
     try {
-      return peerClient.call(donor, call, request, CALL_TIMEOUT);
+      return peerClient.call(donor, call, request, Timing.Raft.BULK_CALL);
     } catch (IOException e) {
       throw new DonorException(e);
     }

@@ -7,6 +7,7 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
+import depot.runtime.Timing;
 import depot.store.Digest;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +34,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /// damage.
 public final class CatchUpSource {
   private static final int PIECE_BYTES = 1 << 20;
-  private static final long COPY_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private record Offer(CheckpointManifest.Item item, Path file) {}
 
   private final ReplicaDirectory replicaDir;
   private final Consumer<String> onDamage;
-  private volatile long servedAtNanos = System.nanoTime() - COPY_IDLE_NANOS;
+  private volatile long servedAtNanos =
+      System.nanoTime() - Timing.Checkpoints.COPY_IDLE_TIMEOUT.toNanos();
 
   /// By digest: the files of the manifests that have been served recently.
   private final Map<String, Offer> offered = new ConcurrentHashMap<>();
@@ -56,7 +56,7 @@ public final class CatchUpSource {
 
   /// Whether a copy is under way, for which old checkpoints and entries should be kept.
   public boolean isServingCopy() {
-    return System.nanoTime() - servedAtNanos < COPY_IDLE_NANOS;
+    return System.nanoTime() - servedAtNanos < Timing.Checkpoints.COPY_IDLE_TIMEOUT.toNanos();
   }
 
   public CheckpointManifest manifest() throws IOException {

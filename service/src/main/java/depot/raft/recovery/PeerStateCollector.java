@@ -6,8 +6,8 @@ import depot.raft.RaftMember;
 import depot.raft.storage.PeerState;
 import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerMethod;
+import depot.runtime.Timing;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 /// Asks peers for their [PeerState]. The requests of all this node's groups for one peer are
 /// batched. A request joins only a batch that has not been sent yet, so no answer is stale.
 public final class PeerStateCollector {
-  private static final Duration BATCH_DELAY = Duration.ofMillis(20);
   private static final int MAX_PEERS = 64;
 
   private record Batch(Set<String> groups, CompletableFuture<Map<String, PeerState>> answers) {}
@@ -67,7 +66,9 @@ public final class PeerStateCollector {
       batch = new Batch(new TreeSet<>(), new CompletableFuture<>());
       unsent.put(id, batch);
       CompletableFuture.delayedExecutor(
-              BATCH_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+              Timing.Replicas.PEER_STATE_BATCH_DELAY.toMillis(),
+              TimeUnit.MILLISECONDS,
+              Thread::startVirtualThread)
           .execute(() -> send(id));
     }
     batch.groups.add(group);

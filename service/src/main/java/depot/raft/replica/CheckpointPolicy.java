@@ -3,8 +3,8 @@ package depot.raft.replica;
 import depot.raft.ratis.RatisStateMachineAdapter;
 import depot.raft.recovery.CatchUpSource;
 import depot.raft.storage.Checkpoint;
+import depot.runtime.Timing;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -12,10 +12,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 /// Decides when a running replica takes a checkpoint, and when it drops what came before.
 final class CheckpointPolicy {
   private static final long MIN_IDLE_LOG_BYTES = 1 << 20;
-  private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
-
-  /// For this long after a checkpoint, a follower that is a little behind still finds its entries.
-  private static final long TRIM_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /// A peer's copy or a slow follower holds back trimming, but by no more checkpoints than this.
   private static final int MAX_UNTRIMMED_CHECKPOINTS = 64;
@@ -40,7 +36,7 @@ final class CheckpointPolicy {
 
   void maintain(boolean requested) throws IOException {
     long bytes = adapter.uncheckpointedBytes();
-    boolean idle = System.nanoTime() - takenAtNanos >= IDLE_INTERVAL_NANOS;
+    boolean idle = System.nanoTime() - takenAtNanos >= Timing.Checkpoints.IDLE_INTERVAL.toNanos();
     if (requested || bytes >= (idle ? MIN_IDLE_LOG_BYTES : Checkpoint.MAX_REPLAY_BYTES)) {
       adapter.takeCheckpoint();
       takenAtNanos = System.nanoTime();
@@ -55,14 +51,15 @@ final class CheckpointPolicy {
     return untrimmed.size() > MAX_UNTRIMMED_CHECKPOINTS
         || adapter.replicaDir().freeBytes()
             < FREE_BYTES_PER_KEPT_BYTE * Checkpoint.MAX_REPLAY_BYTES * untrimmed.size()
-        || (System.nanoTime() - oldest.atNanos >= TRIM_DELAY_NANOS
+        || (System.nanoTime() - oldest.atNanos >= Timing.Checkpoints.TRIM_DELAY.toNanos()
             && !catchUpSource.isServingCopy()
             && !awaitedByFollower(oldest.checkpoint));
   }
 
   private boolean awaitedByFollower(Checkpoint checkpoint) {
     return adapter.senders().values().stream()
-        .filter(sender -> sender.timeSinceRaftReply().toNanos() < TRIM_DELAY_NANOS)
+        .filter(sender ->
+            sender.timeSinceRaftReply().toNanos() < Timing.Checkpoints.TRIM_DELAY.toNanos())
         .anyMatch(sender -> sender.getFollower().getMatchIndex() < checkpoint.position().index());
   }
 

@@ -8,6 +8,7 @@ import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.storage.GroupMembers;
 import depot.raft.transport.PeerMethod;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -25,8 +26,6 @@ import java.util.stream.Stream;
 /// once, committed or not. `{A,B,C}` and `{A,B,D}` have the disjoint majorities `{B,C}` and
 /// `{A,D}`. Lists that differ by one member have none.
 final class ConfigurationChange {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration INVITE_TIMEOUT = Duration.ofSeconds(2);
 
   private final SharedRatisServer ratisServer;
   private final RunningReplica replica;
@@ -70,10 +69,10 @@ final class ConfigurationChange {
         switch (step()) {
           case RaftReply.Done _ -> {}
           case RaftReply.NotLeader elsewhere -> outcome.complete(elsewhere);
-          case RaftReply.Overloaded _ -> Thread.sleep(RETRY_DELAY);
+          case RaftReply.Overloaded _ -> Thread.sleep(Timing.Replicas.MIN_RETRY_DELAY);
           case RaftReply.Unavailable(String reason) -> {
             lastFailure = reason;
-            Thread.sleep(RETRY_DELAY);
+            Thread.sleep(Timing.Replicas.MIN_RETRY_DELAY);
           }
         }
       }
@@ -128,7 +127,8 @@ final class ConfigurationChange {
     var notice =
         new PeerMethod.LeaderNotice(replica.adapter().replicaDir().group(), ratisServer.self.id());
     try {
-      if (!ratisServer.peerClient.call(newcomer.id(), PeerMethod.INVITE, notice, INVITE_TIMEOUT)) {
+      if (!ratisServer.peerClient.call(
+          newcomer.id(), PeerMethod.INVITE, notice, Timing.Raft.SMALL_CALL)) {
         return new RaftReply.Unavailable(newcomer.id() + " is catching up");
       }
     } catch (IOException e) {

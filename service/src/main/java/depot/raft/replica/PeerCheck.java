@@ -7,9 +7,9 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.SetAside;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /// a repair set aside can be deleted.
 final class PeerCheck {
   private static final Logger LOG = LoggerFactory.getLogger(PeerCheck.class);
-  private static final long INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   /// With less free space, files that were set aside are deleted at once.
   private static final long MIN_FREE_BYTES = 8 * Checkpoint.MAX_REPLAY_BYTES;
@@ -29,7 +28,7 @@ final class PeerCheck {
   private final RunningReplica replica;
   private final ReplicaDirectory replicaDir;
   private final Runnable restart;
-  private long dueAtNanos = System.nanoTime() + INTERVAL_NANOS;
+  private long dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
   private boolean sawLeader;
   private volatile boolean mayHaveFilesAside = true;
 
@@ -48,7 +47,7 @@ final class PeerCheck {
       if (leaderless || mayHaveFilesAside) {
         Thread.startVirtualThread(() -> check(leaderless));
       }
-      dueAtNanos = System.nanoTime() + INTERVAL_NANOS;
+      dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
       sawLeader = false;
     }
   }

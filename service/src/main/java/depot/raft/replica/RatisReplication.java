@@ -13,11 +13,11 @@ import depot.raft.transport.NettyResources;
 import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerServer;
+import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,6 @@ import org.apache.ratis.util.ProtoUtils;
 /// Assembles a node's replication, and routes each call from a peer to its replica.
 public final class RatisReplication implements Replication {
   private static final int MAX_COPY_CALLS = 3;
-  private static final Duration COPY_PERMIT_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path root;
   private final UUID cluster;
@@ -116,7 +115,8 @@ public final class RatisReplication implements Replication {
         call,
         request -> {
           try {
-            if (!copyPermits.tryAcquire(COPY_PERMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (!copyPermits.tryAcquire(
+                Timing.Replicas.COPY_PERMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
               throw new IOException("busy with other copies");
             }
           } catch (InterruptedException e) {

@@ -17,6 +17,8 @@ import depot.raft.storage.GroupMembers;
 import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,16 +41,6 @@ import org.slf4j.LoggerFactory;
 /// removal.
 public final class ReplicaLifecycle implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
-  private static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(500);
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
-
-  /// A replica that waits reads its disk again this often: a read error may have passed, or a file
-  /// may have been damaged or restored meanwhile.
-  private static final long REREAD_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
-
-  private static final long INVITATION_LIFETIME_NANOS = Duration.ofSeconds(15).toNanos();
 
   private record Invitation(String leader, long atNanos) {}
 
@@ -79,8 +71,7 @@ public final class ReplicaLifecycle implements Replica {
     this.machine = machine;
     this.handle =
         new ReplicaHandle(replicaDir, ratisServer.self.id(), knownMembers, this::reportDamage);
-    this.thread =
-        Thread.ofVirtual().name("replica-" + replicaDir.group()).unstarted(this::runUntilClosed);
+    this.thread = Threads.virtual("replica-" + replicaDir.group()).unstarted(this::runUntilClosed);
   }
 
   void start() {
@@ -107,7 +98,7 @@ public final class ReplicaLifecycle implements Replica {
         if (!closed) {
           handle.fail(e);
         }
-        delay = RESTART_DELAY;
+        delay = Timing.Replicas.RESTART_DELAY;
       } catch (InterruptedException e) {
         return;
       }
@@ -173,7 +164,7 @@ public final class ReplicaLifecycle implements Replica {
       throws IOException, InterruptedException {
     StoredReplica stored = inspect(delay);
     long readAtNanos = System.nanoTime();
-    Duration retry = MIN_RETRY_DELAY;
+    Duration retry = Timing.Replicas.MIN_RETRY_DELAY;
     while (true) {
       switch (new ReplicaRecovery(ratisServer, stored, knownMembers, remembered, handle)
           .attempt(inviter())) {
@@ -185,9 +176,12 @@ public final class ReplicaLifecycle implements Replica {
         case ReplicaRecovery.Blocked blocked -> handle.show(blocked);
       }
       awaitWakeup(retry);
-      retry = Collections.min(List.of(retry.plus(MIN_RETRY_DELAY), MAX_RETRY_DELAY));
+      retry =
+          Collections.min(
+              List.of(
+                  retry.plus(Timing.Replicas.MIN_RETRY_DELAY), Timing.Replicas.MAX_RETRY_DELAY));
       if (handle.reportedDamage().isPresent()
-          || System.nanoTime() - readAtNanos > REREAD_INTERVAL_NANOS) {
+          || System.nanoTime() - readAtNanos > Timing.Replicas.REREAD_INTERVAL.toNanos()) {
         stored = inspect(Duration.ZERO);
         readAtNanos = System.nanoTime();
       }
@@ -234,8 +228,8 @@ public final class ReplicaLifecycle implements Replica {
         checkpointPolicy.maintain(checkpointRequested.getAndSet(false));
         // All the replicas of a node wake together, which costs little more than one.
         awaitWakeup(
-            MAINTENANCE_PERIOD.minusNanos(
-                Math.floorMod(System.nanoTime(), MAINTENANCE_PERIOD.toNanos())));
+            Timing.Replicas.MAINTENANCE_PERIOD.minusNanos(
+                Math.floorMod(System.nanoTime(), Timing.Replicas.MAINTENANCE_PERIOD.toNanos())));
       }
     } finally {
       handle.stopAnswering();
@@ -270,7 +264,8 @@ public final class ReplicaLifecycle implements Replica {
 
   private Optional<String> inviter() {
     return Optional.ofNullable(invitation)
-        .filter(latest -> System.nanoTime() - latest.atNanos < INVITATION_LIFETIME_NANOS)
+        .filter(latest ->
+            System.nanoTime() - latest.atNanos < Timing.Replicas.INVITATION_LIFETIME.toNanos())
         .map(Invitation::leader);
   }
 

@@ -1,6 +1,9 @@
 package depot.raft.replica;
 
 import depot.raft.ratis.RunningReplica;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -16,8 +19,6 @@ import org.slf4j.event.Level;
 /// reads the logs, and one the checkpoints and working files, which can take days.
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-  private static final Duration EXISTENCE_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration CONTENTS_INTERVAL = Duration.ofSeconds(10);
 
   /// For each thread: a terabyte in a day and a half.
   private static final long MAX_BYTES_PER_SECOND = 8 << 20;
@@ -27,22 +28,22 @@ final class Scrubber implements AutoCloseable {
   }
 
   private final Collection<ReplicaLifecycle> replicas;
-  private final List<Thread> threads;
+  private final List<PeriodicTask> tasks;
 
   /// @param replicas a live view, safe for threads
   Scrubber(Collection<ReplicaLifecycle> replicas) {
     this.replicas = replicas;
-    this.threads =
+    this.tasks =
         List.of(
             start(
                 "scrub-names",
-                EXISTENCE_INTERVAL,
+                Timing.Disk.EXISTENCE_SCRUB_DELAY,
                 replica -> replica.diskCheck().checkFilesExist()),
             start(
                 "scrub-logs",
-                CONTENTS_INTERVAL,
+                Timing.Disk.CONTENTS_SCRUB_DELAY,
                 it -> it.diskCheck().checkLogContents(Scrubber::throttle)),
-            start("scrub-state", CONTENTS_INTERVAL, Scrubber::checkState));
+            start("scrub-state", Timing.Disk.CONTENTS_SCRUB_DELAY, Scrubber::checkState));
   }
 
   private static void checkState(RunningReplica replica) throws IOException, InterruptedException {
@@ -57,21 +58,16 @@ final class Scrubber implements AutoCloseable {
     LockSupport.parkNanos(bytes * 1_000_000_000L / MAX_BYTES_PER_SECOND);
   }
 
-  private Thread start(String name, Duration interval, Check check) {
-    Runnable rounds =
+  private PeriodicTask start(String name, Duration delay, Check check) {
+    return PeriodicTask.withFixedDelay(
+        Threads.daemon(name),
+        delay,
+        delay,
         () -> {
-          try {
-            while (true) {
-              Thread.sleep(interval);
-              for (ReplicaLifecycle replica : replicas) {
-                check(replica, check);
-              }
-            }
-          } catch (InterruptedException closed) {
-            LOG.debug("{} has stopped", name);
+          for (ReplicaLifecycle replica : replicas) {
+            check(replica, check);
           }
-        };
-    return Thread.ofPlatform().name(name).daemon().start(rounds);
+        });
   }
 
   private static void check(ReplicaLifecycle hosted, Check check) throws InterruptedException {
@@ -94,6 +90,6 @@ final class Scrubber implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
+    tasks.forEach(PeriodicTask::closeNow);
   }
 }

@@ -6,6 +6,7 @@ import depot.raft.AdaptiveTimeout;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.storage.ReplicationJson;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -26,10 +27,6 @@ import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
 
 /// Calls peers by id, over one connection each.
 public final class PeerClient implements AutoCloseable {
-  private static final long RECONNECT_AFTER_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long DEAD_CONNECTION_NANOS = Duration.ofSeconds(3).toNanos();
-
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
   private final RaftMember self;
   private final byte[] credential;
@@ -76,8 +73,10 @@ public final class PeerClient implements AutoCloseable {
 
     boolean brokenBy(Status.Code failure) {
       long sinceReplyNanos = System.nanoTime() - repliedAtNanos;
-      return (failure == Status.Code.UNAVAILABLE && sinceReplyNanos > RECONNECT_AFTER_NANOS)
-          || (failure == Status.Code.DEADLINE_EXCEEDED && sinceReplyNanos > DEAD_CONNECTION_NANOS);
+      return (failure == Status.Code.UNAVAILABLE
+              && sinceReplyNanos > Timing.Raft.RECONNECT_AFTER.toNanos())
+          || (failure == Status.Code.DEADLINE_EXCEEDED
+              && sinceReplyNanos > Timing.Raft.DEAD_CONNECTION.toNanos());
     }
   }
 
@@ -133,7 +132,7 @@ public final class PeerClient implements AutoCloseable {
   /// for the [AdaptiveTimeout].
   public <Q, R> R probe(String id, PeerMethod<Q, R> call, Q request) throws IOException {
     long askedAtNanos = System.nanoTime();
-    R reply = call(id, call, request, adaptiveTimeout.stretch(PROBE_TIMEOUT));
+    R reply = call(id, call, request, adaptiveTimeout.stretch(Timing.Raft.PROBE));
     adaptiveTimeout.noteArrival(askedAtNanos);
     return reply;
   }

@@ -6,12 +6,12 @@ import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.Replication;
 import depot.raft.storage.ReplicationJson;
+import depot.runtime.Threads;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -39,7 +39,7 @@ public final class PeerServer implements AutoCloseable {
 
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(PeerMethod.SERVICE);
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads = Threads.virtualPerTask("raft-call");
   private @Nullable Server server;
 
   public <Q, R> void on(PeerMethod<Q, R> call, Handler<Q, R> handler) {

@@ -9,6 +9,7 @@ import depot.cluster.partition.PartitionReply;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
@@ -18,7 +19,6 @@ import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -35,8 +35,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// `/v1/loads`, and the loads of one partition: opening, filling, closing and restoring them.
 public final class LoadRoutes {
-  /// Longer than an election.
-  private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final int MAX_MANIFEST_BYTES = 4 << 10;
   private static final int MAX_RESTORE_BYTES = 1 << 20;
@@ -69,7 +67,7 @@ public final class LoadRoutes {
     int partition = batches.partition(call);
     LoadManifest manifest =
         parse(() -> LoadJson.readManifest(id(call), json(call, MAX_MANIFEST_BYTES)));
-    PartitionReply answer = host.openLoad(partition, manifest, TIMEOUT);
+    PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
 
@@ -83,12 +81,12 @@ public final class LoadRoutes {
     return batches.replyToBatch(
         partition,
         "batch %s of load '%s'".formatted(index, id),
-        host.save(partition, batch, place, TIMEOUT));
+        host.save(partition, batch, place, Timing.CLIENT_COMMIT));
   }
 
   private HttpReply close(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    PartitionReply answer = host.closeLoad(partition, id(call), TIMEOUT);
+    PartitionReply answer = host.closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }
@@ -119,7 +117,8 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
-    var _ = loads(partition, host.restore(partition, id(call), receipts, loads, TIMEOUT));
+    var _ =
+        loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));
   }
 
@@ -167,7 +166,7 @@ public final class LoadRoutes {
 
   private List<Load> page(int partition, LoadQuery query) {
     try {
-      return loads(partition, host.listLoads(partition, query, TIMEOUT));
+      return loads(partition, host.listLoads(partition, query, Timing.CLIENT_COMMIT));
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "the listing was interrupted; ask again");

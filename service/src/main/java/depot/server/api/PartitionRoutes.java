@@ -9,13 +9,13 @@ import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.index.Segment;
+import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
@@ -27,16 +27,12 @@ import java.util.regex.Pattern;
 
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
-  /// Longer than an election, so that a client sees a dead leader as a delay and not as an error.
-  private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   /// A page is up to 7 MB, and is held until its client has read it, however slowly.
   private static final int MAX_PAGES_IN_FLIGHT = 16;
-
-  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
@@ -78,7 +74,7 @@ public final class PartitionRoutes {
       throw new ProblemException(
           400, "a batch id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
     }
-    PartitionReply outcome = host.save(partition, batch(call, id), TIMEOUT);
+    PartitionReply outcome = host.save(partition, batch(call, id), Timing.CLIENT_COMMIT);
     return replyToBatch(partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -149,7 +145,8 @@ public final class PartitionRoutes {
   }
 
   private HttpReply export(HttpCall call) throws InterruptedException {
-    if (!pagesInFlight.tryAcquire(PAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+    if (!pagesInFlight.tryAcquire(
+        Timing.Http.PAGE_PERMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
       throw new ProblemException(
           429, "this node is sending %s pages already".formatted(MAX_PAGES_IN_FLIGHT));
     }
@@ -211,7 +208,7 @@ public final class PartitionRoutes {
   }
 
   private long pin(int partition) {
-    return host.pin(partition, TIMEOUT)
+    return host.pin(partition, Timing.CLIENT_COMMIT)
         .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"))
         .versionOf(partition);
   }

@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.runtime.Timing;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import java.util.concurrent.Callable;
@@ -10,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 /// them.
 final class ReplyMemoryLimit {
   private static final int CAPACITY_BYTES = 256 << 20;
-  private static final long TIMEOUT_SECONDS = 5;
 
   /// Not fair, so that a plan need not queue behind certificates.
   private final Semaphore free = new Semaphore(CAPACITY_BYTES);
@@ -19,7 +19,7 @@ final class ReplyMemoryLimit {
   /// @throws ProblemException 429 if that much is not available in time
   HttpReply withReservation(long peakBytes, Callable<HttpReply> builder) throws Exception {
     int share = Math.clamp(peakBytes, 0, CAPACITY_BYTES * 3 / 4);
-    if (!free.tryAcquire(share, TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+    if (!free.tryAcquire(share, Timing.Http.CAPACITY_WAIT.toSeconds(), TimeUnit.SECONDS)) {
       throw new ProblemException(429, "this node is busy sending other plans; ask again later");
     }
     int kept = 0;

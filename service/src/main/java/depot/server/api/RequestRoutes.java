@@ -15,11 +15,11 @@ import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.query.DropSource;
+import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -36,7 +36,7 @@ public record RequestRoutes(
     int maxSeconds,
     Supplier<UUID> randomIds) {
   /// One for the process, whose heap and carrier threads it protects.
-  private static final ParseLimiter PARSING = new ParseLimiter(Duration.ofSeconds(5));
+  private static final ParseLimiter PARSING = new ParseLimiter(Timing.Http.CAPACITY_WAIT);
 
   private static final String KEY_HEADER = "Idempotency-Key";
 

@@ -2,7 +2,6 @@ package depot.server.http;
 
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /// Every change gets a line when it begins, and one when it ends. Exports and refusals come in
 /// thousands, so a repeated line is counted, and the count is written at the next [#flush].
 final class AccessLog {
-  static final Duration FLUSH_INTERVAL = Duration.ofSeconds(10);
 
   /// Between flushes, refusals beyond so many different lines are only counted.
   static final int MAX_REFUSAL_LINES = 20;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import depot.runtime.Timing;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,11 +29,6 @@ final class BodyBuffer implements AutoCloseable {
 
   /// The JDK copies through a native buffer as large as each read or write.
   private static final int FILE_CHUNK_BYTES = 64 << 10;
-
-  /// A complete body waits for memory as long as it took to arrive, within these limits.
-  private static final long MIN_WAIT_NANOS = Duration.ofMillis(500).toNanos();
-
-  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final BodyMemoryLimit budget;
   private final int maxBytes;
@@ -82,7 +78,12 @@ final class BodyBuffer implements AutoCloseable {
       memory = new byte[0];
       return whole;
     }
-    var timeout = Duration.ofNanos(Math.clamp(arrivalNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS));
+    var timeout =
+        Duration.ofNanos(
+            Math.clamp(
+                arrivalNanos,
+                Timing.Http.MIN_BODY_MEMORY_WAIT.toNanos(),
+                Timing.Http.MAX_BODY_MEMORY_WAIT.toNanos()));
     if (!charge(length, timeout)) {
       throw noRoom();
     }

@@ -2,9 +2,9 @@ package depot.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import org.eclipse.jetty.http.HttpParser;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
@@ -17,15 +17,13 @@ import org.slf4j.LoggerFactory;
 /// occasional byte would keep a connection open for days, before any credentials are checked.
 final class HeaderDeadline {
   private static final Logger log = LoggerFactory.getLogger(HeaderDeadline.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private HeaderDeadline() {}
 
   /// Checks periodically until the connector stops.
   static void enforceOn(ServerConnector connector) {
     connector.getConnectedEndPoints().forEach(HeaderDeadline::inspect);
-    connector.getScheduler().schedule(() -> enforceOn(connector), CHECK_INTERVAL);
+    connector.getScheduler().schedule(() -> enforceOn(connector), Timing.Http.HEADER_CHECK_DELAY);
   }
 
   private static void inspect(EndPoint client) {
@@ -43,7 +41,8 @@ final class HeaderDeadline {
   private static boolean handshakeOverdue(SslConnection tls) {
     return tls.getSslEndPoint().getConnection() instanceof HttpConnection http
         && http.getMessagesIn() == 0
-        && System.currentTimeMillis() - tls.getCreatedTimeStamp() > TIMEOUT.toMillis();
+        && System.currentTimeMillis() - tls.getCreatedTimeStamp()
+            > Timing.Http.HEADER_TIMEOUT.toMillis();
   }
 
   private static boolean overdue(EndPoint client) {
@@ -53,7 +52,7 @@ final class HeaderDeadline {
     HttpParser parser = connection.getParser();
     return parser.inHeaderState()
         && !parser.isStart()
-        && System.nanoTime() - parser.getBeginNanoTime() > TIMEOUT.toNanos();
+        && System.nanoTime() - parser.getBeginNanoTime() > Timing.Http.HEADER_TIMEOUT.toNanos();
   }
 
   private static void rejectSlowClient(EndPoint client) {

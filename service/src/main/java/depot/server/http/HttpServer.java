@@ -1,10 +1,11 @@
 package depot.server.http;
 
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.EndPoint;
@@ -27,8 +28,6 @@ public final class HttpServer implements AutoCloseable {
 
   /// Sockets that have been accepted but are not yet in the [ConnectionTable].
   private static final int MAX_OPENING_CONNECTIONS = 256;
-
-  private static final long IDLE_MILLIS = 30_000;
 
   private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
   private final Server server;
@@ -67,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
     }
     var threads = new QueuedThreadPool(16, 2);
     threads.setName("http");
-    threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    threads.setVirtualThreadsExecutor(Threads.virtualPerTask("http-request"));
     server = new Server(threads);
     var connections = new ConnectionTable(maxConnections);
     connector = connector(server, address, tls, connections);
@@ -89,7 +88,9 @@ public final class HttpServer implements AutoCloseable {
 
   private void keepFlushingAccessLog() {
     accessLog.flush();
-    connector.getScheduler().schedule(this::keepFlushingAccessLog, AccessLog.FLUSH_INTERVAL);
+    connector
+        .getScheduler()
+        .schedule(this::keepFlushingAccessLog, Timing.Http.ACCESS_LOG_FLUSH_DELAY);
   }
 
   private static ServerConnector connector(
@@ -128,7 +129,7 @@ public final class HttpServer implements AutoCloseable {
         };
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
-    connector.setIdleTimeout(IDLE_MILLIS);
+    connector.setIdleTimeout(Timing.Http.IDLE_TIMEOUT.toMillis());
     connector.setAcceptQueueSize(MAX_CONNECTIONS);
     return connector;
   }

@@ -1,5 +1,6 @@
 package depot.server.http;
 
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -16,15 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /// A request from Jetty, whose body is read in bounded time and memory.
 final class JettyHttpCall implements HttpCall, AutoCloseable {
-  /// A body that takes longer to arrive is moved from memory to a temporary file.
-  private static final long MAX_ARRIVAL_IN_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int PROBE_BYTES = 256;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  /// A body may take this long, plus one second for each [#MIN_BYTES_PER_SECOND] bytes received.
-  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long MIN_BYTES_PER_SECOND = 32 << 10;
   private static final long MAX_DISCARDED_BYTES = 256 << 20;
@@ -87,13 +83,14 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     body = buffer;
     try {
       read(
-          GRACE_NANOS,
+          Timing.Http.BODY_GRACE.toNanos(),
           bytes -> {
             if (bytes.remaining() > limitBytes - buffer.length()) {
               throw tooLong(limitBytes);
             }
             buffer.append(bytes);
-            if (!ended && System.nanoTime() - startNanos > MAX_ARRIVAL_IN_MEMORY_NANOS) {
+            if (!ended
+                && System.nanoTime() - startNanos > Timing.Http.MAX_ARRIVAL_IN_MEMORY.toNanos()) {
               buffer.releaseMemory();
             }
           });
@@ -142,7 +139,7 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     boolean neverSent = !started && header("Expect").isPresent();
     if (!ended && !broken && !neverSent && request.getLength() <= MAX_DISCARDED_BYTES) {
       try {
-        read(GRACE_NANOS / 10, _ -> {});
+        read(Timing.Http.BODY_GRACE.toNanos() / 10, _ -> {});
       } catch (ProblemException | IOException e) {
         return false;
       } catch (InterruptedException e) {

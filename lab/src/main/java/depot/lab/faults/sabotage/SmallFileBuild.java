@@ -43,7 +43,8 @@ public final class SmallFileBuild {
               RAFT + "replica.CheckpointPolicy", "maintain", 16L << 20, 64L << 10),
           new BytecodeEdit.Constant(
               RAFT + "replica.CheckpointPolicy", "maintain", 1L << 20, 64L << 10),
-          new BytecodeEdit.Constant(RAFT + "replica.CheckpointPolicy", "<clinit>", 10L, 1L),
+          // TRIM_DELAY is the only time of 10 s in that class.
+          new BytecodeEdit.Constant("depot.runtime.Timing$Checkpoints", "<clinit>", 10L, 1L),
           new BytecodeEdit.Constant(
               RAFT + "ratis.RatisSettings", "configureForGroup", 4L << 20, 4L << 10),
           new BytecodeEdit.Constant(

@@ -1,0 +1,56 @@
+package depot.runtime;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+
+/// Makes the service's pools and long-lived threads, each with a name for thread dumps.
+///
+/// Work that mostly waits runs on virtual threads. Work that computes or reads files for long runs
+/// on platform threads, because a virtual thread is not preempted and would hold its carrier. A
+/// single short task may just use [Thread#startVirtualThread]. Jetty, Netty and Ratis keep their
+/// own threads.
+public final class Threads {
+  private Threads() {}
+
+  public static Thread.Builder virtual(String name) {
+    return Thread.ofVirtual().name(name);
+  }
+
+  /// A platform thread that does not keep the process alive.
+  public static Thread.Builder daemon(String name) {
+    return Thread.ofPlatform().daemon().name(name);
+  }
+
+  /// Runs each task on a new virtual thread.
+  public static ExecutorService virtualPerTask(String name) {
+    return Executors.newThreadPerTaskExecutor(virtual(name).factory());
+  }
+
+  /// Runs tasks in order, on one virtual thread.
+  public static ExecutorService serial(String name) {
+    return Executors.newSingleThreadExecutor(virtual(name).factory());
+  }
+
+  /// Starts a daemon thread whenever none is idle, so the callers must limit their tasks.
+  public static ExecutorService cachedPool(String name) {
+    return Executors.newCachedThreadPool(daemon(name).name(name + "-", 0).factory());
+  }
+
+  /// A fixed number of platform threads, which keep the process alive until the pool is closed.
+  public static ExecutorService fixedPool(String name, int threads) {
+    return Executors.newFixedThreadPool(
+        threads, Thread.ofPlatform().daemon(false).name(name + "-", 0).factory());
+  }
+
+  public static ForkJoinPool forkJoinPool(int threads) {
+    return new ForkJoinPool(threads);
+  }
+
+  /// Runs a task when the process is told to end, and returns the hook so that it can be removed.
+  public static Thread addShutdownHook(String name, Runnable task) {
+    Thread hook = Thread.ofPlatform().name(name).unstarted(task);
+    Runtime.getRuntime().addShutdownHook(hook);
+    return hook;
+  }
+}

@@ -1,0 +1,260 @@
+package depot.runtime;
+
+import java.time.Duration;
+
+/// A node's timeouts and periods, each with its reason. Those of calls between nodes outside Raft
+/// are in `depot.cluster.rpc.Timeouts`.
+///
+/// They decide how soon a fault is noticed and what the node costs when idle. A time that is part
+/// of a promise or of one algorithm, such as the greatest age of a cut, stays with its class.
+public final class Timing {
+  /// A commit that a client waits for. It outlasts an election, so that the client sees a dead
+  /// leader as a delay and not as an error.
+  public static final Duration CLIENT_COMMIT = Duration.ofSeconds(8);
+
+  private Timing() {}
+
+  /// Elections, and a leader's calls to its followers. `journal/ratis-settings.md` has the
+  /// measurements. `AdaptiveTimeout` lengthens several of these on overloaded machines.
+  public static final class Raft {
+    private Raft() {}
+
+    /// A follower checks its clock only once a timeout, so it may take two to notice that its
+    /// leader is gone.
+    public static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(800);
+
+    /// The spread keeps followers from becoming candidates together.
+    public static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1200);
+
+    /// A group that has just started has no leader to wait for. Pre-vote keeps a replica that has
+    /// just started from disturbing a leader.
+    public static final Duration MIN_FIRST_ELECTION_TIMEOUT = Duration.ofMillis(150);
+
+    /// Two heartbeats fall within the shortest election timeout.
+    public static final Duration HEARTBEAT_PERIOD = MIN_ELECTION_TIMEOUT.dividedBy(2);
+
+    /// Writes are refused during a transfer of leadership, so Ratis gives it up early.
+    public static final Duration TRANSFER_TIMEOUT = MIN_ELECTION_TIMEOUT.multipliedBy(2);
+
+    /// How long a deposed leader stays out of elections. It is short, because that replica may be
+    /// the only one that can win.
+    public static final Duration STEP_DOWN_WAIT = Duration.ofSeconds(2);
+
+    /// A leader that no majority has answered for this long resigns. Ratis checks that only when
+    /// idle, so such a leader would never step down while it has traffic.
+    public static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
+
+    /// A candidate that asks for no vote, or a leader that commits nothing that a majority holds,
+    /// counts as stuck after this long. It is several election timeouts.
+    public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(5);
+
+    /// A call that carries no entries. A peer that is merely slow is given time, since the calls
+    /// that follow a timeout would slow it further.
+    public static final Duration SMALL_CALL = Duration.ofSeconds(2);
+
+    /// A call whose duration is a sample for the `AdaptiveTimeout`, so late answers must still
+    /// arrive.
+    public static final Duration PROBE = Duration.ofSeconds(3);
+
+    /// A call that moves entries or a piece of a checkpoint, and waits for the peer's disk.
+    public static final Duration BULK_CALL = Duration.ofSeconds(10);
+
+    /// After a failed append. A follower that returns hears from its leader well within an election
+    /// timeout.
+    public static final Duration APPEND_RETRY_DELAY = Duration.ofMillis(150);
+
+    /// Even while heartbeats are accepted, an append compares the two logs this often.
+    public static final Duration MAX_APPEND_INTERVAL = Duration.ofSeconds(20);
+
+    /// How long a new commit index waits for an entry to travel with. To send each at once would
+    /// double the appends of small batches.
+    public static final Duration COMMIT_LINGER = Duration.ofMillis(100);
+
+    /// How long an append waits for the one before it. It is less than [#SMALL_CALL], so the leader
+    /// gets the reason.
+    public static final Duration APPEND_LOCK_TIMEOUT = Duration.ofSeconds(1);
+
+    /// A disk that has not synced an append in this time counts as failed, and the replica
+    /// restarts.
+    public static final Duration LOG_SYNC_TIMEOUT = Duration.ofSeconds(60);
+
+    /// A connection that is unavailable, and has had no reply for this long, is replaced. This
+    /// limits the rate of attempts on a dead peer.
+    public static final Duration RECONNECT_AFTER = Duration.ofMillis(250);
+
+    /// The same for a connection on which a call has timed out, whose peer may only be slow.
+    public static final Duration DEAD_CONNECTION = Duration.ofSeconds(3);
+  }
+
+  /// A replica's recovery, and its background work while it runs.
+  public static final class Replicas {
+    private Replicas() {}
+
+    /// How often a running replica is checked. It is less than an election timeout, because the
+    /// check may postpone an election.
+    public static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(500);
+
+    /// The first delay before a step of a recovery or of a change of members is tried again. A
+    /// recovery's delay also grows by this much each time.
+    public static final Duration MIN_RETRY_DELAY = Duration.ofMillis(100);
+
+    /// A waiting replica notices within this time that its peers are back.
+    public static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+    /// After a failure, so that a full or broken disk is not retried in a tight loop.
+    public static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+
+    /// A replica that waits reads its disk again this often: a read error may have passed, or a
+    /// file may have been damaged or restored meanwhile.
+    public static final Duration REREAD_INTERVAL = Duration.ofSeconds(20);
+
+    /// A replica that is not a member runs for this long after a leader last asked it to join. That
+    /// spans several attempts at the change.
+    public static final Duration INVITATION_LIFETIME = Duration.ofSeconds(15);
+
+    /// How long a request for a peer's state waits for those of other groups, to share one call.
+    public static final Duration PEER_STATE_BATCH_DELAY = Duration.ofMillis(20);
+
+    /// A replica that has seen no leader for this long, which is many elections, asks its peers
+    /// whether it is behind.
+    public static final Duration PEER_CHECK_PERIOD = Duration.ofSeconds(10);
+
+    /// How long a peer's request for data waits for other copies. The other half of the call is
+    /// left for reading and sending.
+    public static final Duration COPY_PERMIT_TIMEOUT = Raft.BULK_CALL.dividedBy(2);
+  }
+
+  /// When checkpoints are taken, and how long the log before them is kept.
+  public static final class Checkpoints {
+    private Checkpoints() {}
+
+    /// After this long without a checkpoint, far less new log is enough to take one.
+    public static final Duration IDLE_INTERVAL = Duration.ofSeconds(20);
+
+    /// For this long after a checkpoint, a follower that is a little behind still finds its
+    /// entries.
+    public static final Duration TRIM_DELAY = Duration.ofSeconds(10);
+
+    /// A peer's copy that has asked for nothing for this long no longer delays trimming.
+    public static final Duration COPY_IDLE_TIMEOUT = Duration.ofSeconds(5);
+  }
+
+  /// Pauses between the background passes over a node's files.
+  public static final class Disk {
+    private Disk() {}
+
+    /// Between checks that every file exists, which read only names and metadata.
+    public static final Duration EXISTENCE_SCRUB_DELAY = Duration.ofSeconds(5);
+
+    /// Between checks of the files' contents. These are also throttled, so on a full node the pause
+    /// hardly matters.
+    public static final Duration CONTENTS_SCRUB_DELAY = Duration.ofSeconds(10);
+
+    /// After a pass in which no partition had a merge due.
+    public static final Duration MERGE_DELAY = Duration.ofSeconds(1);
+
+    /// A renewed certificate is in use within this time.
+    public static final Duration TLS_RELOAD_DELAY = Duration.ofSeconds(5);
+  }
+
+  /// The catalog's changes, and the loops that make the cluster match its map.
+  public static final class Membership {
+    private Membership() {}
+
+    /// How often a node gossips, and compares its replicas with the map. A change of the map wakes
+    /// the comparison earlier.
+    public static final Duration RECONCILE_PERIOD = Duration.ofSeconds(1);
+
+    /// A background task's change to the catalog or to a group's members. It outlasts most
+    /// elections, and the next round repeats it.
+    public static final Duration BACKGROUND_COMMIT = Duration.ofSeconds(5);
+
+    /// A change of a node's own record: its joining, or an operator's command. It outlasts several
+    /// elections.
+    public static final Duration NODE_STATE_COMMIT = Duration.ofSeconds(10);
+
+    /// A move of leadership to the preferred node. Writes wait meanwhile, so it is short.
+    public static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+
+    /// For the same reason, a group's leadership is not moved again soon.
+    public static final Duration MIN_HANDOVER_INTERVAL = Duration.ofSeconds(20);
+  }
+
+  /// A planner's background work.
+  public static final class Planning {
+    private Planning() {}
+
+    /// Between calls that keep the tree's connections open. It is well below the time for which an
+    /// idle connection is kept.
+    public static final Duration TREE_KEEP_ALIVE_DELAY = Duration.ofSeconds(10);
+
+    /// A scheduled plan is requested at most this long after it is due.
+    public static final Duration SCHEDULE_CHECK_DELAY = Duration.ofSeconds(1);
+  }
+
+  /// Publishing plans, and repairing their copies.
+  public static final class Archive {
+    private Archive() {}
+
+    /// How often a planner in the queue to publish shows that it is alive. Each costs a commit in
+    /// the catalog.
+    public static final Duration TICKET_HEARTBEAT_PERIOD = Duration.ofMillis(200);
+
+    /// A planner that misses this many heartbeats loses its place in the queue.
+    public static final Duration TICKET_MAX_SILENCE = TICKET_HEARTBEAT_PERIOD.multipliedBy(6);
+
+    /// The longest that one planner may stay first in the queue. It must pin again after five
+    /// seconds anyway.
+    public static final Duration MAX_TURN = Duration.ofSeconds(6);
+
+    /// An earlier plan is only a warm start, so it is not worth a long wait.
+    public static final Duration WARM_START_TIMEOUT = Duration.ofMillis(500);
+
+    /// Listing the plans to count their copies. The status waits for it, so it is short.
+    public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
+
+    /// Between rounds that look for missing copies of plans.
+    public static final Duration REPAIR_INTERVAL = Duration.ofSeconds(5);
+
+    /// Longer than a restart, which should not move all of a node's plans.
+    public static final Duration SILENCE_BEFORE_REPLACING = Duration.ofSeconds(20);
+  }
+
+  /// The HTTP server's limits on slow clients, and on waiting for memory.
+  public static final class Http {
+    private Http() {}
+
+    /// A silent connection is closed after this long. Nodes close their own idle connections
+    /// sooner.
+    public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    /// For a TLS handshake or a request's headers, which come before any credentials are checked.
+    public static final Duration HEADER_TIMEOUT = Duration.ofSeconds(10);
+
+    /// Each check visits every connection, so the timeout is enforced only to within a fifth.
+    public static final Duration HEADER_CHECK_DELAY = HEADER_TIMEOUT.dividedBy(5);
+
+    /// A body may take this long, plus a time in proportion to the bytes received.
+    public static final Duration BODY_GRACE = Duration.ofSeconds(10);
+
+    /// A body that takes longer to arrive is moved from memory to a temporary file.
+    public static final Duration MAX_ARRIVAL_IN_MEMORY = Duration.ofSeconds(1);
+
+    /// A complete body waits for memory as long as it took to arrive, since a refusal makes the
+    /// client send it again. This is the lower limit.
+    public static final Duration MIN_BODY_MEMORY_WAIT = Duration.ofMillis(500);
+
+    /// The upper limit of that wait.
+    public static final Duration MAX_BODY_MEMORY_WAIT = Duration.ofSeconds(10);
+
+    /// How long a request waits for a turn to be parsed, or for memory for its reply, before it is
+    /// refused.
+    public static final Duration CAPACITY_WAIT = Duration.ofSeconds(5);
+
+    /// The same for a page of drops. The wait is shorter, because any other node can serve it.
+    public static final Duration PAGE_PERMIT_TIMEOUT = Duration.ofSeconds(2);
+
+    /// Repeated lines of the access log are counted, and written once in this time.
+    public static final Duration ACCESS_LOG_FLUSH_DELAY = Duration.ofSeconds(10);
+  }
+}

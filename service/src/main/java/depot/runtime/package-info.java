@@ -1,0 +1,3 @@
+/// The service's threads and times. [Threads] makes every pool and every long-lived thread,
+/// [PeriodicTask] repeats background work, and [Timing] holds the timeouts and periods.
+package depot.runtime;
