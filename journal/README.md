@@ -19,6 +19,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Warm plans on a cluster](warm-plans.md) | Nets as they are remembered, and moves that must pay |
 | [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
 | [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |
+| [Verifying solid discs](verifying-discs.md) | How the verifier checks a certificate with discs, and its covering lemma |
 | [The fewest sites for a radius](fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Sites at drops, in a volume](sites-at-drops.md) | A survey for the nearest drops, and annealing from drop to drop |
 | [A plan on billions in four dimensions](billions-in-four-dimensions.md) | Proofs by tubes, which give up radius rather than end late |
@@ -45,7 +46,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Counting real copies](counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
 | [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through deputies |
 | [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |
-| [ReplicaCounts](loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
+| [A load counts once](loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Hints after batches are lost](lost-batches.md) | A digest of its batches beside each version |
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges all but ignore pins, and one file serves many |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |
