@@ -35,6 +35,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | Entry | What we chose |
 |---|---|
 | [Ratis: transport, settings and footprint](ratis-settings.md) | Our own transport, with a stream for each follower |
+| [The Raft layer's packages, threads and times](raft-packages-threads-and-times.md) | A contract over five packages; `Threads`, `PeriodicTask` and `Timing` |
 | [The restart gate](restart-gate.md) | A replica hears from all its peers before Ratis runs it |
 | [Catching up before voting](catching-up.md) | Copy from a peer's files, with no leader |
 | [Repair without loss](repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |

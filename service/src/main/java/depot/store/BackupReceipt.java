@@ -14,7 +14,8 @@ public record BackupReceipt(BatchKey batch, int drops) {
 
   public BackupReceipt {
     if (drops < 1) {
-      throw new IllegalArgumentException("a receipt for %s drops".formatted(drops));
+      throw new IllegalArgumentException(
+          "a receipt must be for at least one drop, not %s".formatted(drops));
     }
   }
 

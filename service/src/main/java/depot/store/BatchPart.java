@@ -9,7 +9,9 @@ public record BatchPart(BatchKey batch, int index, int count) {
 
   public BatchPart {
     if (index < 0 || index >= count || count > MAX_PER_BATCH) {
-      throw new IllegalArgumentException("part %s of %s".formatted(index, count));
+      throw new IllegalArgumentException(
+          "a batch has up to %s parts, numbered from 0, so there is no part %s of %s"
+              .formatted(MAX_PER_BATCH, index, count));
     }
   }
 

@@ -29,7 +29,8 @@ record RunFooter(
   static RunFooter read(MemorySegment file) {
     long body = file.byteSize() - BYTES;
     if (body < 0) {
-      throw new DamagedSegmentException("a run of only %s bytes".formatted(file.byteSize()));
+      throw new DamagedSegmentException(
+          "a run of %s bytes is too short to have a footer".formatted(file.byteSize()));
     }
     ByteBuffer bytes =
         RecordChecksum.verify(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
@@ -44,7 +45,8 @@ record RunFooter(
     long from = bytes.getLong();
     long to = bytes.getLong();
     if (from < 0 || to < from) {
-      throw new DamagedSegmentException("a run of versions %s to %s".formatted(from, to));
+      throw new DamagedSegmentException(
+          "a run's versions, %s to %s, are not a range".formatted(from, to));
     }
     long segmentBytes = bytes.getLong();
     int arrivalsBytes = bytes.getInt();

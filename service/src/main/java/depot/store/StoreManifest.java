@@ -73,7 +73,7 @@ record StoreManifest(
     try {
       return decodeBody(bytes);
     } catch (BufferUnderflowException | IllegalArgumentException e) {
-      throw new DamagedSegmentException("the manifest makes no sense: " + e);
+      throw new DamagedSegmentException("the manifest is malformed: " + e);
     }
   }
 

@@ -11,7 +11,8 @@ record VersionRange(long from, long to) implements Comparable<VersionRange> {
 
   VersionRange {
     if (from < 0 || to < from) {
-      throw new IllegalArgumentException("versions from %s to %s".formatted(from, to));
+      throw new IllegalArgumentException(
+          "versions from %s to %s are not a range".formatted(from, to));
     }
   }
 

@@ -62,7 +62,8 @@ public final class RatisWatchdog {
             || (leader && members.majority(this::hasUncommittedEntry)))) {
       RaftLog log = division.getRaftLog();
       if (!leader || log.getFlushIndex() > log.getLastCommittedIndex()) {
-        throw new IOException("stuck as " + division.getInfo().getCurrentRole());
+        throw new IOException(
+            "Ratis has made no progress, in the role of " + division.getInfo().getCurrentRole());
       }
       // Its own disk is the slow one, and Ratis commits nothing without the leader's copy.
       resign();

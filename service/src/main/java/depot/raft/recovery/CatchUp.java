@@ -126,7 +126,7 @@ public final class CatchUp {
             ask(PeerMethod.ENTRIES, new PeerMethod.EntriesAfter(group, at));
         LogPosition donorLast = LogPosition.of(TermIndex.valueOf(reply.getPreviousLog()));
         if (!log.last().precedes(donorLast)) {
-          throw new DonorException("%s has fallen back to %s".formatted(donor, donorLast));
+          throw new DonorException("the log of %s now ends at %s".formatted(donor, donorLast));
         }
         if (reply.getEntriesCount() > 0) {
           onProgress.run();
@@ -144,7 +144,7 @@ public final class CatchUp {
       }
       if (++waits > MAX_FLUSH_WAITS) {
         throw new DonorException(
-            "%s has no entry after %s, yet named %s".formatted(donor, at, target));
+            "%s has no entry after %s, though it reported %s".formatted(donor, at, target));
       }
       Thread.sleep(FLUSH_WAIT);
     }

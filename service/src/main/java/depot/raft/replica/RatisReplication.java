@@ -117,7 +117,7 @@ public final class RatisReplication implements Replication {
           try {
             if (!copyPermits.tryAcquire(
                 Timing.Replicas.COPY_PERMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-              throw new IOException("busy with other copies");
+              throw new IOException("this node is busy serving other peers' copies");
             }
           } catch (InterruptedException e) {
             throw new InterruptedIOException();
