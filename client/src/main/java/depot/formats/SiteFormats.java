@@ -42,7 +42,8 @@ public final class SiteFormats {
           .putArray("coordinates")
           .add(plan.sites().coordinate(site, 1))
           .add(plan.sites().coordinate(site, 0));
-      PlanJson.putService(feature.putObject("properties"), plan, site);
+      ObjectNode entry = JsonValue.JSON.valueToTree(PlanDocument.SiteEntry.of(plan, site));
+      feature.set("properties", entry.without("at"));
     }
     return PlanJson.write(collection);
   }

@@ -77,6 +77,21 @@ class PlanFormatsTest {
           {"partition":5,    | {"partition":0,    | covered twice
           "radius": 3.0      | "radius": "3"      | radius must be a number
           "radius": 3.0      | "id": 3            | Duplicate
+          "radius": 3.0      | "other": 3         | radius is missing
+          "radius": 3.0      | "radius": null     | radius must be a value, not 'null'
+          "k": 200           | "k": 200.5         | k must be a whole number
+          "version":41       | "other":41         | partitions[0].version is missing
+          "version":41       | "version":1e30     | partitions[0].version must be a whole number
+          "at":[-0.0,        | "at":["0",         | sites[0].at[0] must be a number, not '"0"'
+          "at":[-0.0,        | "at":[null,        | sites[0].at[0] must be a value
+          "at":[-0.0,        | "at":[91,          | sites[0].at: lat 91.0 is outside
+          "at":[-0.0,        | "at":[             | sites[0].at must be a point of geo
+          "missing": [2,3]   | "missing": 2       | missing must be an array, not '2'
+          "openLoads": []    | "openLoads": [7]   | openLoads[0] must be an object
+          "name":"pin"       | "name":7           | steps[0].name must be a string
+          "moved":4          | "other":4          | movement.moved is missing
+          "issuedAt": "2     | "issuedAt": "x     | issuedAt must be a time in ISO 8601
+          "epsilon":0.3      | "epsilon":true     | question.epsilon must be a number
           """)
   void aPlanThatContradictsItselfIsRefused(String from, String to, String complaint) {
     Plan plan = plan(Space.GEO, true);

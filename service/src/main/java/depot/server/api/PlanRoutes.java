@@ -220,7 +220,7 @@ public final class PlanRoutes {
     tree.put("superseded", listing.superseded())
         .put("issuedAt", header.issuedAt().toString())
         .put("publishedAt", listing.publishedAt().toString())
-        .put("kind", PlanJson.word(header.kind()))
+        .put("kind", header.kind().toString())
         .put("k", header.k())
         .put("allPartitions", !header.scoped())
         .put("complete", header.complete())

@@ -1,0 +1,322 @@
+package depot.formats;
+
+import static depot.formats.BadInputException.quote;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.Coverage;
+import depot.plan.OpenLoad;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.plan.SuspectSite;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/// The fields of `plan.json`, in the order in which they are written. The long arrays come last.
+/// The names of these components, and those of [OpenLoad], [Plan.Movement] and [Plan.Step], are the
+/// format.
+///
+/// A [Plan] derives some of the fields from others, so [#toPlan] compares those: otherwise a false
+/// one would be lost before any verifier saw it.
+record PlanDocument(
+    long id,
+    Instant issuedAt,
+    Optional<Instant> publishedAt,
+    Optional<String> name,
+    Optional<String> kind,
+    String space,
+    int k,
+    Optional<List<Integer>> only,
+    boolean complete,
+    List<Integer> missing,
+    Optional<List<OpenLoad>> openLoads,
+    Optional<Boolean> exact,
+    long drops,
+    Optional<Long> leftOut,
+    double radius,
+    Optional<Double> lowerBound,
+    Optional<Double> factor,
+    Optional<Integer> leastSites,
+    Optional<CertificateEntry> certificate,
+    Optional<FarthestDropEntry> farthestDrop,
+    Optional<JsonNode> question,
+    Optional<Plan.Movement> movement,
+    Optional<List<Plan.Step>> steps,
+    Optional<List<SuspectEntry>> suspects,
+    List<PartitionEntry> partitions,
+    List<SiteEntry> sites) {
+  /// The factor may be rounded up, to as few as four decimals.
+  private static final double FACTOR_ROUNDING = 1e-4;
+
+  record CertificateEntry(
+      Optional<String> centres, Optional<Integer> discs, Optional<Boolean> kernels) {
+    static final CertificateEntry DEFAULT =
+        new CertificateEntry(Optional.empty(), Optional.empty(), Optional.empty());
+
+    static CertificateEntry of(Certificate certificate) {
+      return new CertificateEntry(
+          Optional.of(certificate.centres().name().toLowerCase(Locale.ROOT)),
+          Optional.of(certificate.discs().count()),
+          onlyIf(certificate.discs().kernelTables() != null, true));
+    }
+
+    CertificateHeader toHeader(Space space, double lowerBound) {
+      Certificate.Centres parsed =
+          switch (centres.orElse("anywhere")) {
+            case "anywhere" -> Certificate.Centres.ANYWHERE;
+            case "drops" -> Certificate.Centres.DROPS;
+            case String other -> throw mustBe("certificate.centres", "anywhere or drops", other);
+          };
+      return new CertificateHeader(
+          space, lowerBound, parsed, discs.orElse(0), kernels.orElse(false));
+    }
+  }
+
+  record FarthestDropEntry(List<Double> at, int partition) {}
+
+  record SuspectEntry(int site, List<Double> at, long drops, double isolation) {}
+
+  record PartitionEntry(
+      int partition, long version, long drops, Optional<String> digest, Optional<Long> leftOut) {
+    static PartitionEntry of(Plan plan, Coverage.Entry entry) {
+      return new PartitionEntry(
+          entry.partition(),
+          entry.version(),
+          entry.drops(),
+          onlyIf(entry.digest() != 0, HexFormat.of().toHexDigits(entry.digest())),
+          onlyIf(
+              plan.question().scope().hasArea(),
+              plan.leftOut().getOrDefault(entry.partition(), 0L)));
+    }
+
+    Coverage.Entry toEntry(int index) {
+      String hex = digest.orElse("0");
+      if (digest.isPresent() && !hex.matches("[0-9a-f]{16}")) {
+        throw mustBe("partitions[%s].digest".formatted(index), "16 hexadecimal digits", hex);
+      }
+      return new Coverage.Entry(partition, version, drops, HexFormat.fromHexDigitsToLong(hex));
+    }
+  }
+
+  record SiteEntry(
+      List<Double> at, Optional<Long> drops, Optional<Double> radius, Optional<Boolean> fixed) {
+    static SiteEntry of(Plan plan, int site) {
+      Optional<Plan.SiteStatistics> statistics = Optional.ofNullable(plan.service());
+      return new SiteEntry(
+          boxed(plan.sites().at(site)),
+          statistics.map(all -> all.drops()[site]),
+          statistics.map(all -> all.radii()[site]),
+          onlyIf(site < plan.fixedSites(), true));
+    }
+  }
+
+  static PlanDocument of(Plan plan) {
+    Question asked = plan.question();
+    Scope scope = asked.scope();
+    return new PlanDocument(
+        plan.id(),
+        plan.issuedAt(),
+        Optional.ofNullable(plan.publishedAt()),
+        Optional.ofNullable(asked.name()),
+        Optional.of(asked.kind().toString()),
+        plan.space().toString(),
+        plan.k(),
+        onlyIf(!scope.hasAllPartitions(), scope.only()),
+        plan.complete(),
+        plan.missing(),
+        Optional.of(plan.coverage().openLoads()),
+        Optional.of(plan.service() != null),
+        plan.coverage().drops(),
+        onlyIf(scope.hasArea(), plan.dropsLeftOut()),
+        plan.radius(),
+        onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
+        onlyIf(asked.kind() == Question.Kind.PLAN, plan.factor()),
+        onlyIf(asked.kind() == Question.Kind.FEWEST, plan.leastSites()),
+        Optional.of(CertificateEntry.of(plan.certificate())),
+        Optional.ofNullable(plan.service())
+            .map(all -> new FarthestDropEntry(boxed(all.farthestDrop()), all.farthestPartition())),
+        Optional.of(QuestionJson.toTree(asked)),
+        Optional.ofNullable(plan.movement()),
+        Optional.of(plan.steps()),
+        Optional.of(SuspectSite.of(plan).stream().map(site -> entryOf(plan, site)).toList()),
+        plan.coverage().entries().stream().map(entry -> PartitionEntry.of(plan, entry)).toList(),
+        IntStream.range(0, plan.sites().size())
+            .mapToObj(site -> SiteEntry.of(plan, site))
+            .toList());
+  }
+
+  /// @throws IllegalArgumentException if a field is out of range, or contradicts another
+  Plan toPlan(
+      Function<CertificateHeader, Certificate> certificates, UnaryOperator<Points> candidates) {
+    Points points = sitePoints(Space.named(space));
+    Question asked =
+        question
+            .map(json -> JsonValue.field("question", json))
+            .map(json -> QuestionJson.read(json, points::space, _ -> candidates.apply(points)))
+            .orElseGet(() -> Question.sites(k));
+    asked.requireCompatible(points.space(), Set.copyOf(asked.scope().only()));
+    double bound = asked.kind() == Question.Kind.PLAN ? required("lowerBound", lowerBound) : 0;
+    var plan =
+        new Plan(
+            id,
+            issuedAt,
+            asked,
+            coverage(),
+            missing,
+            points,
+            radius,
+            certificates.apply(
+                certificate.orElse(CertificateEntry.DEFAULT).toHeader(points.space(), bound)),
+            exact.orElse(true) ? statistics(points.space()) : null,
+            movement.orElse(null),
+            steps.orElse(List.of()),
+            leftOutByPartition(),
+            asked.kind() == Question.Kind.FEWEST ? required("leastSites", leastSites) : 0,
+            publishedAt.orElse(null));
+    compareDerivedFields(plan);
+    compareFieldsOfTheQuestion(plan);
+    return plan;
+  }
+
+  /// @throws IllegalArgumentException if a suspect's coordinates are not those of its site
+  Optional<List<SuspectSite>> toSuspects() {
+    return suspects.map(
+        all -> IntStream.range(0, all.size()).mapToObj(i -> toSuspect(i, all.get(i))).toList());
+  }
+
+  private static SuspectEntry entryOf(Plan plan, SuspectSite suspect) {
+    List<Double> at = boxed(plan.sites().at(suspect.site()));
+    return new SuspectEntry(suspect.site(), at, suspect.drops(), suspect.isolation());
+  }
+
+  private SuspectSite toSuspect(int index, SuspectEntry entry) {
+    int site = entry.site();
+    if (site < 0 || site >= sites.size() || !entry.at().equals(sites.get(site).at())) {
+      throw new IllegalArgumentException("suspects[%s] is not at site %s".formatted(index, site));
+    }
+    return new SuspectSite(site, entry.drops(), entry.isolation());
+  }
+
+  private Points sitePoints(Space parsed) {
+    var points = new Points.Builder(parsed, sites.size());
+    IntStream.range(0, sites.size())
+        .mapToObj(site -> point(parsed, sites.get(site).at(), () -> "sites[" + site + "].at"))
+        .forEach(point -> points.add(point, 0));
+    return points.build();
+  }
+
+  private Coverage coverage() {
+    return new Coverage(
+        IntStream.range(0, partitions.size()).mapToObj(i -> partitions.get(i).toEntry(i)).toList(),
+        openLoads.orElse(List.of()));
+  }
+
+  private SortedMap<Integer, Long> leftOutByPartition() {
+    var counts = new TreeMap<Integer, Long>();
+    partitions.forEach(entry -> counts.put(entry.partition(), entry.leftOut().orElse(0L)));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  private Plan.SiteStatistics statistics(Space parsed) {
+    FarthestDropEntry farthest = required("farthestDrop", farthestDrop);
+    var counts = new long[sites.size()];
+    var radii = new double[sites.size()];
+    for (int site = 0; site < sites.size(); site++) {
+      counts[site] = required("sites[" + site + "].drops", sites.get(site).drops());
+      radii[site] = required("sites[" + site + "].radius", sites.get(site).radius());
+    }
+    return new Plan.SiteStatistics(
+        point(parsed, farthest.at(), () -> "farthestDrop.at"), farthest.partition(), counts, radii);
+  }
+
+  private void compareDerivedFields(Plan plan) {
+    requireEqual("k", k, plan.k(), "the question's ");
+    requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+    if (complete != plan.complete()) {
+      String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
+      throw mustBe("complete", expected, complete);
+    }
+    if (plan.service() == null && farthestDrop.isPresent()) {
+      throw new IllegalArgumentException("farthestDrop is given, but exact is false");
+    }
+    if (plan.question().kind() == Question.Kind.PLAN) {
+      double ratio = radius == 0 ? 1 : radius / plan.lowerBound();
+      double stated = required("factor", factor);
+      if (!(stated - ratio >= 0 && stated - ratio <= FACTOR_ROUNDING)) {
+        throw mustBe("factor", "radius / lowerBound = %s, rounded up".formatted(ratio), stated);
+      }
+    } else if (lowerBound.isPresent() || factor.isPresent()) {
+      throw new IllegalArgumentException(
+          "lowerBound or factor is given, but the question has no k");
+    }
+  }
+
+  /// What narrows a plan must show at its top, or it could pass for a plan of all the drops.
+  private void compareFieldsOfTheQuestion(Plan plan) {
+    Question asked = plan.question();
+    if (kind.isPresent() || asked.kind() != Question.Kind.PLAN) {
+      requireEqual("kind", required("kind", kind), asked.kind().toString(), "the question's ");
+    }
+    if (only.isPresent() && asked.scope().hasAllPartitions()) {
+      throw new IllegalArgumentException("only is given, but the question is about all partitions");
+    }
+    if (!asked.scope().hasAllPartitions()) {
+      requireEqual("only", required("only", only), asked.scope().only(), "the question's ");
+    }
+    if (leftOut.isPresent() || asked.scope().hasArea()) {
+      long stated = required("leftOut", leftOut);
+      requireEqual("leftOut", stated, plan.dropsLeftOut(), "the partitions' total of ");
+    }
+    for (int site = 0; site < sites.size(); site++) {
+      if (sites.get(site).fixed().orElse(false) != site < plan.fixedSites()) {
+        throw new IllegalArgumentException(
+            "sites[%s].fixed does not agree with the question".formatted(site));
+      }
+    }
+  }
+
+  private static double[] point(Space space, List<Double> at, Supplier<String> path) {
+    if (at.size() != space.axes()) {
+      throw mustBe(path.get(), "a point of " + space, at);
+    }
+    return PointJson.allowed(space, at.stream().mapToDouble(value -> value).toArray(), path);
+  }
+
+  private static List<Double> boxed(double[] coordinates) {
+    return Arrays.stream(coordinates).boxed().toList();
+  }
+
+  private static <T> Optional<T> onlyIf(boolean present, T value) {
+    return present ? Optional.of(value) : Optional.empty();
+  }
+
+  private static <T> T required(String path, Optional<T> value) {
+    return value.orElseThrow(() -> new IllegalArgumentException(path + " is missing"));
+  }
+
+  private static <T> void requireEqual(String path, T stated, T actual, String source) {
+    if (!stated.equals(actual)) {
+      throw mustBe(path, source + actual, stated);
+    }
+  }
+
+  private static IllegalArgumentException mustBe(String path, String expected, Object stated) {
+    return new IllegalArgumentException(
+        "%s must be %s, not %s".formatted(path, expected, quote(stated.toString())));
+  }
+}
