@@ -93,14 +93,14 @@ class PlanFormatsTest {
           "issuedAt": "2     | "issuedAt": "x     | issuedAt must be a time in ISO 8601
           "epsilon":0.3      | "epsilon":true     | question.epsilon must be a number
           """)
-  void aPlanThatContradictsItselfIsRefused(String from, String to, String complaint) {
+  void aPlanThatContradictsItselfIsRefused(String from, String to, String message) {
     Plan plan = plan(Space.GEO, true);
     byte[] json = new String(PlanJson.write(plan), UTF_8).replace(from, to).getBytes(UTF_8);
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> PlanJson.read(json, CertificateCsv.files(plan.certificate())::get))
         .withMessageStartingWith("plan.json: ")
-        .withMessageContaining(complaint);
+        .withMessageContaining(message);
   }
 
   @Test
@@ -124,10 +124,10 @@ class PlanFormatsTest {
           [1]                         | expected a JSON object
           {"k": 1} {                  | not JSON
           """)
-  void aBadQuestionIsExplained(String json, String complaint) {
+  void aBadQuestionIsExplained(String json, String message) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> QuestionJson.read(json.getBytes(UTF_8)))
-        .withMessageContaining(complaint);
+        .withMessageContaining(message);
   }
 
   private static Plan plan(Space space, boolean exact) {

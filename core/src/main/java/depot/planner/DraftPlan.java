@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /// Sites and a certificate on their way to being a plan.
 ///
 /// @param source every certificate row, and every site that must be a drop, is a drop of this
-/// @param searched a search has worked on the sites, tonight or on an earlier night
+/// @param searched a search has worked on the sites, for this plan or an earlier one
 record DraftPlan(
     Problem problem, Points sites, Certificate certificate, Coverage source, boolean searched) {
 
@@ -60,11 +60,11 @@ record DraftPlan(
   }
 
   /// The fixed depots, and then the new sites.
-  Points network() {
+  Points allSites() {
     return problem.withFixed(sites);
   }
 
-  boolean keeps(double factor, double radius) {
+  boolean meetsFactor(double factor, double radius) {
     return Rounding.factorUp(Rounding.radiusUp(radius), certificate.lowerBound()) <= factor;
   }
 
@@ -78,9 +78,9 @@ record DraftPlan(
   DraftPlan repaired(double factor, AuditFindings findings, NetSource nets, Cut cut) {
     Net working = exhaustive(coarseNet(problem, nets));
     double radius = findings.radius();
-    DraftPlan best = keeps(factor, radius) ? this : packed(nets);
+    DraftPlan best = meetsFactor(factor, radius) ? this : withPackingBound(nets);
     Points latest = sites;
-    for (int round = 0; !best.keeps(factor, radius); round++) {
+    for (int round = 0; !best.meetsFactor(factor, radius); round++) {
       int before = working.size();
       working = working.merge(exhaustive(findings.violators()), Integer.MAX_VALUE);
       if (round > 0 && working.size() == before) {
@@ -98,8 +98,8 @@ record DraftPlan(
       if (recentring.radius(problem.withFixed(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
         latest = recentring.improve(problem.fixed(), greedy.sites());
       }
-      Points network = problem.withFixed(latest);
-      findings = cut.audit(network, Math.min(0.8 * gap, recentring.radius(network)));
+      Points allSites = problem.withFixed(latest);
+      findings = cut.audit(allSites, Math.min(0.8 * gap, recentring.radius(allSites)));
       if (findings.radius() < radius) {
         radius = findings.radius();
         best = new DraftPlan(problem, latest, best.certificate, source, false);
@@ -110,14 +110,14 @@ record DraftPlan(
 
   /// With the witnesses of a greedy packing, whose higher bound often spares every round of repair.
   /// Its work is small and fixed, so it runs on a clock that stands still.
-  private DraftPlan packed(NetSource nets) {
+  private DraftPlan withPackingBound(NetSource nets) {
     Points drops = nets.fetch(0, NetSizes.forPacking(problem.k())).points();
     var scheduler = Scheduler.unlimited(PACKING_THREADS, 0);
     return with(BoundSearch.pack(problem, certificate, drops, scheduler));
   }
 
-  /// This draft with nothing that the cut cannot vouch for. The roll is called only when a
-  /// partition has gone missing, or has lost batches.
+  /// This draft without any row, or site at a drop, that is not a drop of the cut. They are looked
+  /// up only when a partition has gone missing, or has lost batches.
   DraftPlan movedTo(Cut cut, Scheduler scheduler) {
     if (cut.descendsFrom(source)) {
       return new DraftPlan(problem, sites, certificate, cut.coverage(), searched);

@@ -36,7 +36,7 @@ final class GreedyRadiusCover {
   }
 
   /// A bound of at least this rules the question's radius out.
-  double beyond() {
+  double radiusWithMargin() {
     return question.radius() * (1 + Slack.CHECKABLE);
   }
 
@@ -46,7 +46,7 @@ final class GreedyRadiusCover {
 
   /// Sites that, with the fixed depots, reach most of some drops. No audit has seen them.
   Points covering(Points drops) {
-    return sitesFor(FarthestFirst.traverse(drops, fixed, Question.MAX_SITES + 1, within()));
+    return sitesFor(FarthestFirst.traverse(drops, fixed, Question.MAX_SITES + 1, coverRadius()));
   }
 
   /// Adds sites until an audit finds every drop within reach. Each round brings at least its
@@ -56,14 +56,14 @@ final class GreedyRadiusCover {
       if (sites.size() > Question.MAX_SITES) {
         throw new UnanswerableException(
             "no %s sites were found to reach a radius of %s"
-                .formatted(Question.MAX_SITES, text(question.radius())));
+                .formatted(Question.MAX_SITES, format(question.radius())));
       }
-      Points worst = cut.audit(fixed.concat(sites), within()).violators();
+      Points violators = cut.audit(fixed.concat(sites), coverRadius()).violators();
       var nearest = new NearestNeighbourIndex(fixed.concat(sites));
       Points unreached =
-          worst.select(
-              IntStream.of(ZOrder.of(worst))
-                  .filter(drop -> !isMetBy(nearest.distance(worst, drop)))
+          violators.select(
+              IntStream.of(ZOrder.of(violators))
+                  .filter(drop -> !isMetBy(nearest.distance(violators, drop)))
                   .toArray());
       if (unreached.isEmpty()) {
         return sites;
@@ -71,7 +71,7 @@ final class GreedyRadiusCover {
       Points none = Points.of(sites.space());
       sites =
           sites.concat(
-              sitesFor(FarthestFirst.traverse(unreached, none, Integer.MAX_VALUE, within())));
+              sitesFor(FarthestFirst.traverse(unreached, none, Integer.MAX_VALUE, coverRadius())));
     }
   }
 
@@ -86,13 +86,13 @@ final class GreedyRadiusCover {
     Points unserved =
         drops.select(
             IntStream.range(0, drops.size())
-                .filter(drop -> depots.distance(drops, drop) > beyond())
+                .filter(drop -> depots.distance(drops, drop) > radiusWithMargin())
                 .toArray());
     return FarthestFirst.traverse(
-        unserved, Points.of(drops.space()), Question.MAX_SITES, 2 * beyond());
+        unserved, Points.of(drops.space()), Question.MAX_SITES, 2 * radiusWithMargin());
   }
 
-  private double within() {
+  private double coverRadius() {
     return question.radius() * (1 - Slack.CHECKABLE);
   }
 
@@ -110,13 +110,14 @@ final class GreedyRadiusCover {
       if (!isMetBy(gap)) {
         throw new UnanswerableException(
             "no choice of sites reaches a radius of %s: the drop at %s is %s from the nearest"
-                .formatted(text(question.radius()), Arrays.toString(drops.at(drop)), text(gap)));
+                .formatted(
+                    format(question.radius()), Arrays.toString(drops.at(drop)), format(gap)));
       }
     }
     return GreedySolution.candidatesFor(drops, among);
   }
 
-  private String text(double length) {
+  private String format(double length) {
     String digits = new BigDecimal(length, new MathContext(7)).stripTrailingZeros().toPlainString();
     return fixed.space() == Space.GEO ? digits + " m" : digits;
   }

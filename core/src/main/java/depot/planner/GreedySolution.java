@@ -16,10 +16,10 @@ import java.util.stream.IntStream;
 /// What farthest-first gives on some drops: sites that, with the fixed depots, cover them within
 /// twice the certificate's bound, or three times among candidates. See docs/guarantees.md.
 record GreedySolution(Points sites, Certificate certificate) {
-  private static final int SITES_FOR_EACH_HELD_BACK = 10;
+  private static final int SITES_PER_HELD_BACK_SITE = 10;
 
-  /// Sites that were held back go to the worst served of this part of the drops.
-  private static final int RIM_PART = 8;
+  /// Sites that were held back go to the worst-served 1/N of the drops.
+  private static final int WORST_SERVED_DIVISOR = 8;
 
   static GreedySolution on(Points drops, Problem problem) {
     Points picks = FarthestFirst.traverse(drops, problem.fixed(), problem.k() + 1, 0);
@@ -28,7 +28,7 @@ record GreedySolution(Points sites, Certificate certificate) {
     if (!(problem.siting() instanceof Siting.Among among)) {
       return new GreedySolution(first, witnesses);
     }
-    Certificate remote = remotest(drops, among, problem.fixed());
+    Certificate remote = farthestFromCandidates(drops, among, problem.fixed());
     return new GreedySolution(
         candidatesFor(first, among),
         remote.lowerBound() > witnesses.lowerBound() ? remote : witnesses);
@@ -39,13 +39,14 @@ record GreedySolution(Points sites, Certificate certificate) {
   /// every pick has a cluster to itself that goes badly wrong, and they all stay.
   Points recentred(Points drops, Problem problem) {
     var recentring = new Recentring(drops, problem.siting());
-    int heldBack = sites.size() / SITES_FOR_EACH_HELD_BACK;
+    int heldBack = sites.size() / SITES_PER_HELD_BACK_SITE;
     if (heldBack > 0 && !(problem.siting() instanceof Siting.Among)) {
       Points early =
           recentring.improve(problem.fixed(), DraftPlan.firstOf(sites, sites.size() - heldBack));
       Points taken = problem.withFixed(early);
-      Points rim = recentring.worstServed(taken, drops.size() / RIM_PART + heldBack);
-      Points all = early.concat(FarthestFirst.traverse(rim, taken, heldBack, 0));
+      Points worstServed =
+          recentring.worstServed(taken, drops.size() / WORST_SERVED_DIVISOR + heldBack);
+      Points all = early.concat(FarthestFirst.traverse(worstServed, taken, heldBack, 0));
       all = recentring.improve(problem.fixed(), all);
       if (all.size() == sites.size()
           && recentring.radius(problem.withFixed(all)) < 2 * certificate.lowerBound()) {
@@ -75,14 +76,15 @@ record GreedySolution(Points sites, Certificate certificate) {
   }
 
   /// The drop that is farthest from every candidate and fixed depot is a certificate by itself.
-  private static Certificate remotest(Points drops, Siting.Among among, Points fixed) {
+  private static Certificate farthestFromCandidates(
+      Points drops, Siting.Among among, Points fixed) {
     NearestNeighbourIndex candidates = new CandidateIndex(among).nearest();
     var depots = new NearestNeighbourIndex(fixed);
     var gaps = new double[drops.size()];
     Arrays.parallelSetAll(
         gaps, drop -> Math.min(candidates.distance(drops, drop), depots.distance(drops, drop)));
-    int remotest = IntStream.range(0, gaps.length).reduce(0, (a, b) -> gaps[b] > gaps[a] ? b : a);
+    int farthest = IntStream.range(0, gaps.length).reduce(0, (a, b) -> gaps[b] > gaps[a] ? b : a);
     return new Certificate(
-        drops.select(remotest), new long[] {1}, Rounding.boundDown(gaps[remotest]));
+        drops.select(farthest), new long[] {1}, Rounding.boundDown(gaps[farthest]));
   }
 }

@@ -18,40 +18,40 @@ final class MinSitesStrategy implements PlanStrategy {
   private final Question question;
   private final Deadline deadline;
   private final Planner planner;
-  private final StepTimer stopwatch;
+  private final StepTimer timer;
   private final Consumer<PlanProgress> progress;
-  private @Nullable SiteCountBounds bracket;
+  private @Nullable SiteCountBounds bounds;
 
-  /// The bracket's sites, and any that a final cut needed besides. The next attempt to publish asks
-  /// for their tally alone, which the nodes then compute only over the drops that are new.
-  private @Nullable Points assessedSites;
+  /// The sites of [#bounds], and any that a final cut needed besides. The next attempt to publish
+  /// asks for their tally alone, which the nodes then compute only over the drops that are new.
+  private @Nullable Points evaluatedSites;
 
-  /// The bracket's rows, and its sites if they must be drops, are drops of this.
+  /// The rows of [#bounds], and its sites if they must be drops, are drops of this.
   private Coverage source = Coverage.NONE;
 
   MinSitesStrategy(
       Question question,
       Deadline deadline,
       Planner planner,
-      StepTimer stopwatch,
+      StepTimer timer,
       Consumer<PlanProgress> progress) {
     this.question = question;
     this.deadline = deadline;
     this.planner = planner;
-    this.stopwatch = stopwatch;
+    this.timer = timer;
     this.progress = progress;
   }
 
   @Override
   public void search(Cut cut, double pinSeconds) {
-    SiteCountBounds start = bracketOn(cut);
-    stopwatch.charge("solve");
+    SiteCountBounds start = boundsOn(cut);
+    timer.charge("solve");
     if (deadline.passed()) {
       return;
     }
-    // A rehearsal of the final audits tells how much time to leave for them.
+    // A trial of the final audits tells how much time to leave for them.
     cut.tally(question.fixedIn(cut.drops().space()).concat(start.sites()));
-    double tallySeconds = stopwatch.charge("audit");
+    double tallySeconds = timer.charge("audit");
     double reserve = 2 * (Math.min(pinSeconds, 0.2) + tallySeconds);
     try {
       new SiteCountSearch(question, start, cut, nets(cut), tallySeconds)
@@ -59,22 +59,22 @@ final class MinSitesStrategy implements PlanStrategy {
               new Scheduler(
                   question.effectiveThreads(), deadline.extendedBy(-reserve), planner.seed()));
     } finally {
-      stopwatch.charge("search");
+      timer.charge("search");
     }
   }
 
   @Override
-  public SiteEvaluation assess(Cut cut) {
-    SiteCountBounds last = bracketOn(cut);
-    var reach = new GreedyRadiusCover(question, cut);
+  public SiteEvaluation evaluate(Cut cut) {
+    SiteCountBounds last = boundsOn(cut);
+    var cover = new GreedyRadiusCover(question, cut);
     Points fixed = question.fixedIn(cut.drops().space());
-    Points added = assessedSites == null ? last.sites() : assessedSites;
+    Points added = evaluatedSites == null ? last.sites() : evaluatedSites;
     AuditResult tally = cut.tally(fixed.concat(added));
-    if (!reach.isMetBy(tally.radius())) {
-      added = reach.completed(added);
+    if (!cover.isMetBy(tally.radius())) {
+      added = cover.completed(added);
       tally = cut.tally(fixed.concat(added));
     }
-    assessedSites = added;
+    evaluatedSites = added;
     Points sites = fixed.concat(added);
     Certificate proof = last.certificate();
     return SiteEvaluation.exact(
@@ -83,21 +83,21 @@ final class MinSitesStrategy implements PlanStrategy {
   }
 
   /// Starts again only if a partition has gone missing, or has lost batches.
-  private SiteCountBounds bracketOn(Cut cut) {
-    if (bracket == null || !cut.descendsFrom(source)) {
-      var reach = new GreedyRadiusCover(question, cut);
-      Points net = reach.net(nets(cut));
-      Points sites = reach.completed(reach.covering(net));
-      assessedSites = null;
-      bracket =
-          new SiteCountBounds(sites, reach.witnesses(net, sites), counts -> report(cut, counts));
+  private SiteCountBounds boundsOn(Cut cut) {
+    if (bounds == null || !cut.descendsFrom(source)) {
+      var cover = new GreedyRadiusCover(question, cut);
+      Points net = cover.net(nets(cut));
+      Points sites = cover.completed(cover.covering(net));
+      evaluatedSites = null;
+      bounds =
+          new SiteCountBounds(sites, cover.witnesses(net, sites), counts -> report(cut, counts));
     }
     source = cut.coverage();
-    return bracket;
+    return bounds;
   }
 
   private NetFetcher nets(Cut cut) {
-    return new NetFetcher(cut, planner.memory(), planner.mostCells());
+    return new NetFetcher(cut, planner.cache(), planner.maxCells());
   }
 
   private void report(Cut cut, SiteCountBounds counts) {

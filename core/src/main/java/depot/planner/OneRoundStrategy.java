@@ -19,7 +19,7 @@ record OneRoundStrategy(Question question) implements PlanStrategy {
   private static final int BUDGET = NetQuery.MAX_CELLS;
 
   @Override
-  public SiteEvaluation assess(Cut cut) {
+  public SiteEvaluation evaluate(Cut cut) {
     int k = question.k();
     double factor = question.guaranteedFactor();
     var nets = new NetFetcher(cut);

@@ -19,11 +19,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Takes one question from its first cut to publication, and starts over from a new cut whenever a
-/// partition, the turn or the archive lets it down.
+/// partition fails or the plan cannot be published.
 final class PlanExecution {
   /// A plan on an older cut is not offered to the publisher, which would refuse it at five seconds.
   /// This only saves work: the publisher's clock enforces the limit.
-  private static final double FRESH_SECONDS = 4.5;
+  private static final double MAX_CUT_AGE_SECONDS = 4.5;
 
   /// A first cut does not wait longer for the publisher's clock. Without it, it cannot be final.
   private static final double FIRST_CUT_CLOCK_TIMEOUT_SECONDS = 0.5;
@@ -37,17 +37,17 @@ final class PlanExecution {
               + " queue. See 'depot status', and ask again");
 
   /// The moment at which a cut began, and how long a plan on it may still be published.
-  private record Issue(Instant at, Deadline fresh) {}
+  private record CutStart(Instant at, Deadline fresh) {}
 
   private final Planner planner;
   private final Question question;
   private final @Nullable Plan earlier;
   private final RefusalDeadline limit;
-  private final CutPinner attendance;
-  private final StepTimer stopwatch;
-  private final PlanStrategy approach;
+  private final CutPinner pinner;
+  private final StepTimer timer;
+  private final PlanStrategy strategy;
   private boolean searched;
-  private @Nullable SiteEvaluation assessment;
+  private @Nullable SiteEvaluation evaluation;
 
   PlanExecution(
       Planner planner,
@@ -59,12 +59,12 @@ final class PlanExecution {
     this.question = question;
     this.earlier = earlier;
     this.limit = RefusalDeadline.of(deadline, question.seconds());
-    this.attendance = new CutPinner(planner.drops(), question.allowPartial(), limit);
-    this.stopwatch = new StepTimer(planner.drops(), deadline);
-    this.approach = approach(deadline, progress);
+    this.pinner = new CutPinner(planner.drops(), question.allowPartial(), limit);
+    this.timer = new StepTimer(planner.drops(), deadline);
+    this.strategy = strategy(deadline, progress);
   }
 
-  private PlanStrategy approach(Deadline deadline, Consumer<PlanProgress> progress) {
+  private PlanStrategy strategy(Deadline deadline, Consumer<PlanProgress> progress) {
     Space space = planner.drops().space();
     Points fixed = question.fixedIn(space);
     return switch (question.kind()) {
@@ -73,25 +73,24 @@ final class PlanExecution {
           yield new OneRoundStrategy(question);
         }
         Problem problem = Problem.of(question, space, question.k());
-        yield new MinRadiusStrategy(
-            question, problem, earlier, deadline, stopwatch, progress, planner);
+        yield new MinRadiusStrategy(question, problem, earlier, deadline, timer, progress, planner);
       }
-      case FEWEST -> new MinSitesStrategy(question, deadline, planner, stopwatch, progress);
+      case FEWEST -> new MinSitesStrategy(question, deadline, planner, timer, progress);
       case SCORE ->
           cut -> SiteEvaluation.exact(cut, fixed, Certificate.none(space), cut.tally(fixed));
     };
   }
 
-  PlanOutcome conclude() {
+  PlanOutcome run() {
     for (int attempt = 1; ; attempt++) {
       if (limit.deadline().cancelled().getAsBoolean()) {
         return unpublished("the request was cancelled");
       }
-      Optional<Issue> first =
-          searches() ? Optional.empty() : beginIssue(limit.allow(FIRST_CUT_CLOCK_TIMEOUT_SECONDS));
-      Cut cut = attendance.await();
-      double pinSeconds = stopwatch.charge("pin");
-      if (!attendance.suffices(cut)) {
+      Optional<CutStart> first =
+          searches() ? Optional.empty() : beginCut(limit.allow(FIRST_CUT_CLOCK_TIMEOUT_SECONDS));
+      Cut cut = pinner.await();
+      double pinSeconds = timer.charge("pin");
+      if (!pinner.suffices(cut)) {
         return unavailable(cut.missing());
       }
       if (cut.coverage().drops() == 0) {
@@ -110,10 +109,10 @@ final class PlanExecution {
     return refusal.equals(NO_TURN)
         || (!question.allowPartial()
             && !refusal.missing().isEmpty()
-            && attendance.hasWaitedOut(refusal.missing()));
+            && pinner.allFailedTwice(refusal.missing()));
   }
 
-  private PlanOutcome attempt(Cut cut, Optional<Issue> first, double pinSeconds) {
+  private PlanOutcome attempt(Cut cut, Optional<CutStart> first, double pinSeconds) {
     try {
       if (cut.inArea().drops() == 0) {
         if (!cut.missing().isEmpty()) {
@@ -127,7 +126,7 @@ final class PlanExecution {
         return issueUnsearched(cut, first);
       }
       if (!searched) {
-        approach.search(cut, pinSeconds);
+        strategy.search(cut, pinSeconds);
         searched = true;
       }
       return inTurn(this::issueOnNewCut);
@@ -135,7 +134,7 @@ final class PlanExecution {
       // A search's threads wrap what they throw.
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
         if (cause instanceof UnreachableException unreachable) {
-          attendance.noteSilent(unreachable.partitions);
+          pinner.recordFailure(unreachable.partitions);
           return new PlanOutcome.Unavailable(
               ("partitions %s are unavailable, or could not do this question's work in time. See"
                       + " 'depot status', or allow more seconds")
@@ -156,12 +155,12 @@ final class PlanExecution {
 
   /// With no search to wait for, the first cut serves as the final one, and is audited before the
   /// turn. Only if it has aged or been overtaken by then is there a second.
-  private PlanOutcome issueUnsearched(Cut cut, Optional<Issue> first) {
-    SiteEvaluation assessed = assess(cut);
-    stopwatch.charge("issue");
+  private PlanOutcome issueUnsearched(Cut cut, Optional<CutStart> first) {
+    SiteEvaluation evaluated = evaluate(cut);
+    timer.charge("issue");
     return inTurn(turn ->
         first
-            .map(issue -> publish(turn, issue, cut, assessed))
+            .map(start -> publish(turn, start, cut, evaluated))
             .filter(PlanOutcome.Issued.class::isInstance)
             .orElseGet(() -> issueOnNewCut(turn)));
   }
@@ -171,38 +170,38 @@ final class PlanExecution {
       if (turn == null) {
         return NO_TURN;
       }
-      stopwatch.charge("queue");
+      timer.charge("queue");
       return issuing.apply(turn);
     }
   }
 
   private PlanOutcome issueOnNewCut(PlanPublisher.Turn turn) {
-    Issue issue = beginIssue(limit.allowAll()).orElse(null);
-    if (issue == null) {
+    CutStart start = beginCut(limit.allowAll()).orElse(null);
+    if (start == null) {
       return NO_TURN;
     }
-    Cut cut = attendance.pin();
-    if (!attendance.suffices(cut)) {
+    Cut cut = pinner.pin();
+    if (!pinner.suffices(cut)) {
       return unavailable(cut.missing());
     }
-    SiteEvaluation assessed = assess(cut);
-    stopwatch.charge("issue");
-    return publish(turn, issue, cut, assessed);
+    SiteEvaluation evaluated = evaluate(cut);
+    timer.charge("issue");
+    return publish(turn, start, cut, evaluated);
   }
 
-  private Optional<Issue> beginIssue(Deadline timeout) {
+  private Optional<CutStart> beginCut(Deadline timeout) {
     return planner
         .publisher()
-        .beginCut(planner.calendar(), timeout)
-        .map(at -> new Issue(at, limit.deadline().fromNow(FRESH_SECONDS)));
+        .beginCut(planner.wallClock(), timeout)
+        .map(at -> new CutStart(at, limit.deadline().fromNow(MAX_CUT_AGE_SECONDS)));
   }
 
   private PlanOutcome publish(
-      PlanPublisher.Turn turn, Issue issue, Cut cut, SiteEvaluation assessed) {
-    if (issue.fresh().passed()) {
-      return unpublished("the final audit keeps taking over %s s".formatted(FRESH_SECONDS));
+      PlanPublisher.Turn turn, CutStart start, Cut cut, SiteEvaluation evaluated) {
+    if (start.fresh().passed()) {
+      return unpublished("the final audit keeps taking over %s s".formatted(MAX_CUT_AGE_SECONDS));
     }
-    return turn.publish(plan(issue.at(), cut, assessed))
+    return turn.publish(plan(start.at(), cut, evaluated))
         .<PlanOutcome>map(PlanOutcome.Issued::new)
         .orElse(
             unpublished(
@@ -211,30 +210,30 @@ final class PlanExecution {
   }
 
   /// A cut that has not moved since the last attempt needs no second audit.
-  private SiteEvaluation assess(Cut cut) {
-    if (assessment == null || !assessment.coverage().entries().equals(cut.coverage().entries())) {
-      assessment = approach.assess(cut);
+  private SiteEvaluation evaluate(Cut cut) {
+    if (evaluation == null || !evaluation.coverage().entries().equals(cut.coverage().entries())) {
+      evaluation = strategy.evaluate(cut);
     }
-    return assessment;
+    return evaluation;
   }
 
-  private Plan plan(Instant issuedAt, Cut cut, SiteEvaluation assessed) {
+  private Plan plan(Instant issuedAt, Cut cut, SiteEvaluation evaluated) {
     var plan =
         new Plan(
             0,
             issuedAt,
             question,
-            assessed.inArea().withOpenLoads(cut.coverage().openLoads()),
+            evaluated.inArea().withOpenLoads(cut.coverage().openLoads()),
             cut.missing(),
-            assessed.sites(),
-            assessed.radius(),
-            assessed.certificate(),
-            assessed.service(),
-            earlier == null ? null : assessed.movementFrom(earlier),
-            stopwatch.steps(),
-            assessed.leftOut(),
-            assessed.leastSites());
-    if (!keepsItsPromises(plan)) {
+            evaluated.sites(),
+            evaluated.radius(),
+            evaluated.certificate(),
+            evaluated.service(),
+            earlier == null ? null : evaluated.movementFrom(earlier),
+            timer.steps(),
+            evaluated.leftOut(),
+            evaluated.leastSites());
+    if (!meetsGuarantees(plan)) {
       throw new IllegalStateException(
           "%s sites for k = %s, with radius %s and bound %s"
               .formatted(plan.sites().size(), question.k(), plan.radius(), plan.lowerBound()));
@@ -242,7 +241,7 @@ final class PlanExecution {
     return plan;
   }
 
-  private boolean keepsItsPromises(Plan plan) {
+  private boolean meetsGuarantees(Plan plan) {
     int added = plan.sites().size() - plan.fixedSites();
     return switch (question.kind()) {
       case PLAN ->

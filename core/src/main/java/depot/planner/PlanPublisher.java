@@ -12,11 +12,11 @@ public interface PlanPublisher {
   /// For drops that never change, as in files. The cut is as current at the end as at its
   /// beginning, so the plan counts as published when it is issued.
   PlanPublisher ALONE =
-      patience -> Optional.of(plan -> Optional.of(plan.published(1, plan.issuedAt())));
+      timeout -> Optional.of(plan -> Optional.of(plan.published(1, plan.issuedAt())));
 
   /// Waits for this planner's turn to pin its final cut and publish; empty if none came in time.
   /// Turns only keep planners from overtaking each other for ever. Safety rests on [Turn#publish].
-  Optional<Turn> awaitTurn(Deadline patience);
+  Optional<Turn> awaitTurn(Deadline timeout);
 
   /// Must be called before pinning a cut that may be published. Returns the `issuedAt` of a plan on
   /// that cut, or empty if the publisher's clock could not be read in time. Only the cut of the
@@ -27,7 +27,7 @@ public interface PlanPublisher {
     return Optional.of(localClock.instant());
   }
 
-  /// A short spell as the only publisher.
+  /// A short lease as the only publisher.
   interface Turn extends AutoCloseable {
     /// The plan with its id; or empty if it was not published, because its cut is too old, an
     /// earlier plan covers a newer version or the archive was out of reach. The planner then pins

@@ -2,7 +2,7 @@ package depot.planner;
 
 import depot.cut.Cut;
 
-/// How one kind of question gets from cuts to figures. What it has found outlives any one cut.
+/// How one kind of question is solved. What it has found outlives any one cut.
 interface PlanStrategy {
   /// These drops have no answer to the question.
   final class UnanswerableException extends RuntimeException {
@@ -14,6 +14,6 @@ interface PlanStrategy {
   /// Works on an early cut, for as long as the question allows.
   default void search(Cut cut, double pinSeconds) {}
 
-  /// Holds the result against the final cut, and repairs it until the guarantee holds.
-  SiteEvaluation assess(Cut cut);
+  /// Audits the result on the final cut, and repairs it until the guarantee holds.
+  SiteEvaluation evaluate(Cut cut);
 }

@@ -19,24 +19,24 @@ import org.jspecify.annotations.Nullable;
 public record Planner(
     DropSource drops,
     PlanPublisher publisher,
-    NetCache memory,
+    NetCache cache,
     long heapBytes,
-    InstantSource calendar,
+    InstantSource wallClock,
     long seed) {
   /// The searches' memory follows the cells that they are given: see journal/sharing-a-planner.md.
-  private static final long BYTES_FOR_A_CELL_AND_AXIS = 256;
+  private static final long BYTES_PER_CELL_PER_AXIS = 256;
 
   private static final int MIN_CELLS = 1 << 16;
 
-  /// A planner that remembers nothing from other plans.
-  public Planner(DropSource drops, PlanPublisher publisher, InstantSource calendar, long seed) {
-    this(drops, publisher, new NetCache(), Runtime.getRuntime().maxMemory(), calendar, seed);
+  /// A planner that caches nothing from other plans.
+  public Planner(DropSource drops, PlanPublisher publisher, InstantSource wallClock, long seed) {
+    this(drops, publisher, new NetCache(), Runtime.getRuntime().maxMemory(), wallClock, seed);
   }
 
   /// The largest net that a search may have.
-  int mostCells() {
-    long bytesForACell = BYTES_FOR_A_CELL_AND_AXIS * drops.space().axes();
-    return Math.clamp(heapBytes / bytesForACell, MIN_CELLS, NetQuery.MAX_CELLS);
+  int maxCells() {
+    long bytesPerCell = BYTES_PER_CELL_PER_AXIS * drops.space().axes();
+    return Math.clamp(heapBytes / bytesPerCell, MIN_CELLS, NetQuery.MAX_CELLS);
   }
 
   /// @param deadline the question's seconds, counted from when it was asked
@@ -55,14 +55,14 @@ public record Planner(
             && earlier.question().hasSameConstraints(question);
     return new PlanExecution(
             within(question.scope()), question, deadline, warm ? earlier : null, progress)
-        .conclude();
+        .run();
   }
 
-  /// The remembered nets are of all the drops, so a narrower scope neither reads nor adds to them.
+  /// The cached nets are of all the drops, so a narrower scope neither reads nor adds to them.
   private Planner within(Scope scope) {
     return scope.equals(Scope.EVERYTHING)
         ? this
         : new Planner(
-            ScopedDrops.of(drops, scope), publisher, new NetCache(), heapBytes, calendar, seed);
+            ScopedDrops.of(drops, scope), publisher, new NetCache(), heapBytes, wallClock, seed);
   }
 }

@@ -20,30 +20,30 @@ final class Searches {
   private static final double OPTIMAL_FACTOR = 1 + Slack.CHECKABLE;
 
   /// On a surface, the search for sites spends much of its time waiting for nets and audits.
-  private static final double BOUND_SHARE_ON_A_SURFACE = 5.0 / 8;
+  private static final double BOUND_THREAD_SHARE_IN_2D = 5.0 / 8;
 
   private final Cut cut;
   private final WorkingSet workingSet;
-  private final double goal;
+  private final double targetFactor;
   private final Deadline clock;
   private final Consumer<PlanProgress> progress;
   private volatile DraftPlan best;
   private volatile double radius;
 
   /// @param radius the audited radius of the draft's sites
-  /// @param goal the factor at which both searches stop
+  /// @param targetFactor the factor at which both searches stop
   Searches(
       DraftPlan start,
       double radius,
       Cut cut,
       NetSource nets,
-      double goal,
+      double targetFactor,
       Consumer<PlanProgress> progress) {
     this.best = start;
     this.radius = radius;
     this.cut = cut;
     this.workingSet = new WorkingSet(cut.drops().space(), nets);
-    this.goal = goal;
+    this.targetFactor = targetFactor;
     this.clock = cut.clock();
     this.progress = progress;
   }
@@ -60,9 +60,9 @@ final class Searches {
   void run(Scheduler scheduler) {
     report();
     scheduler
-        .until(() -> best.keeps(Math.max(goal, OPTIMAL_FACTOR), radius))
+        .until(() -> best.meetsFactor(Math.max(targetFactor, OPTIMAL_FACTOR), radius))
         .runSideBySide(
-            best.problem().space().axes() == 2 ? BOUND_SHARE_ON_A_SURFACE : 0.5,
+            best.problem().space().axes() == 2 ? BOUND_THREAD_SHARE_IN_2D : 0.5,
             this::shrinkRadius,
             this::raiseBound);
     workingSet.close();
@@ -70,7 +70,9 @@ final class Searches {
 
   void shrinkRadius(Scheduler scheduler) {
     DraftPlan start = best;
-    if (!scheduler.isOver() && !start.sites().isEmpty() && !start.keeps(OPTIMAL_FACTOR, radius)) {
+    if (!scheduler.isOver()
+        && !start.sites().isEmpty()
+        && !start.meetsFactor(OPTIMAL_FACTOR, radius)) {
       RadiusSearch.improve(
           start.problem(),
           new Solution(start.sites(), radius),

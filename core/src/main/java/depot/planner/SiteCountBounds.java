@@ -9,16 +9,16 @@ import java.util.function.Consumer;
 /// The fewest sites found to reach a radius, and the most that are proved to be needed. Safe to
 /// share between threads.
 final class SiteCountBounds {
-  private final Consumer<SiteCountBounds> narrowed;
+  private final Consumer<SiteCountBounds> onImprovement;
   private Points sites;
   private Certificate certificate;
   private int leastSites;
 
   /// @param witnesses drops of which no site reaches two, and no fixed depot any
-  SiteCountBounds(Points sites, Points witnesses, Consumer<SiteCountBounds> narrowed) {
+  SiteCountBounds(Points sites, Points witnesses, Consumer<SiteCountBounds> onImprovement) {
     var weights = new long[witnesses.size()];
     Arrays.fill(weights, 1);
-    this.narrowed = narrowed;
+    this.onImprovement = onImprovement;
     this.sites = sites;
     this.certificate = new Certificate(witnesses, weights, 0);
     this.leastSites = witnesses.size();
@@ -46,7 +46,7 @@ final class SiteCountBounds {
     Points distinct = FarthestFirst.traverse(reaching, reaching.size());
     if (distinct.size() < sites.size()) {
       sites = distinct;
-      narrowed.accept(this);
+      onImprovement.accept(this);
     }
   }
 
@@ -55,7 +55,7 @@ final class SiteCountBounds {
     if (tooFew >= leastSites) {
       certificate = proof;
       leastSites = tooFew + 1;
-      narrowed.accept(this);
+      onImprovement.accept(this);
     }
   }
 }

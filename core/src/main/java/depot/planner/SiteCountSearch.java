@@ -21,68 +21,71 @@ import java.util.OptionalInt;
 /// journal/fewest-sites.md.
 final class SiteCountSearch {
   /// Each round's share of the time left. Few sites need little time and more tries.
-  private static final List<Double> ROUNDS = List.of(0.15, 0.35, 1.0);
+  private static final List<Double> ROUND_SHARES = List.of(0.15, 0.35, 1.0);
 
-  private static final List<Double> ROUNDS_FOR_FEW = List.of(0.1, 0.13, 0.18, 0.26, 0.44, 1.0);
-  private static final int FEW = 200;
+  private static final List<Double> ROUND_SHARES_FOR_FEW_SITES =
+      List.of(0.1, 0.13, 0.18, 0.26, 0.44, 1.0);
+  private static final int FEW_SITES = 200;
 
-  /// A round shorter than so many tallies would tell less than the first guess does. The last two
+  /// A round shorter than this many tallies would tell less than the first guess does. The last two
   /// are always tried, since that guess alone would often miss.
-  private static final int TALLIES_IN_A_ROUND = 12;
+  private static final int MIN_TALLIES_PER_ROUND = 12;
 
-  private static final double ALWAYS_TRIED = 0.35;
+  private static final double ALWAYS_TRIED_SHARE = 0.35;
 
-  /// What searches reach, as parts of the gap between farthest-first's picks. The radius grows with
-  /// the dimension, by a step for each.
-  private static final double BOUND_FOR_A_GAP = 0.6;
+  /// What searches reach, as fractions of the gap between farthest-first's picks. The radius grows
+  /// with the dimension, by a step for each.
+  private static final double BOUND_PER_GAP = 0.6;
 
-  private static final double RADIUS_FOR_A_GAP = 0.5;
-  private static final double RADIUS_STEP = 0.12;
+  private static final double RADIUS_PER_GAP = 0.5;
+  private static final double RADIUS_PER_GAP_PER_DIMENSION = 0.12;
 
   /// After a miss, the next round aims this much beyond the radius.
-  private static final double CAUTION = 0.015;
+  private static final double MARGIN_AFTER_MISS = 0.015;
 
   /// A searched layout is tight in every cell, so it can be patched only if it misses by less.
-  private static final double PATCHABLE = 1.002;
+  private static final double MAX_PATCHABLE_RATIO = 1.002;
 
   /// About how much longer the radius of a first plan is than that of a searched one.
-  private static final double USUAL_GAIN = 1.3;
+  private static final double TYPICAL_SEARCH_GAIN = 1.3;
 
   private final Question question;
-  private final SiteCountBounds bracket;
+  private final SiteCountBounds bounds;
   private final Cut cut;
   private final NetSource nets;
   private final Space space;
-  private final GreedyRadiusCover reach;
+  private final GreedyRadiusCover cover;
   private final double tallySeconds;
   private final double dimension;
 
   SiteCountSearch(
-      Question question, SiteCountBounds bracket, Cut cut, NetSource nets, double tallySeconds) {
+      Question question, SiteCountBounds bounds, Cut cut, NetSource nets, double tallySeconds) {
     this.question = question;
-    this.bracket = bracket;
+    this.bounds = bounds;
     this.cut = cut;
     this.nets = nets;
     this.space = cut.drops().space();
-    this.reach = new GreedyRadiusCover(question, cut);
+    this.cover = new GreedyRadiusCover(question, cut);
     this.tallySeconds = tallySeconds;
-    // The bracket starts as a greedy cover at the radius, and a packing at twice that.
-    double doubling = (double) bracket.sites().size() / Math.max(1, bracket.leastSites());
+    // The bounds start as a greedy cover at the radius, and a packing at twice that.
+    double doubling = (double) bounds.sites().size() / Math.max(1, bounds.leastSites());
     this.dimension = Math.clamp(StrictMath.log(doubling) / StrictMath.log(2), 1, space.axes());
   }
 
   void run(Scheduler scheduler) {
     scheduler
-        .until(() -> bracket.isWithin(question.factor()))
-        .runSideBySide(0.5, this::shedSites, this::proveMore);
+        .until(() -> bounds.isWithin(question.factor()))
+        .runSideBySide(0.5, this::lowerSiteCount, this::raiseLowerBound);
   }
 
-  private void shedSites(Scheduler scheduler) {
+  private void lowerSiteCount(Scheduler scheduler) {
     double guess =
-        Math.min(picks(RADIUS_FOR_A_GAP + RADIUS_STEP * dimension), guessFromTheFewest(scheduler));
+        Math.min(
+            picks(RADIUS_PER_GAP + RADIUS_PER_GAP_PER_DIMENSION * dimension),
+            guessFromLowerBound(scheduler));
     DraftPlan last = null;
     for (double round : rounds(guess, scheduler)) {
-      OptionalInt k = open(Math.ceil(guess), scheduler);
+      OptionalInt k = nearestUndecided(Math.ceil(guess), scheduler);
       if (k.isEmpty()) {
         return;
       }
@@ -92,24 +95,25 @@ final class SiteCountSearch {
           searches(last != null && last.problem().k() <= sites ? grown(last, sites) : fresh(sites));
       searches.shrinkRadius(scheduler.share(round));
       last = searches.best();
-      boolean met = reach.isMetBy(searches.radius());
-      if (met || reach.isMetBy(searches.radius() / PATCHABLE)) {
-        bracket.offer(met ? last.sites() : reach.completed(last.sites()));
+      boolean met = cover.isMetBy(searches.radius());
+      if (met || cover.isMetBy(searches.radius() / MAX_PATCHABLE_RATIO)) {
+        bounds.offer(met ? last.sites() : cover.completed(last.sites()));
       }
-      guess = estimate(sites, searches.radius() * (met ? 1 : 1 + CAUTION));
+      guess = estimate(sites, searches.radius() * (met ? 1 : 1 + MARGIN_AFTER_MISS));
     }
   }
 
   private List<Double> rounds(double guess, Scheduler scheduler) {
-    double least = scheduler.shareOfTimeLeft(TALLIES_IN_A_ROUND * tallySeconds);
-    return (guess < FEW ? ROUNDS_FOR_FEW : ROUNDS)
-        .stream().filter(share -> share >= Math.min(ALWAYS_TRIED, least)).toList();
+    double min = scheduler.shareOfTimeLeft(MIN_TALLIES_PER_ROUND * tallySeconds);
+    return (guess < FEW_SITES ? ROUND_SHARES_FOR_FEW_SITES : ROUND_SHARES)
+        .stream().filter(share -> share >= Math.min(ALWAYS_TRIED_SHARE, min)).toList();
   }
 
-  /// How many picks farthest-first makes before the question's radius is this part of their gap.
+  /// How many picks farthest-first makes before the question's radius is this fraction of their
+  /// gap.
   private int picks(double part) {
     double gap = question.radius() / part;
-    return FarthestFirst.traverse(reach.net(nets), question.fixedIn(space), Question.MAX_SITES, gap)
+    return FarthestFirst.traverse(cover.net(nets), question.fixedIn(space), Question.MAX_SITES, gap)
         .size();
   }
 
@@ -120,19 +124,20 @@ final class SiteCountSearch {
 
   /// Where drops lie in clumps that one site each can serve, the greedy cover is far too large, and
   /// the lower bound nearly enough. A first plan of that many sites shows it.
-  private double guessFromTheFewest(Scheduler scheduler) {
-    OptionalInt k = open(0, scheduler);
+  private double guessFromLowerBound(Scheduler scheduler) {
+    OptionalInt k = nearestUndecided(0, scheduler);
     if (k.isEmpty()) {
       return 0;
     }
-    return estimate(k.getAsInt(), cut.tally(fresh(k.getAsInt()).network()).radius() / USUAL_GAIN);
+    return estimate(
+        k.getAsInt(), cut.tally(fresh(k.getAsInt()).allSites()).radius() / TYPICAL_SEARCH_GAIN);
   }
 
-  private void proveMore(Scheduler scheduler) {
-    double guess = picks(BOUND_FOR_A_GAP);
+  private void raiseLowerBound(Scheduler scheduler) {
+    double guess = picks(BOUND_PER_GAP);
     DraftPlan last = null;
     for (double round : rounds(guess, scheduler)) {
-      OptionalInt k = open(Math.floor(guess), scheduler);
+      OptionalInt k = nearestUndecided(Math.floor(guess), scheduler);
       if (k.isEmpty()) {
         return;
       }
@@ -145,22 +150,22 @@ final class SiteCountSearch {
       searches.raiseBound(scheduler.share(round));
       last = searches.best();
       double bound = last.certificate().lowerBound();
-      boolean proved = bound >= reach.beyond();
+      boolean proved = bound >= cover.radiusWithMargin();
       if (proved) {
-        bracket.offer(last.certificate(), k.getAsInt());
+        bounds.offer(last.certificate(), k.getAsInt());
       }
-      guess = estimate(k.getAsInt(), bound * (proved ? 1 : 1 - CAUTION));
+      guess = estimate(k.getAsInt(), bound * (proved ? 1 : 1 - MARGIN_AFTER_MISS));
     }
   }
 
   /// The k nearest to a guess that is not yet known to be enough or too few; empty if there is
   /// none, or no time to try it.
-  private OptionalInt open(double guess, Scheduler scheduler) {
-    int least = Math.max(1, bracket.leastSites());
-    int most = bracket.sites().size() - 1;
-    return scheduler.isOver() || least > most
+  private OptionalInt nearestUndecided(double guess, Scheduler scheduler) {
+    int min = Math.max(1, bounds.leastSites());
+    int max = bounds.sites().size() - 1;
+    return scheduler.isOver() || min > max
         ? OptionalInt.empty()
-        : OptionalInt.of(Math.clamp((long) guess, least, most));
+        : OptionalInt.of(Math.clamp((long) guess, min, max));
   }
 
   private DraftPlan fresh(int k) {
@@ -171,19 +176,19 @@ final class SiteCountSearch {
   /// Adds sites where drops are worst served.
   private DraftPlan grown(DraftPlan last, int k) {
     Points sites = FarthestFirst.traverse(last.sites(), k);
-    Points worst =
+    Points violators =
         sites.size() < k
-            ? cut.audit(last.network(), question.radius() / 2).violators()
+            ? cut.audit(last.allSites(), question.radius() / 2).violators()
             : Points.of(space);
-    if (!worst.isEmpty()) {
-      var rest = new Problem(space, k - sites.size(), question.siting(), last.network());
-      sites = sites.concat(GreedySolution.on(worst, rest).sites());
+    if (!violators.isEmpty()) {
+      var rest = new Problem(space, k - sites.size(), question.siting(), last.allSites());
+      sites = sites.concat(GreedySolution.on(violators, rest).sites());
     }
     return new DraftPlan(
         Problem.of(question, space, k), sites, Certificate.none(space), cut.coverage(), false);
   }
 
   private Searches searches(DraftPlan start) {
-    return new Searches(start, cut.tally(start.network()).radius(), cut, nets, 1, _ -> {});
+    return new Searches(start, cut.tally(start.allSites()).radius(), cut, nets, 1, _ -> {});
   }
 }

@@ -79,7 +79,7 @@ class AuditRequestTest {
   }
 
   @Property(seed = "3", tries = 100)
-  void aRollCallFindsExactlyTheDrops(@ForAll long seed) {
+  void aLookupFindsExactlyTheDrops(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Points called = Shapes.awkward(Shapes.anySpace(random), 600, random);
     Points drops = called.select(random.ints(400, 0, called.size()).toArray());
@@ -92,14 +92,14 @@ class AuditRequestTest {
   }
 
   private static AuditResult run(AuditRequest audit, Points drops, SplittableRandom random) {
-    AuditResult verdict = AuditResult.NONE;
+    AuditResult result = AuditResult.NONE;
     int partition = 0;
     for (Points part : Shapes.split(drops, random.nextInt(1, 4), random)) {
-      verdict =
-          verdict.merge(
+      result =
+          result.merge(
               audit.run(
                   partition++, Shapes.split(part, 2, random).stream().map(Segment::of).toList()));
     }
-    return verdict;
+    return result;
   }
 }

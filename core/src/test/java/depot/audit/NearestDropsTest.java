@@ -22,17 +22,17 @@ class NearestDropsTest {
     var points = new Points(space, random.doubles(20L * space.axes(), -90, 90).toArray());
     double within = random.nextDouble(0.3) * drops.distance(0, drops, 1);
 
-    AuditResult verdict = AuditResult.NONE;
+    AuditResult result = AuditResult.NONE;
     for (Points part : Shapes.split(drops, 3, random)) {
       List<Segment> segments = Shapes.split(part, 2, random).stream().map(Segment::of).toList();
-      verdict = verdict.merge(NearestDrops.of(points, within, 0, segments));
+      result = result.merge(NearestDrops.of(points, within, 0, segments));
     }
 
     var expected = new Points.Builder(space);
     for (int point = 0; point < points.size(); point++) {
       scan(drops, points.select(point), within).values().forEach(drop -> expected.add(drops, drop));
     }
-    assertThat(verdict.drops(space)).isEqualTo(expected.build());
+    assertThat(result.drops(space)).isEqualTo(expected.build());
   }
 
   private static SortedMap<Integer, Integer> scan(Points drops, Points point, double within) {

@@ -26,7 +26,7 @@ class PartitionSamplingTest {
   private final List<Integer> asked = new ArrayList<>();
 
   @Test
-  void onePartitionSpeaksForAllThatFillTheSameSquare() {
+  void onePartitionRepresentsAllThatFillTheSameSquare() {
     Optional<Net> net = net((_, even) -> even);
 
     assertThat(asked).containsExactly(1);
@@ -35,12 +35,12 @@ class PartitionSamplingTest {
   }
 
   @Test
-  void aRegionDoesNotSpeakForOthers() {
+  void aRegionDoesNotRepresentOthers() {
     assertThat(net((partition, even) -> (partition + even) / PARTITIONS)).isEmpty();
   }
 
   @Test
-  void norDoesAPartitionWhoseDropsThinOut() {
+  void aPartitionWhoseDropsThinOutDoesNotRepresentOthers() {
     assertThat(net((_, even) -> Math.pow(even, 12))).isEmpty();
   }
 

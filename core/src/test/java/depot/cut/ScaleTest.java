@@ -23,7 +23,7 @@ class ScaleTest {
   private int trips;
 
   @Test
-  void anOutgrownNetSparesTheTripsThatFindTheScale() {
+  void aStaleNetSavesTheRoundTripsThatFindTheLevel() {
     sample(square(20_000, 1), memory);
     assertThat(trips).isGreaterThan(1);
     Coreset unaided = sample(square(60_000, 1), new NetCache());
@@ -33,7 +33,7 @@ class ScaleTest {
   }
 
   @Test
-  void aScaleThatNoLongerHoldsCostsTripsAndNothingElse() {
+  void aLevelThatNoLongerFitsCostsOnlyRoundTrips() {
     for (double side : new double[] {1e-3, 1e3}) {
       var misled = new NetCache();
       sample(square(20_000, 1), misled);
@@ -76,14 +76,14 @@ class ScaleTest {
     }
 
     @Override
-    public Coverage pin(Deadline patience) {
-      return drops.pin(patience);
+    public Coverage pin(Deadline timeout) {
+      return drops.pin(timeout);
     }
 
     @Override
-    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline timeout) {
       trips++;
-      return drops.ask(cut, survey, patience);
+      return drops.ask(cut, query, timeout);
     }
 
     @Override

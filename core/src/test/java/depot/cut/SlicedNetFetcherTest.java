@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class SlicedNetFetcherTest {
   /// The guide may come from an earlier cut, and the estimate may be far out.
   @Property(seed = "1", tries = 300)
-  void slicesAddUpToTheNetOfOneSurvey(@ForAll long seed) {
+  void slicesAddUpToTheNetOfOneQuery(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Space space = Shapes.anySpace(random);
     var parts = Shapes.split(Shapes.awkward(space, random.nextInt(3_000), random), 5, random);
@@ -42,12 +42,11 @@ class SlicedNetFetcherTest {
   }
 
   @Test
-  void aSliceCrossesTheWire() {
+  void aSliceSurvivesEncoding() {
     Points guide = Points.of(Space.GEO, 1, 1, 2, 2, 3, 3);
     for (ZOrderRange slice : ZOrderRange.all(Space.GEO).split(guide, 3)) {
-      var survey =
-          new NetQuery(Space.GEO, 100, 10, Coverage.of(new Coverage.Entry(1, 2, 3)), slice);
-      assertThat(PartitionQuery.decode(ByteBuffer.wrap(survey.encode()))).isEqualTo(survey);
+      var query = new NetQuery(Space.GEO, 100, 10, Coverage.of(new Coverage.Entry(1, 2, 3)), slice);
+      assertThat(PartitionQuery.decode(ByteBuffer.wrap(query.encode()))).isEqualTo(query);
     }
   }
 

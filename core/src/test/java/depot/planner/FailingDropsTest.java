@@ -96,8 +96,8 @@ class FailingDropsTest {
   void faultsInARowDoNotAddTheirWaitsUp() {
     beforePin = pin -> nanos += pin == 1 ? 9_000_000_000L : 0;
     publisher =
-        patience -> {
-          nanos += patience.timeLeft().toNanos() + 1_000;
+        timeout -> {
+          nanos += timeout.timeLeft().toNanos() + 1_000;
           return Optional.empty();
         };
     assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
@@ -169,9 +169,9 @@ class FailingDropsTest {
     var remembered = new HashSet<ByteBuffer>();
     beforePin = _ -> batches.add(batches.getFirst());
     beforeSurvey =
-        survey -> {
-          boolean known = survey.mayRepeat() && !remembered.add(ByteBuffer.wrap(survey.encode()));
-          nanos += survey instanceof AuditQuery && !known ? 6_000_000_000L : 0;
+        query -> {
+          boolean known = query.mayRepeat() && !remembered.add(ByteBuffer.wrap(query.encode()));
+          nanos += query instanceof AuditQuery && !known ? 6_000_000_000L : 0;
         };
     double radius = k == 0 ? 12 : 0;
     Plan plan =
@@ -205,8 +205,8 @@ class FailingDropsTest {
     publisher =
         new PlanPublisher() {
           @Override
-          public Optional<Turn> awaitTurn(Deadline patience) {
-            return ALONE.awaitTurn(patience);
+          public Optional<Turn> awaitTurn(Deadline timeout) {
+            return ALONE.awaitTurn(timeout);
           }
 
           @Override
@@ -244,10 +244,10 @@ class FailingDropsTest {
   void aFirstPlanThatWaitedLongForItsTurnCoversWhatCameMeanwhile() {
     seconds = 0;
     publisher =
-        patience -> {
+        timeout -> {
           nanos += 6_000_000_000L;
           batches.add(Points.of(SPACE, 1e6, 1e6));
-          return PlanPublisher.ALONE.awaitTurn(patience);
+          return PlanPublisher.ALONE.awaitTurn(timeout);
         };
     Plan plan = issued(ask(false, null));
     assertExact(plan, all());
@@ -351,9 +351,9 @@ class FailingDropsTest {
   void aFirstPlanThatLosesAPartitionWhileItWaitsTakesNoRowsOrSitesFromIt() {
     seconds = 0;
     publisher =
-        patience -> {
+        timeout -> {
           nanos += unpinned.add(0) ? 6_000_000_000L : 0;
-          return PlanPublisher.ALONE.awaitTurn(patience);
+          return PlanPublisher.ALONE.awaitTurn(timeout);
         };
     assertOwesNothingToPartitionZero(issued(ask(true, null)));
   }
@@ -479,32 +479,32 @@ class FailingDropsTest {
     }
 
     @Override
-    public Coverage pin(Deadline patience) {
+    public Coverage pin(Deadline timeout) {
       beforePin.accept(++pins);
-      nanos += unpinned.isEmpty() ? 0 : patience.timeLeft().toNanos();
+      nanos += unpinned.isEmpty() ? 0 : timeout.timeLeft().toNanos();
       return new Coverage(
           partitions().stream()
               .filter(p -> !unpinned.contains(p))
-              .map(p -> holding(p, Long.MAX_VALUE).entry())
+              .map(p -> snapshot(p, Long.MAX_VALUE).entry())
               .toList());
     }
 
     @Override
-    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline patience) {
-      beforeSurvey.accept(survey);
-      CoveredResult<R> merged = survey.emptyCoveredResult();
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline timeout) {
+      beforeSurvey.accept(query);
+      CoveredResult<R> merged = query.emptyCoveredResult();
       for (Coverage.Entry entry : cut.entries()) {
         if (silent.contains(entry.partition())) {
-          nanos += patience.timeLeft().toNanos();
+          nanos += timeout.timeLeft().toNanos();
           continue;
         }
-        PartitionSnapshot holding = holding(entry.partition(), entry.version());
-        byte[] reply = answer(PartitionQuery.decode(ByteBuffer.wrap(survey.encode())), holding);
-        summaryBytes += survey instanceof NetQuery ? reply.length : 0;
+        PartitionSnapshot snapshot = snapshot(entry.partition(), entry.version());
+        byte[] reply = answer(PartitionQuery.decode(ByteBuffer.wrap(query.encode())), snapshot);
+        summaryBytes += query instanceof NetQuery ? reply.length : 0;
         var part =
             new CoveredResult<>(
-                Coverage.of(holding.entry()), survey.decodeResult(ByteBuffer.wrap(reply)));
-        merged = survey.merge(merged, doubled ? survey.merge(part, part) : part);
+                Coverage.of(snapshot.entry()), query.decodeResult(ByteBuffer.wrap(reply)));
+        merged = query.merge(merged, doubled ? query.merge(part, part) : part);
       }
       return merged;
     }
@@ -519,11 +519,11 @@ class FailingDropsTest {
       return 0;
     }
 
-    private static <R> byte[] answer(PartitionQuery<R> survey, PartitionSnapshot holding) {
-      return survey.encodeResult(survey.answer(holding));
+    private static <R> byte[] answer(PartitionQuery<R> query, PartitionSnapshot snapshot) {
+      return query.encodeResult(query.answer(snapshot));
     }
 
-    private PartitionSnapshot holding(int partition, long version) {
+    private PartitionSnapshot snapshot(int partition, long version) {
       var segments = new ArrayList<PartitionSnapshot.Layer>();
       for (int batch = partition; batch < batches.size() && segments.size() < version; batch += 3) {
         segments.add(

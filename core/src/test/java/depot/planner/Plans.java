@@ -19,13 +19,13 @@ public final class Plans {
   private Plans() {}
 
   public static LocalDropSource drops(List<Points> partitions) {
-    List<PartitionSnapshot> holdings =
+    List<PartitionSnapshot> snapshots =
         IntStream.range(0, partitions.size())
             .mapToObj(p ->
                 PartitionSnapshot.of(
                     p, partitions.get(p).isEmpty() ? 0 : 1, List.of(Segment.of(partitions.get(p)))))
             .toList();
-    return new LocalDropSource(partitions.getFirst().space(), holdings, ForkJoinPool.commonPool());
+    return new LocalDropSource(partitions.getFirst().space(), snapshots, ForkJoinPool.commonPool());
   }
 
   static Question question(int k, double seconds, double epsilon, Siting siting, boolean oneRound) {

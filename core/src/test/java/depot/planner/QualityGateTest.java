@@ -157,9 +157,9 @@ class QualityGateTest {
     }
 
     @Override
-    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> survey, Deadline deadline) {
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
       clock.advance((long) (latencySeconds * 1e9));
-      return local.ask(cut, survey, deadline);
+      return local.ask(cut, query, deadline);
     }
 
     @Override

@@ -88,7 +88,7 @@ class ScopeTest {
   }
 
   @Test
-  void neitherAnEarlierPlanNorARememberedNetCrossesScopes() {
+  void neitherAnEarlierPlanNorACachedNetCrossesScopes() {
     Points near = Points.of(Space.EUCLIDEAN_2, 1, 1, 2, 1, 3, 3, 1, 8);
     Points far = Points.of(Space.EUCLIDEAN_2, 100, 100, 200, 100, 300, 300, 100, 800);
     var planner =
@@ -109,18 +109,18 @@ class ScopeTest {
   }
 
   @Test
-  void aSurveyOfAnAreaSurvivesTheWire() {
+  void anAreaQuerySurvivesEncoding() {
     var area =
         new Area(Space.EUCLIDEAN_2, List.of(FRAME), List.of(new Polygon(List.of(square(0, 0, 1)))));
-    var survey = new AreaQuery<>(area, new CountQuery(area.space()));
-    var holding =
+    var query = new AreaQuery<>(area, new CountQuery(area.space()));
+    var snapshot =
         PartitionSnapshot.of(
             3, 7, List.of(Segment.of(Points.of(area.space(), 1, 1, 2, 2, 2, 2, 5, 5))));
 
-    Object answer = PartitionQuery.decode(ByteBuffer.wrap(survey.encode())).answer(holding);
+    Object answer = PartitionQuery.decode(ByteBuffer.wrap(query.encode())).answer(snapshot);
 
     assertThat(answer).isEqualTo(Coverage.of(new Coverage.Entry(3, 7, 2)));
-    assertThat(survey.decodeResult(ByteBuffer.wrap(survey.encodeResult((Coverage) answer))))
+    assertThat(query.decodeResult(ByteBuffer.wrap(query.encodeResult((Coverage) answer))))
         .isEqualTo(answer);
   }
 
