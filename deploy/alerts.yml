@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or failing."
       - alert: DepotDiskFilling
-        # A trend needs its six hours: a new node's first batches would predict anything.
+        # Require six hours of history: a trend from a new node's first batches gives false alarms.
         expr: depot_disk_free_bytes < 5e9 or (predict_linear(depot_disk_free_bytes[6h], 86400) < 0 and depot_disk_free_bytes offset 6h)
         for: 30m
         labels: {severity: warning}

@@ -1,8 +1,8 @@
 # Journal
 
 One entry for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong guesses.
-Options that were weighed on paper and never built are marked so, and have no numbers. An entry's figures are of its own day;
-[docs/performance.md](../docs/performance.md) has the latest.
+Options that were weighed on paper and never built are marked so, and have no numbers. An entry's figures and limits date from when it was written;
+[docs/performance.md](../docs/performance.md) has the latest figures, and [the glossary](../docs/glossary.md) defines the terms.
 
 ## Plans
 
@@ -12,24 +12,24 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [One round or several](rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [One structure for storage, index and net](segments.md) | Drops in Z-order under the grid's own tree |
 | [How sites are searched for](search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
-| [Constraint generation](constraint-generation.md) | Audit and repair now and then, and concede nothing until time runs short |
+| [Constraint generation](constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [Closing the gaps between three balls](projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [A test of plan quality](quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |
 | [The library, the modules and JSON binding](library.md) | What core exports and why; the client without Parquet; what binding cost |
 | [One scheduler and one working set](search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
-| [Warm plans on a cluster](warm-plans.md) | Nets as they are remembered, and moves that must pay |
+| [Warm plans on a cluster](warm-plans.md) | Cached nets are used without a refresh, and moving sites is penalised |
 | [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
 | [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |
-| [Verifying solid discs](verifying-discs.md) | How the verifier checks a certificate with discs, and its covering lemma |
+| [Verifying solid discs](verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
 | [The fewest sites for a radius](fewest-sites.md) | A search over k, in rounds that grow longer |
-| [Sites at drops, in a volume](sites-at-drops.md) | A survey for the nearest drops, and annealing from drop to drop |
-| [A plan on billions in four dimensions](billions-in-four-dimensions.md) | Proofs by tubes, which give up radius rather than end late |
-| [Shapes that nothing was tuned to](shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
-| [Areas, and questions of many megabytes](scopes-and-large-questions.md) | Clip the index under the walks; send a large question once |
-| [Cancelling surveys, and sharing a node's cores](sharing-survey-cores.md) | A yield point in the segment reader, and fair queueing between plans |
+| [Sites at drops, in a volume](sites-at-drops.md) | A query for the nearest drops, and annealing from drop to drop |
+| [A plan on billions in four dimensions](billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
+| [Distributions that the searches were not tuned to](shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
+| [Areas, and questions of many megabytes](scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
+| [Cancelling queries, and sharing a node's cores](sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
 | [One caller must not stop the rest](hostile-callers.md) | Budgets for parsing, eviction of connections, and slow bodies on disk |
 | [From CSV to a first plan](parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
-| [Reading Parquet, gzip and dirty files](reading-other-formats.md) | One seam, and no trust in a library's checks |
+| [Reading Parquet, gzip and dirty files](reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
 
 ## The cluster
 
@@ -44,26 +44,26 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Which disk is foreign](cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Upgrades that lose nothing](format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
 | [Placement and repair without heartbeats](placement-and-repair.md) | Gossip of differences; Raft's own heartbeats notice a failure |
-| [A declared loss is about one moment](declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
+| [Declared losses](declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [Counting real copies](counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
-| [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through deputies |
+| [What many machines showed](many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |
 | [A batch counts once, for ever](batch-ids.md) | Receipts in the same file as the drops |
 | [A load counts once](loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
-| [Hints after batches are lost](lost-batches.md) | A digest of its batches beside each version |
-| [Old versions must not hold compaction back](versions-under-compaction.md) | Merges all but ignore pins, and one file serves many |
-| [Bytes and nanoseconds a drop](ingestion-cost.md) | A tree of losers, and merges at a ratio of seven |
+| [Cached nets and warm starts after batches are lost](lost-batches.md) | A digest of its batches beside each version |
+| [Old versions must not hold compaction back](versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
+| [Bytes and nanoseconds a drop](ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
-| [Idle nodes, and starved ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
+| [Idle nodes, and overloaded ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
 | [Small batches, floods and late refusals](overload.md) | Refuse early, let pins pass, and end every wait at one limit |
-| [TLS, and what it costs](tls.md) | The JDK alone, a handshake with oneself, and files that are followed |
-| [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, for the sake of the question going down |
+| [TLS, and what it costs](tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
+| [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
 | [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
 | [The wait for the first plan](first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
-| [Which plan is tonight's](latest-plan.md) | Recorded ids, a reserved name, marked replays, and the archive as the verifier's witness |
+| [What `latest` means](latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [Requests that end, and a nightly plan that does not wait](preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
-| [Sharing a planner](sharing-a-planner.md) | Seats with a fixed share of the heap |
+| [Sharing a planner](sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [A nightly plan that runs once](nightly-schedule.md) | Every planner asks, under one id |
 | [The map is one document](map-page.md) | Vendored libraries, and no Node in the build |
 | [The example alerts and the unit, run for real](running-the-examples.md) | One alert was false, and one was missing |
@@ -73,10 +73,10 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | Entry | What it holds |
 |---|---|
 | [The baseline](baseline.md) | The commit and the figures that later work is measured against |
-| [What plans reach on a cluster](reach.md) | Every target for the factor, met or missed |
+| [The factors that plans reach on a cluster](cluster-factors.md) | Every target for the factor, met or missed |
 | [The fault suite](fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [The matrix of disk faults](disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [An independent check](independent-check.md) | The same, for a check written from the documents alone |
 | [Reading the code as an attacker](attack-reviews.md) | What independent readings found, what they suspect, and what held |
 | [Fuzzing the parsers](fuzzing.md) | Every target, and what it found |
-| [The compiler lost an object](jit-miscompilation.md) | Why every JVM runs with one optimisation off |
+| [A miscompilation by the JIT](jit-miscompilation.md) | Why every JVM runs with one optimisation off |

@@ -9,9 +9,9 @@ Each finding has a test that failed before its fix. All were shown in one proces
 
 | Finding | Schedule | Fix | Test |
 |---|---|---|---|
-| **A late move lost a named plan** | Its holders are drained, the body is copied to three others, and the command that lists it there is delayed. After 17 more plans those nodes sweep it. The command arrives, and the plan cannot be read; the former holders sweep theirs in turn | A move carries the newest plan seen before the copy, and is refused by the rule that refuses a late publication | `DelayedMoveTest` |
+| **A late move lost a named plan** | Its holders are drained, the body is copied to three others, and the command that lists it there is delayed. After 17 more plans those nodes delete it as unlisted (a *sweep*). The command arrives, and the plan cannot be read; the former holders then delete theirs | A move carries the newest plan seen before the copy, and is refused by the rule that refuses a late publication | `DelayedMoveTest` |
 | A copy was swept just after it was counted | A node's list from the catalog is delayed by 17 plans. Meanwhile it confirms a copy for a move. The sweep dates the copy by the old list | A sweep skips what was retained during its round | `DelayedMoveTest` |
-| **One foreign disk could take every node into another cluster** | The disk is from a cluster with the same name and secret that still runs elsewhere. After a power cut its map leads the others there. That cluster is the only one that runs, so each sets its true disk aside and joins it. The foreign node itself joined it even while its seeds' cluster ran | Another identity needs two holders among the node's own seeds or catalog. Its own does not count against the word of all the seeds that answer | `IdentityPollTest` |
+| **One foreign disk could take every node into another cluster** | The disk is from a cluster with the same name and secret that still runs elsewhere. After a power cut its map leads the others there. That cluster is the only one that runs, so each sets its true disk aside and joins it. The foreign node itself joined it even while its seeds' cluster ran | Another identity needs two holders among the node's own seeds or catalog. A node does not keep its own identity if all the seeds that answer hold another | `IdentityPollTest` |
 | A deposed leader could have a member's replica deleted | A move completes in Raft and is then called off in the map. The new member asks who leads, and a leader from before the move says that it is no member | The leader's term and applied index must be at least the replica's | `ReplicaReconcilerTest` |
 | Half of the planted bug `NO_READ_THROUGH_LOG` did nothing | It looked for `{` where the catalog's commands have a format byte | It decodes the command | `PlantedMethodsTest` |
 | Every fuzz target accepted `UnknownFormatException` | So did those of messages and files that document another exception | Only the two targets that reseal a stored file accept it besides their own | `FuzzTargetsTest` |
@@ -35,15 +35,15 @@ format level. `anUnknownEntryIsNeverAppendedAndNeverSkipped` keeps the three inp
 
 ## Replicas, the store and loads
 
-**Read:** the restart gate, recovery, catching up and lending, the log's files, checkpoints, repair markers, the scrub and changes of members; a partition's state machine, receipts
+**Read:** the restart gate, recovery, catching up and serving copies, the log's files, checkpoints, repair markers, the scrub and changes of members; a partition's state machine, receipts
 and table of loads; `ingest`, `loads`, `backup` and `restore`. Not read: the formats of runs, merges, pins and the transport. Each finding was shown by a failing test before its fix.
 
 | Finding | Schedule | Fix | Test |
 |---|---|---|---|
-| **An old disk under a running replica lost acknowledged entries** | The copy dates from when it had a long uncommitted tail. Later only it and one peer hold three entries, and that peer is cut off. The copy is put back. The replica compared only indexes, decided that it had forgotten nothing, and elected the lagging third | A run remembers the term as well as the index of what it began with, acknowledged and applied | `RepairFaultsTest.anOldDiskWithALongerLog…` |
+| **An old disk under a running replica lost acknowledged entries** | The copy dates from when it had a long uncommitted tail. Later only it and one peer hold three entries, and that peer is cut off. The copy is put back. The replica compared only indexes, decided that it had forgotten nothing, and elected the lagging third | A running replica remembers the term as well as the index of what it began with, acknowledged and applied | `RepairFaultsTest.anOldDiskWithALongerLog…` |
 | **So did a log file that vanished during a start** | It goes after the last check, while the state machine is restored. Ratis reads a shorter log, and the replica votes with it | What Ratis loaded is compared with what was checked, before any call is answered | `RepairFaultsTest.aLogFileThatIsLost…` |
 | **A partition whose only copy was deleted began again, empty** | With `--single-copy` a node still named itself as a founder. The partition led at version 0 | No node names itself for a group that has been founded. The replica is `failed`, and says why | `ComingBackIT.aPartitionWhoseOnlyCopy…` |
-| **A restore after an opened load doubled rows** | `ingest` opens a load in the new cluster and saves nothing. The backup has a part of that load, cut into other batches. The restore kept the new cut: 3 drops from 2 rows | A restore needs a partition with no load | `LoadsInStoreTest`, `BackupManifestIT` |
+| **A restore after an opened load doubled rows** | `ingest` opens a load in the new cluster and saves nothing. The backup has a part of that load, cut into other batches. The restore kept the new division into batches: 3 drops from 2 rows | A restore needs a partition with no load | `LoadsInStoreTest`, `BackupManifestIT` |
 | **`loads --close` on a restore doubled rows** | The restore is interrupted, and shows as an open load. Once it is closed, its drops are there without their batch ids | The command refuses, and names `restore --resume` | `BackupManifestIT` |
 
 **Suspicions, not shown.**
@@ -52,7 +52,7 @@ and table of loads; `ingest`, `loads`, `backup` and `restore`. Not read: the for
 - Ratis may stand for election 150 ms after it starts. A replica whose log was damaged during its start is stopped at once, but a stall of that one thread could let it ask for votes first.
 - A partition with no drops is not restored, so its open loads, which have saved nothing, are no longer listed.
 
-**What held,** by reading: a crash between any two steps of catching up or of installing a checkpoint; a donor that truncates meanwhile; two damaged or emptied disks; an old list of members; late
+**What held,** by reading: a crash between any two steps of catching up or of installing a checkpoint; a source replica that truncates meanwhile; two damaged or emptied disks; an old list of members; late
 acknowledgments and votes; concurrent senders of one load; a backup during a load.
 
 **Changes to existing tests** of the cluster, the store, the fault suite and the independent check were read too. Two had become looser, and are strict again: the placement test took any refused join for a right one, and

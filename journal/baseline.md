@@ -17,7 +17,7 @@ lab/run benchmark
 | Wait for the first plan, s | 1.64 | 1.60 | 1.57 |
 | Drops ingested a second | 5.5 million | 7.4 million | 7.3 million |
 
-The baseline is stronger than its name suggests: first versions of both anytime searches had landed just before the benchmark
+The baseline already includes the searches: first versions of both anytime searches had landed just before the benchmark
 did. Without them the factor is that of the first plan, 1.99 to 2.07 in these runs. The first plan is the first that the
 cluster has ever made, so its wait includes cold JVMs.
 

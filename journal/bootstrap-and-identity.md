@@ -1,7 +1,7 @@
 # One command that founds, joins and rejoins
 
 **Problem.** Thousands of machines must form a cluster from one command each, and that same command must work after a node's
-directory has been emptied. The danger is plain: an empty node cannot tell "the cluster is new" from "I have forgotten", and
+directory has been emptied. The danger is that an empty node cannot tell "the cluster is new" from "I have forgotten", and
 if it guesses "new" it serves version 0 of a partition that held acknowledged drops.
 
 **Options for founding, weighed on paper.**
@@ -20,14 +20,14 @@ if it guesses "new" it serves version 0 of a partition that held acknowledged dr
   the old nodes would be refused, instead of being shown an empty chain of plans. That was not enough: see [which disk is foreign](cluster-identity.md).
 - *Every call names its cluster and its node.* Local clusters reuse ports, and all call their nodes `node-00`.
 
-**Identity comes from the command, not the disk.** A random id on disk is the usual way, and makes an emptied node a stranger.
+**Identity comes from the command, not the disk.** A random id on disk is the usual way, and makes an emptied node a new, unknown member.
 That needs a change of membership, which needs a leader, which a power loss with one emptied disk may not have. With a lasting
 name, the restart gate treats an empty disk as one more old disk. The price is that two processes could share a name and so a
-vote. A starting node asks its recorded address, and refuses to run if a namesake answers. That does not catch a namesake that
+vote. A starting node asks its recorded address, and refuses to run if a process with its name answers. That does not catch one that
 is paused or cut off at that moment.
 
 **A wrong guess: that addresses could simply be recorded in the catalog.** If its members all move, as when `depot up` finds a
-stopped cluster's ports taken, the catalog cannot meet to record it. A moved node now also tells the seeds, and hears who else
+stopped cluster's ports taken, they cannot reach each other to record it. A moved node now also tells the seeds, and hears who else
 has moved, until its record is right (`AddressAnnouncements`).
 
 **Measured**, on 16 cores of a shared machine. `depot up` returns in 5.9 s for 5 nodes at a load of 10, and in 52 s for 12

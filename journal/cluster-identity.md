@@ -4,12 +4,12 @@
 of three the old drops replaced the acknowledged ones on the intact replicas too. The identity guarded the catalog's commands and the map, but
 a Raft group's id was a hash of its name, and the restart gate follows the most advanced log. Our fault suite never made a second cluster.
 
-**Keeping clusters apart** is the easy half. The identity is mixed into each group's id, written in each checkpoint and in the file `identity`,
+**Keeping clusters apart** is simple. The identity is mixed into each group's id, written in each checkpoint and in the file `identity`,
 and checked on both ports. The catalog's own group needs it before it exists, so the seed with the lowest name draws it and syncs it, and the
 catalog is founded once all seeds hold it. The mixing is an exclusive or, so a replica's directory names its cluster, and a damaged `identity`
-file is outvoted by the map and the replicas.
+file is overridden by the identity in the map and the replicas.
 
-**Deciding who is foreign** is the hard half. From the inside, "my disk is foreign" and "theirs are" look the same. The options were weighed on paper.
+**Deciding who is foreign** is harder. To a node, "my disk is foreign" and "theirs are" look the same. The options were weighed on paper.
 
 | Option | Why not |
 |---|---|

@@ -1,7 +1,7 @@
 # Counting real copies
 
 **Problem.** A review emptied three disks in turn, waiting for `/readyz` and `healthy` as the operations guide said, and lost 70 to 79 of 81 plans. The cluster
-stayed `healthy`. Each word had been derived from something other than a copy: `ready` from the replicas' phases, a plan's safety from its list of holders,
+stayed `healthy`. Each of these states had been derived from something other than a copy: `ready` from the replicas' phases, a plan's safety from its list of holders,
 and separate machines from the map at the time of placement. The fault suite believed the status, and its plans were small enough to be copied before the next fault.
 
 ## What counts, and where
@@ -24,8 +24,8 @@ and separate machines from the map at the time of placement. The fault suite bel
 ## Repairing plans
 
 Holders used to push 64 MiB every 5 s, newest first, scrub one file a round, and delete a damaged file. Now there is one operation, "fetch this body unless you
-have it". A node calls it on itself, and the first sound holder calls it on the others, named plans first and with no pause. A holder that fails it is replaced
-in the same round. Every file is read at each start, and a damaged one stays until a sound one is renamed over it.
+have it". A node calls it on itself, and the first holder with an intact copy calls it on the others, named plans first and with no pause. A holder that fails it is replaced
+in the same round. Every file is read at each start, and a damaged one stays until an intact one is renamed over it.
 
 The review's scenario, 81 plans of 488 MB, now ends with all 81 on all three disks. Each emptied node took 27 to 34 s from its start to `healthy`, on four cores that a
 second cluster was using.
@@ -36,7 +36,7 @@ second cluster was using.
   two replicas on a machine (`CatalogMap.with`), and a node whose machine differs from its record runs no partition until the catalog agrees.
   *The first design, in which it ran nothing, could not work:* when every machine gets a new name at once, the catalog would wait for itself. So such a node runs its replica of the
   catalog once each other member has said that it is elsewhere. Two nodes that exchange labels are both refused, and must be given their old ones.
-- **A move that is called off** can leave its newcomer in the group. With C, D and E on one machine, {A,B,C,D} then became {A,B,C,D,E}. Recording the stray member in
+- **A move that is cancelled** can leave its new member in the group. With C, D and E on one machine, {A,B,C,D} then became {A,B,C,D,E}. Recording the stray member in
   the catalog would stall when the group had already dropped a dead C. Instead the leader takes no step to a list with a majority on one machine, and so removes before it adds when it must.
 
 ## Tests

@@ -1,4 +1,4 @@
-# A declared loss is about one moment
+# A declared loss covers only replicas that have not run since
 
 **Problem.** `admin lost X` lets a restarted replica start without hearing from X. A review lost an acknowledged batch with it, and one faulty disk.
 X was declared lost, came back and was activated. X and B acknowledged a batch, X stopped, and B's disk was put back from a copy. That disk's cached map
@@ -12,7 +12,7 @@ ever cleared the set of lost nodes in B's memory.
 | Always ask the catalog | The catalog may be one of the groups that wait |
 | **Let a declaration cover only replicas that have not run since** | Chosen |
 
-"X is lost" is true of a moment. If B's replica has not run since that moment, X and B cannot have acknowledged anything since, so skipping X risks
+"X is lost" is a statement about the moment of the declaration. If B's replica has not run since that moment, X and B cannot have acknowledged anything since, so skipping X risks
 only what the operator accepted. `DeclaredLosses` holds that rule, as one comparison of two readings of the process's monotonic clock. It is in memory
 only, so no disk can bring a declaration back, and safety does not depend on a withdrawal arriving. (Activation still withdraws it, for a replica that is
 waiting for a second peer.)
@@ -21,12 +21,12 @@ waiting for a second peer.)
 runs the operator's command reads the peer's clock, and sends the reading back with the declaration, so that a message delayed for any time does no harm.
 
 **The cost.** If the catalog itself waits again before X is replaced, as on three nodes with no spare, the operator must repeat the command. The status names
-the node that is awaited. We took a stall over a second protocol.
+the node that is awaited. We preferred that stall to adding a second protocol.
 
 **What remains.** A lost node that runs again without being activated still votes, and its peers may still skip it. The status does not count its copies, and is
 `degraded` until it is activated or replaced.
 
-The same rule mended a second use of a cache. A node deleted a replica on the word of its cached map and of any replica that said it led, though the map may be
+The same rule fixed a second use of a cache. A node deleted a replica on the word of its cached map and of any replica that said it led, though the map may be
 old and the leader deposed. It now confirms the record through the catalog's log first.
 
 ## A node that dies while the cluster forms

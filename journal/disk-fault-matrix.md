@@ -11,10 +11,10 @@ two new tests do. This is why the old ones missed the defects, and what the new 
 2. **Their own traffic repaired the damage.** The random suite's nodes take a checkpoint every 32 KiB, and the traffic never stops, so a damaged log or
    manifest was soon replaced. The independent check restarted the node five to seven seconds after each flip, on purpose, "so that the damage does
    not outlive this fault". Damage that lasts is what the defects needed.
-3. **Some faults were not in the model.** No read failed and no sync failed. The rig was built from the same fault model as the code, so it had the same gaps.
-4. **Chance does not line up three rare events.** To lose all three copies, a bit had to flip in one new run before its first checkpoint, and then both peers had to copy that
+3. **Some faults were not in the model.** No read failed and no sync failed. The fault injector was built from the same fault model as the code, so it had the same gaps.
+4. **Random faults almost never produce three rare events in the right order.** To lose all three copies, a bit had to flip in one new run before its first checkpoint, and then both peers had to copy that
    checkpoint in turn. A storm flips one to four bits in files drawn from the whole disk, once.
-5. **They kept away from the edge of the model.** The suite damages one machine until it is repaired, so the documents' claim that a group with two damaged disks waits was never
+5. **They did not test the limits of the fault model.** The suite damages one machine until it is repaired, so the documents' claim that a group with two damaged disks waits was never
    tried. The independent check was written from the documents, and could not know which moments matter in the code.
 
 The count of faults measured how often the same few paths were taken again. So the matrix lists its cells, reads the disks, and sends almost no traffic once the fault is in.
@@ -37,7 +37,7 @@ that overstates: one fault failed all three cells of its round. Every failure wa
 faulty disk the test stops at the missing copy, a step before the loss.
 
 **On the repaired code all 1,526 cells have passed.** The 1,308 with one faulty disk recovered. Of the 218 with two, 125 recovered and 93 waited. This was not one run on one commit: the
-walk was resumed as the test and the code changed, and a cell that had passed was not played again. Most of the cells with two disks were judged by the looser rule for waiting, described below. The last
+walk was resumed as the test and the code changed, and a cell that had passed was not run again. Most of the cells with two disks were judged by the looser rule for waiting, described below. The last
 stretch took 975 s for 658 cells on five cores, with eight clusters. It has not been timed on more cores.
 
 It found two defects. A node ended if the sync of its identity file failed at a start, though its map and replicas bear the identity too. And with two damaged checkpoints the

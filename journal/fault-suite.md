@@ -1,11 +1,11 @@
 # The fault suite
 
-**Problem.** The promises are about failures, and a test that stops a node politely loses no unsynced write and delays no reply. The worst bug
+**Problem.** The promises are about failures, and a test that stops a node gracefully loses no unsynced write and delays no reply. The worst bug
 below passed such a test ([restart-gate.md](restart-gate.md)). [docs/fault-suite.md](../docs/fault-suite.md) says what the suite does. This is why, and what it found.
 
 ## Mechanisms
 
-The suite must run in `./check`, for an ordinary user on a fresh machine. That decided most choices; the losers were
+The suite must run in `./check`, for an ordinary user on a fresh machine. That decided most choices; the rejected options were
 reasoned about, not built.
 
 | Need | Chosen | Not chosen |
@@ -23,16 +23,16 @@ The price: the relays never lose a real packet, and the disk is a model. The run
 the uncommitted entries 1716-1728 of the old one. Ratis truncates that log file and renames it to `log_1706-1715`, but never
 syncs it again. A power loss twelve seconds later brought the old entries back. Our reader trusted the content over the name,
 deleted the true `log_1716-1728` as a leftover, and joined `log_1729-…` on. The log looked whole and ended in the right term, so
-the restart gate had nothing to object to; that node then led, and gave used versions to other batches. It took both leaders
+the restart gate accepted it; that node then led, and gave used versions to other batches. It took both leaders
 having appended exactly 13 entries, which is less rare than it sounds, as both were sent the same retries. On ext4 a later
 sync would also have saved the truncation; POSIX doesn't promise that, so the model stayed. *Fix:* a closed file's name bounds
-its entries (`LogFile.read`). `replaced-tail` now plays the first half of this on purpose.
+its entries (`LogFile.read`). `replaced-tail` now reproduces the first half of this on purpose.
 *Wrong guess:* the same seconds held a move, a rollback and a wipe of another replica, and we suspected the gate. Printing the
 three logs side by side settled it.
 
 **2. A member could never be added again** (seed 2408; once in about 4,000 faults). The leader was killed while removing a
-member. Its successor finished the removal but, by a slip of Ratis's, kept that member's appender; adding the member again
-then failed an assertion, for as long as that leader led. *Fix:* a feeder whose follower is no member drops itself
+member. Its successor finished the removal but, through a bug in Ratis, kept that member's appender; adding the member again
+then failed an assertion, for as long as that leader led. *Fix:* a log sender whose follower is no longer a member removes itself
 (`LogSender.followerWasRemoved`).
 
 **3. A restarted node found its port taken** (seeds 1003, 1404). `depot up` chose ports up to 32,000, assuming that outgoing
@@ -41,8 +41,8 @@ connections begin at 32,768. On those machines they began at 16,384. *Fix:* port
 **4. The client waited on a frozen node**: for up to 10 s when following a plan, and it returned to that node after 3 s.
 *Fix:* 3 s, and a silent node is left alone for 10 s. See the figures below.
 
-**5. A stopped replica still counted as hosted** (seed 5406; once in about 9,000 faults). A node's disk filled just as it stood down
-from a group. The replica stopped, its tombstone could not be written, and the exception skipped the bookkeeping. When the map
+**5. A stopped replica still counted as hosted** (seed 5406; once in about 9,000 faults). A node's disk filled just as it was leaving
+a group. The replica stopped, its tombstone could not be written, and the exception skipped the bookkeeping. When the map
 gave the group back, the node thought that it was running it, and the move never ended. *Fix:* forget the replica either way
 (`LocalReplicas.discard`).
 
@@ -53,19 +53,19 @@ Bugs 1, 2 and 5 each have a unit test; those of 1 and 2 were seen to fail before
 - *Too weak:* it missed a planted stale read in three rounds of `paused-ex-leader`, because Ratis steps down the moment
   it wakes. `partitioned-ex-leader` now delivers the followers' last replies late, one after the other, and finds it.
 - *Too weak:* it missed a dropped summary, because the planner's own count check turned those plans into 500s, which counted as
-  refusals. A 500 is now a violation, and that sabotage also silences the planner's check, so that ours must find it.
+  refusals. A 500 is now a violation, and that planted bug also disables the planner's check, so that ours must find it.
 - *Too weak:* a sync also saved what was written while it ran, and `blackout` let some unsynced writes survive by chance. So the
   short run once missed the planted early acknowledgment, and after the first repair one run in three on two cores still did. Now a
-  sync covers only what came before it, and `blackout` strikes right after an acknowledgment and spares nothing: six of six
+  sync covers only what came before it, and `blackout` cuts the power right after an acknowledgment and discards every unsynced write: six of six
   single rounds on two cores found it.
 - *Wrong:* it demanded that catalog followers come within 4 entries of the leader's log. Under load both lack the 7 that are
   in flight. They must now come within 4 of each other, while plans are published. A stuck follower still fails this.
 - One early trial broke the 60 s rule on 16 cores with a load average of 165: leaders kept timing out. Nothing was changed
   for it. The runs below had machines of their own.
 
-## It can fail
+## The suite finds planted bugs
 
-`lab/run sabotage`, four rounds each, on 8 cores. Only the expected promise counts.
+`lab/run sabotage`, four rounds each, on 8 cores. Only violations of the expected promise count. The guards are those of [the restart gate](restart-gate.md).
 
 | Planted | Schedule | Violations |
 |---|---|---|
@@ -79,15 +79,15 @@ Bugs 1, 2 and 5 each have a unit test; those of 1 and 2 were seen to fail before
 
 A second run, at 0b284df with the stricter sync, found the first six again and was stopped during the last, which was then found alone.
 
-Guards 3 and 4 are each built twice, and both halves are removed: appends also wait their turn, and a starting replica also
-copies what it lacks. Either half alone should hide the lack of the other; that was not tried.
+Guards 3 and 4 each have a second, redundant mechanism, which the planted bug removes too: appends are also serialised, and a starting replica also
+copies what it lacks. Either mechanism alone should hide the lack of the other; that was not tried.
 
 ## Runs
 
 Two clusters on each of five or six 8-core machines, at 30 batches, 1 plan and 6 reads a second each. Trials that were still
 running when a series was stopped are not counted.
 
-| Commit | Trials | Faults | Plans checked | Red trials |
+| Commit | Trials | Faults | Plans checked | Failed trials |
 |---|---|---|---|---|
 | 5981129 | 24 | 2,049 | 3,941 | 3: bugs 1 and 3 |
 | ee41137 | 25 | 1,974 | 4,201 | 1: bug 2 |
@@ -107,9 +107,9 @@ The short run's rounds took 176, 206 and 211 s on two cores, with a worst recove
 
 At f90d73f, by someone who wrote none of the code, on twelve 8-core machines: one cluster on each, at 60 batches, 2 plans and 12
 reads a second. The seeds were new: 7001, 7002, 7101, 7102 and so on to 7902, then 8201 and 8301. Every trial ran to its end, and
-every schedule was played at least five times.
+every schedule was run at least five times.
 
-| Trials | Faults | Requests | Batches | Plans checked | Partial | With their certificate | Red trials |
+| Trials | Faults | Requests | Batches | Plans checked | Partial | With their certificate | Failed trials |
 |---|---|---|---|---|---|---|---|
 | 22 | 1,893 | 700,456 | 244,275 | 5,190 | 73 | 4,787 | none |
 
@@ -136,7 +136,7 @@ A frozen node is the harder case, and the truer picture of a dead machine: nobod
 
 **At peak traffic**, 100,000 drops a second in 3,900 batches: six 8-core machines, 24 partitions, 20 million drops to begin with,
 `lab/run traffic` on a seventh, and one plan of 2,000 sites in 10 s after another (commit e578b2e). Write times are of all
-partitions, from when each batch was due. Lateness is of the five plans that were struck; the others were about 0.35 s late. These
+partitions, from when each batch was due. Lateness is of the five plans that met a fault; the others were about 0.35 s late. These
 plans were not verified, and the node that was asked for them was never the victim.
 
 | | Batches | Writes: p50 | p99 | worst | Plans late: p50 | worst |
@@ -162,7 +162,7 @@ At 100,000 drops a second, eight nodes on *one* 8-core machine were overloaded w
 
 ## The other questions
 
-What-ifs come from a second stream with its own seed, so the first is as it was. A plan is now also held to the question that was
+What-ifs come from a second stream with its own seed, so the first is as it was. A plan is now also checked against the question that was
 asked, since the verifier checks it against the question that it repeats. On 14 cores shared with other work, `FaultsIT` checked 89
 what-ifs under 21 faults, and a 4-D cluster 45 under none, with no violation.
 

@@ -10,8 +10,8 @@ One run each, except where three are shown.
 |---|--:|--:|---|
 | Greedy alone (`--seconds 0`, 0.5 s) | 3,151 | 991 | A farthest-first cover, and a packing at twice the radius |
 | Six rounds, each a *warm* start from the last | 2,386 | 1,563 | |
-| Three rounds, each from nothing | 2,840 | 1,490 | Round one overshot, and the last missed by 5% |
-| Five rounds, each a *bold* start from the last | 1,824 | 1,456 | |
+| Three rounds, each from scratch | 2,840 | 1,490 | Round one overshot, and the last missed by 5% |
+| Five rounds, each from the last one's sites, with *no limit on moves* | 1,824 | 1,456 | |
 | **Four such rounds, from 10% too few** | **1,797, 1,842, 1,851** | **1,567, 1,504, 1,450** | Kept; three runs |
 
 For scale, `-k 2000` reached 32.46 km and proved 30.46 km there, which by the square law is about 1,720 and 1,510 for 35 km.
@@ -25,14 +25,14 @@ Each round estimates the next k as k·(reached/wanted)^d. The first estimate is 
   round an answer.
 - *That a warm start suits a changed k.* It is built to move few sites, which is the opposite of what is needed.
 - *That sites can be taken away as easily as added.* Removing 14% more than doubled the radius (0.93 to 2.22 of the goal), while
-  adding some keeps all the work. So the estimates start low and creep up.
+  adding some keeps all the work. So the estimates start low and rise slowly.
 - *That the law always holds.* On `planted-2d`, whose 2,000 clumps each need one site, the radius hardly depends on k, and we ended
   near 4,000 sites. A first plan with as many sites as the lower bound shows this at once, and now caps the first estimate: 2,000
   and 2,000 at 2% over the optimal radius, and 2,120 at 0.01% over.
 
 ## Rounds that grow longer
 
-That schedule was poor off the map. We ask for the radius that `-k 2000` has just reached (`lab/run shapes --fewest`): 2 million
+That schedule was poor on other data than courier's. We ask for the radius that `-k 2000` has just reached (`lab/run shapes --fewest`): 2 million
 drops, 10 s, six threads of a busy machine, single runs. Each cell has the sites found, and the number proved to be needed.
 
 | | Square | Cube | 4-cube | courier | Sheet in 4-D |
@@ -47,5 +47,5 @@ missed, and the answer was a patched layout. Now each round is estimated from a 
 dimension, read off the greedy cover and packing (1.57 on courier, 1.98 on the sheet). Under 200 sites there are six rounds: roads and clumps in 3 s
 gave 11, 101, 10 and 105 sites for the radii of 10 and 100.
 
-**Still poor in volumes when time is short.** On six cores the greedy opening takes 2 s of the ten in the cube and over 4 s in the 4-cube, and what is left is
+**Still poor in volumes when time is short.** On six cores the initial greedy step takes 2 s of the ten in the cube and over 4 s in the 4-cube, and what is left is
 too little for two searches. A search that keeps its radius and changes its k would avoid the rounds.

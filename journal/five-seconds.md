@@ -16,8 +16,8 @@ The stamp is the leader's term, an id of its process and its monotonic clock. It
 is refused, since two monotonic clocks cannot be compared: an election costs each plan in flight one more pin and audit.
 
 **The leader can freeze too,** between stamping an entry and appending it. So the chain measures a cut's age up to the latest stamp in the log, not the entry's own.
-That gives the rule that both checkers of histories use, with no clock of the cluster: a request sent over 5 s after a batch was acknowledged never misses a plan that lacks the batch
-and is published later.
+That gives the rule that both checkers of histories use, with no clock of the cluster: if a plan lacks a batch, then any request sent over 5 s after that batch was acknowledged
+already sees the plan as published.
 
 **What it cannot bound** is the commit. If the catalog loses its majority just after accepting a plan, the plan appears when the majority is back, with its
 earlier `publishedAt`. No reader gets any answer in between. A second phase would only move that gap to its own commit.
@@ -25,7 +25,7 @@ earlier `publishedAt`. No reader gets any answer in between. A second phase woul
 `issuedAt` is now the leader's time of day in the stamp, and `publishedAt` is that plus the measured age. So their difference is true even if a clock jumps.
 
 **Measured,** on five nodes with the planner frozen for 10 s: the catalog refused the plan at an age of 10.6 s, and the next attempt included Hawaii.
-One run of the independent check (seed 1, its drills and 120 s of faults, on overloaded cores) held 300 plans to the rule, and found no breach.
+One run of the independent check (seed 1, its drills and 120 s of faults, on overloaded cores) checked 300 plans against the rule, and found no breach.
 
 **The cost.** A searched plan uses the stamp that began its turn, and pays nothing. A plan with no search pays one more commit in the catalog, and a request with a key or a name
 another, for its replay or the reserved name. Medians of 60 such plans on three warm nodes, on four cores of a busy machine: 69 ms before and 70 ms after without a key,
@@ -33,14 +33,14 @@ another, for its replay or the reserved name. Medians of 60 such plans on three 
 
 ## A slow audit must still finish
 
-A plan that is refused pins again. If its audit always takes over 5 s and batches keep arriving, it is never published. Nodes already remembered a slow tally of their large
-segments. We assumed that this was enough; tests showed four ways round it.
+A plan that is refused pins again. If its audit always takes over 5 s and batches keep arriving, it is never published. Nodes already remembered a slow counting audit of their large
+segments. We assumed that this was enough; tests showed four cases where it was not.
 
 | The audit was read again in full when | Now |
 |---|---|
 | Its time was spread over many partitions, each under the 0.1 s that counted as slow | The time counts over all of a node's partitions |
-| Another plan's slow tally came between, since a partition had one memo | Memos are kept for each survey |
-| The question had polygons, whose census was never remembered | It is |
-| The question gave a radius: its check that every drop is in reach was a second audit | The tally is that check |
+| Another plan's slow counting audit came between, since a partition cached one result | Results are kept for each query |
+| The question had polygons, whose count of drops was never remembered | It is |
+| The question gave a radius: its check that every drop is in reach was a second audit | The counting audit is that check |
 
-Memos are on the replica that answered, so a change of replica costs one more attempt. Three attempts are always allowed.
+Cached results are on the replica that answered, so a change of replica costs one more attempt. Three attempts are always allowed.

@@ -8,7 +8,7 @@ renaming would have been such an upgrade.
 **Choice: parse before appending, and stop after.** The leader runs the parser of `apply` on each command before it reaches the log, and the
 fuzzers now check that whatever passes is answered. A committed entry or an intact file that cannot be parsed stops the replica until its process
 restarts. It is not treated as damage, since a peer's copy is the same. The replica still tells starting peers what it holds. An unknown field
-counts as unknown too: the JSON library ignores those by default, which is a skipped entry in small.
+counts as unknown too: the JSON library ignores those by default, which would silently skip part of an entry.
 
 **Options for changing formats, weighed on paper.**
 
@@ -17,7 +17,7 @@ counts as unknown too: the JSON library ignores those by default, which is a ski
 | Stop the whole cluster to upgrade | Ingestion stops, and one forgotten node still meets entries that it cannot read |
 | Each leader negotiates with its followers | A replica that joins later reads the same log, and agreed to nothing |
 | A version for each kind of entry and file | Combinations that nobody tests |
-| One level, raised by the operator, as in Kafka | Keeps the way back open for longer, but a forgotten step leaves features refused for good. Leaving one node on the old version does the same |
+| One level, raised by the operator, as in Kafka | Allows a rollback for longer, but a forgotten step leaves features refused for good. Leaving one node on the old version does the same |
 
 **Choice: one level in the catalog, raised once every member supports the next,** as etcd does. The check is made when the entry is applied, and so
 is that of a joining node, so the two cannot race. Writers read the level from their cached map. That is safe because it never falls.

@@ -8,7 +8,7 @@ or 64 MB allocated for an input of at most 16 KB is a bug. What it accepts is th
 A state machine may not throw at all, as an entry that did would stop every replica at every start.
 
 `lab/run fuzz` runs Jazzer on every target, each in a JVM of its own, 500,000 inputs each. Seeds come from the real encoders at each run, so they follow the
-formats. Checksums are made good before the parser sees an input. `./check` replays the seeds, which must be accepted, and the past findings in `lab/findings`, in about 4 s.
+formats. Checksums are recomputed (the input is *resealed*) before the parser sees it. `./check` replays the seeds, which must be accepted, and the past findings in `lab/findings`, in about 4 s.
 **Choice.** A lab command, rather than Jazzer's JUnit runner, so that the checks run with no instrumentation.
 
 ## The clean runs
@@ -35,12 +35,12 @@ tokenizer, so they are large for any JSON.
 | backup | `backup.json` | 500,000 | 1,309 |
 | segment | A resealed segment: check, merge, page | 500,000 | 514 |
 | segment-net | Nets over it | 500,000 | 389 |
-| segment-audit | Audits and roll calls over it | 500,000 | 516 |
+| segment-audit | Audits and drop lookups over it | 500,000 | 516 |
 | segment-area | Clipping and density over it | 500,000 | 774 |
-| survey | Every kind of survey, then answered | 500,000 | 1,333 |
+| survey | Every kind of query, then answered | 500,000 | 1,333 |
 | survey-result | Their results, resealed, then merged | 500,000 | 1,319 |
-| tree-order | An order, then split into branches | 500,000 | 314 |
-| tree-report | A report | 500,000 | 669 |
+| tree-order | A request down the tree, then split into branches | 500,000 | 314 |
+| tree-report | A response up the tree | 500,000 | 669 |
 | run | A resealed run file, with its receipts and arrivals | 500,000 | 576 |
 | store-manifest | A resealed manifest, then restored and written to | 500,000 | 922 |
 | partition-commands | A log, applied to a real store, then a checkpoint and a restore | 395,585 | 929 |
@@ -51,7 +51,7 @@ tokenizer, so they are large for any JSON.
 | catalog-commands | A log of changes; each map must be restorable | 657,372 | 1,856 |
 | catalog-map | The stored map | 500,000 | 1,457 |
 | membership-calls | Greetings, offers, notices and reports | 500,000 | 1,543 |
-| planning-calls | Enquiries and the states of requests | 500,000 | 1,500 |
+| planning-calls | Polls and the states of requests | 500,000 | 1,500 |
 | chain-commands | A log of the plan chain, then saved and restored | 500,000 | 1,635 |
 | chain-state | Its checkpoint, then used | 500,000 | 1,909 |
 | plan-body | A plan in the archive | 500,000 | 2,009 |
@@ -62,24 +62,24 @@ Nothing in batches, questions, polygons, plans or CSV, which clients can send. T
 
 | Where | Bug | Now |
 |---|---|---|
-| Partition commands | One batch in two different numbers of parts made two files of one name, and `apply` threw: a poisoned log | The earlier parts are forgotten |
+| Partition commands | One batch in two different numbers of parts made two files of one name, and `apply` threw: an entry that would stop every replica | The earlier parts are forgotten |
 | Plan chain | `HeldBy` with no node threw from `apply`; a checkpoint with a missing field threw, at once or at the next command | Records refuse nulls |
-| Catalog | A node with port 0 was enrolled, and broke every use of the map; a map could place a group on a node that it did not list | Both are refused |
+| Catalog | A node with port 0 was registered, and broke every use of the map; a map could place a group on a node that it did not list | Both are refused |
 | Log files | An entry in a longer encoding than the usual one made recovery cut the file at the wrong length, losing a good entry; a bad membership threw | The file is corrupt from there |
-| Segments | NaN or out-of-range places and boxes broke the grid's arithmetic in merges, nets, roll calls and clipping | Checked on every read |
+| Segments | NaN or out-of-range places and boxes broke the grid's arithmetic in merges, nets, drop lookups and clipping | Checked on every read |
 | Segments | `check` passed a segment whose merge did not add up | It checks order and counts too |
-| Nets | Such places overflowed the stack; 2 KB could claim 96 MB | Order is checked, and room follows the bytes |
+| Nets | Such places overflowed the stack; 2 KB could claim 96 MB | Order is checked, and allocation is bounded by the input's size |
 | Run files | A forged count of arrivals ran out of memory or threw; bad versions or coordinates threw the wrong exception | Damage, which starts a repair |
-| Orders, reports, plan bodies | Undocumented exceptions | One exception each |
+| The tree's requests and responses, plan bodies | Undocumented exceptions | One exception each |
 | `cluster.json`, calls to planners | Missing fields became nulls | Refused |
 | Parquet (Hardwood) | A page that overruns its column: an endless loop | Page headers are checked first |
 | Parquet (Hardwood) | A few hundred bytes of footer took 231 MB, or the whole heap; three rounds, as each fix left another way for it to lose its place | The metadata is walked first |
 
-Fixed on sight while writing the targets: nulls in replication's calls and in lists of the catalog's; an order with no node for a task; a `backup.json` of `null`;
+Also fixed while writing the targets: nulls in replication's calls and in lists of the catalog's; a tree request with no node for a task; a `backup.json` of `null`;
 a Snappy page longer than its header says, which Hardwood hands to native code with too small a buffer.
 
 **Cost.** Checking each place and box as a segment is read, on 10 million drops, two runs each: a merge went from 1.75 and 1.72 to 1.89 and 1.77 CPU-seconds,
-and a tally of 2,000 sites from 0.121 and 0.123 to 0.127 and 0.127.
+and a counting audit of 2,000 sites from 0.121 and 0.123 to 0.127 and 0.127.
 
 ## Limits
 

@@ -6,7 +6,7 @@ three cores with the attacker, once each.
 | Case | Before | Now |
 |---|---|---|
 | A 2.3 MB polygon inside 490 nested features | The node died, out of memory | 400 |
-| A comb of 100,000 vertices, withdrawn | No plan for three minutes | The next plan is on time: see [sharing the cores](sharing-survey-cores.md) |
+| A comb of 100,000 vertices, withdrawn | No plan for three minutes | The next plan is on time: see [sharing the cores](sharing-query-cores.md) |
 | Three stars of 100,000 vertices | "No planner answers", for minutes | 400, and the next plan is on time |
 | 100,000 coincident depots; a million coincident candidates | No answer in 45 s | Answered in 5.8 s and 1.2 s |
 | 4,400 connections to each node, with no token | Every batch and plan timed out | Batches in 0.04 to 0.10 s, and 0.28 to 0.64 s under TLS; the plan comes |
@@ -36,8 +36,8 @@ Removing duplicates would have changed the user's lists, and left points a nanom
 
 ## Connections
 
-A limit for each address was the obvious remedy, but a proxy, a NAT or loopback puts the stranger and the customer at one address. Closing after every probe would
-turn the same flood into one of TLS handshakes. Neither was built. The fault was that a full port stopped accepting. Now it goes on, and closes connections of whoever
+A limit for each address was the obvious remedy, but a proxy, a NAT or loopback puts the attacker and the customer at one address. Closing after every probe would
+turn the same flood into one of TLS handshakes. Neither was built. The fault was that a full port stopped accepting. Now it goes on, and closes connections of the caller that
 holds the most: by token, then by address, idle ones first. A connection is anonymous until a token opens a route on it, and another node's is never closed.
 
 ## Bodies

@@ -31,7 +31,7 @@ commands, and 3 to 6 destroyed a partition. All 32 forgeries were caught on the 
 2. **The documents disagreed on a 429.** OpenAPI said that the batch might be saved, and `api.md` that it was not. Corrected.
 3. **While a partition was down, every partial plan took 7 s**, whatever its `seconds`, and others got a 429 from planners full of
    waiting requests. `api.md` now states a wait of 5 s for each planner's first; in seed 5 the later ones took at most about 3 s.
-4. **A planner that is stopped politely fails its requests.** After a SIGTERM, as in an upgrade, they end in a 500 with
+4. **A planner that is stopped gracefully fails its requests.** After a SIGTERM, as in an upgrade, they end in a 500 with
    `"state": "refused"` and a `RejectedExecutionException`, where a killed planner's are taken over. One request that was
    reported as refused had its plan published all the same. At 3fb6035, `run --seed 6 --seconds 45 --faults stop_planner` showed it.
    Fixed in 17a318d; see the repeat below.
@@ -61,7 +61,7 @@ In seed 7 one refusal, which spanned three faults in a row, came **22.2 s** afte
 
 ## Extended, and on separate machines
 
-The promises were listed afresh, and the check grew by what it lacked: the other questions, marks, `ingest` and `backup` under faults, `restore`,
+The promises were listed afresh, and the check grew by what it lacked: the other questions, the recognition of repeated files, `ingest` and `backup` under faults, `restore`,
 the nightly plan, rolling restarts, tokens and TLS. The old clients and the order of faults keep their seeds; the cluster has a ninth partition.
 This time the checker did read code, to trace and fix the findings and to review the fault tests.
 
@@ -89,12 +89,12 @@ The last commit had the last four runs, of which one was on separate machines. T
 
 The eight machines had two cores each and 12 partitions, and the clients a ninth. Between them the first two runs there had seven power cuts of all eight at once (two with a disk
 emptied, one with slow disks), four of single machines, five network cuts, five pauses, a spell of 8% loss, and two machines destroyed and replaced. The nightly
-plan fell due among the faults, and was published once. Those two runs were whole within 4.3 s of the load's end.
+plan fell due among the faults, and was published once. In those two runs the cluster had recovered within 4.3 s of the traffic's end.
 
 5. **`restore` exited with 2, as for bad input, when a partition had no leader.** It now exits with 1.
 6. **A request was reported as refused, and its plan was published seven seconds later.** Every node that is asked about a request follows it. As
-   planners died, two followers evidently gave it to two planners; one refused and one went on, and nothing chose between them. A planner that missed a `DELETE`
-   could do likewise. Now the catalog closes a request to plans before a refusal or a withdrawal is told, and the first to close it wins (96e7a83).
+   planners died, two such nodes evidently gave it to two planners; one refused and one went on, and nothing chose between them. A planner that missed a `DELETE`
+   could do likewise. Now the catalog closes a request to plans before a refusal or a withdrawal is reported, and the first to close it wins (96e7a83).
    A plain `POST` has no record in the catalog, so a plan can still follow its 5xx; `api.md` says so.
 7. **A node that was starting answered 401 for the map's page,** which needs no token, because the route came later. Fixed in 7a24e97.
 8. The documents did not say that a score takes no `fixed`, or that the night's request is a 404 until it is published.
@@ -113,7 +113,7 @@ on one that is paused or destroyed. The 146 s was at a load average of 911, whil
 | 96e7a83 | 7100, 7101, 1799088539, 1799091079 | own | 343 | 1,233 | 21.2 s |
 | 2d1703f | 1799091080 | 6 shared cores | 81 | 402 | 10.7 s |
 
-The last two rows are seeds that had missed the 60 s rule, or had no clean trial, on starved cores. Each was played once more, on later code. That fits starvation as the cause,
+The last two rows are seeds that had missed the 60 s rule, or had no clean trial, on starved cores. Each was run once more, on later code. That fits starvation as the cause,
 and does not show that a starved cluster recovers in time. `lab/run sabotage --seed 211` found all seven planted bugs at 2d1703f, once one of them had been
 made to fit a renamed method.
 
@@ -129,7 +129,7 @@ made to fit a renamed method.
   "at least one", and both records pass it. Such idle sites are wasted, not wrong: 6 of seed 113's 838 plans had one.
 - In seed 132 a forged radius was still small enough to be proved, so its "miss" was no forgery. Seed 101 also blamed a starting node's 503 to a wrong token,
   and the replication port for closing on a caller that offered no HTTP/2.
-- In seeds 101 and 102 the nightly drill struck nothing, as it waited to be told the planner's name.
+- In seeds 101 and 102 the test of the nightly plan injected no fault, as it waited to be told the planner's name.
 - `restore --resume` had to succeed at its first try once the status showed leaders. It is now tried again for up to 60 s, but only while it refuses for an unavailable partition.
 - A second reader found that this rule, and that for the 503, had been made looser than needed: one excused any exit of 1, and the other any token. Both were tightened.
   Both records of seed 151 pass the tighter ones, and the earlier runs used the looser. The one-machine run of that seed was stopped after its verdict, during the forgeries.

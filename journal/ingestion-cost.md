@@ -20,18 +20,18 @@ A whole cluster's directory, logs and checkpoints included, held 14.1 bytes a dr
 40 s later. A checkpoint's hard links keep merged files alive, so a replica asks for a new one when its merging is done.
 
 **Time.** We expected the sort to dominate, and a merge to cost 40 ns a drop. The sort and the write cost 125 ns, and each merge 170: a heap of
-cursors compares coordinates about six times a drop, and Z-order on doubles is not cheap. A tree of losers that remembers the level at which each
-place parts from the one that beat it (offset-value coding) decides most matches on two integers, and hands the writer the level that it needs anyway.
+cursors compares coordinates about six times a drop, and Z-order on doubles is not cheap. A loser tree that remembers the grid level at which each
+place first differs from the one that beat it (offset-value coding) decides most matches on two integers, and hands the writer the level that it needs anyway.
 
 Nanoseconds a drop spent merging, over a whole load of 12.8 million in batches of 65,536:
 
-| A run is merged when the newer ones outweigh it | Runs at the end | Heap | Tree of losers |
+| A run is merged when the newer ones outweigh it | Runs at the end | Heap | Loser tree |
 |---|---|---|---|
 | 3 times | 6 | 468 | 330 |
 | **7 times** | 13 | 361 | 242–248 |
 | 15 times | 26 | 248 | 166 |
 
-Readers pay for runs ([versions-under-compaction.md](versions-under-compaction.md)), so we took the middle, and after 20 s without a flush merge until each run is
+Each run slows reads ([versions-under-compaction.md](versions-under-compaction.md)), so we took the middle ratio, and after 20 s without a flush merge until each run is
 twice the rest. That is one more pass, about 125 ns a drop, so for a second after any pin or read
 a node's merges work only a tenth of the time. Stopping them outright would let fifty planners stop them for good.
 
@@ -56,7 +56,7 @@ The rest was the JVM. Single runs on the quiet machine, 100 million drops, in th
 | Sooner, growing, one more compiler thread, and smaller units of compilation | 11.0 | 24 | 12 |
 
 We took the growth, up to 48 MiB, and the smaller units. A node with 18 replicas then holds about 400 MiB after a backfill rather than 360, and had not given it back 45 s later. Compiling sooner would cost
-every idle node memory. A backfill now runs at 7.4 to 9.6 million drops a second on 100 million, and 9.0 to 11.3 on a billion. Finding the level that parts two places is still a tenth of it; unrolling that changed little.
+every idle node memory. A backfill now runs at 7.4 to 9.6 million drops a second on 100 million, and 9.0 to 11.3 on a billion. Finding the level at which two places first differ is still a tenth of it; unrolling that changed little.
 
 **Small batches** (`lab/run traffic`, 6 nodes, 24 partitions) cost the nodes about 1.3 ms each, spread thinly over hand-offs between threads; the store's share
 is 20 µs. Running the JDK client's callbacks on its own selector thread took the client from 0.56 to 0.32 ms a batch. Sparing the leader two hand-offs made no

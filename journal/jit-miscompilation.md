@@ -1,4 +1,4 @@
-# The compiler lost an object
+# A miscompilation by the JIT
 
 **Problem.** The first audits of uniform data died now and then with a `NullPointerException` on a
 value that cannot be null: `visit(first ? left : right, first ? leftBall : rightBall)`, where both
@@ -19,4 +19,4 @@ small, and we did not reduce this one to a test case for the JDK.
 **Choice.** Rewriting the one expression would hide the crash that we saw, but the same fault
 could as well hand back the *other* object, and that would be a wrong radius with no error. So we did both: the walk
 branches instead of choosing, and every JVM that we start turns the optimisation off. First plans
-took 0.90 to 1.06 s with all escape analysis off and 1.00 s with it on, so it buys us nothing.
+took 0.90 to 1.06 s with all escape analysis off and 1.00 s with it on, so the optimisation gains us nothing.

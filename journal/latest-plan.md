@@ -1,4 +1,4 @@
-# Which plan is tonight's
+# What `latest` means, and how to find the nightly plan
 
 **Problem.** In a review, a what-if over 22 of 20,002 drops became `latest`, and anyone who could ask could publish under the name `nightly`. A reused
 `Idempotency-Key` returned an old plan as if it were new, with `superseded: false`. And `depot verify --url` passed a plan whose other partitions were forged as empty.
@@ -7,7 +7,7 @@ Nothing here was measured; the choices are about meaning.
 **`latest`.** The review proposed that what-ifs never move it. But a cluster without a schedule has only what-ifs, and its users rely on `latest` after a plan. So every complete plan
 of all the drops still becomes it, and one that leaves drops out does only if the schedule made it. Tonight's plan is `latest?name=` with the schedule's name, and the map opens there.
 
-The chain records each latest id when the plan is published. Searching the list, as it did, would answer with an older plan once the newest was deleted.
+The plan chain records each latest id when the plan is published. Searching the list, as it did, would answer with an older plan once the newest was deleted.
 
 **The reserved name** is in the catalog, where each planner records its own at every start. Reading it from the node's settings would fail on data nodes that have no schedule, and checking it on the
 planner would fail on one that was started without. The node that is asked refuses early with a 403. If the catalog does not answer it within a second the request goes ahead,

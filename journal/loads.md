@@ -1,7 +1,7 @@
 # A load counts once
 
 **Problem.** `depot ingest` judged from a sample of hashes whether it had seen a file ([the earlier design](batch-ids.md)), and nothing recorded that a file was
-finished. A review broke it both ways. Honest files that began with the same 16 stops were refused. Overlapping exports counted twice in 6 trials of 10. Worst, a load was killed,
+finished. A review showed both false refusals and double counting. New files that began with the same 16 stops were refused. Overlapping exports counted twice in 6 trials of 10. Worst, a load was killed,
 the file grew, and the user did as the refusal said: 2.6 of 3.0 million rows were never saved, with exit code 0. After a restore, every resend counted twice.
 
 **Choice.** Identity is stated or hashed, never estimated. A load has an id and a manifest (rows, rows per batch, SHA-256) in its partition's replicated state. It is
@@ -10,15 +10,15 @@ opened before any row is sent, and the batch that brings its last rows completes
 | Question | Rejected | Chosen |
 |---|---|---|
 | When do its rows count? | At a commit: the store would need a second, hidden set of runs, and an abort | As they are saved. The status and the plans name the open loads |
-| How is it cut? | By the reader's 4 MB blocks, as before: the same rows as Parquet, or with one longer note, gave other batches | Batch *n* is rows *n·batchRows* on. Blocks are still parsed in parallel, and handed over in order |
+| How is it divided into batches? | By the reader's 4 MB blocks, as before: the same rows as Parquet, or with one longer note, gave other batches | Batch *n* is rows *n·batchRows* on. Blocks are still parsed in parallel, and handed over in order |
 | Which batches are saved? | A bitmap in the manifest, a second record of one fact | A batch's id derives from the load's id and its number, so the receipts say. A resumed load sends its saved batches again |
-| How does a plan learn of open loads? | One more survey of the final cut: a round trip inside the 5 s | The pin goes through the log, and answers with the loads that are open at that very entry. Complete loads never travel |
+| How does a plan learn of open loads? | One more query of the final cut: a round trip inside the 5 s | The pin goes through the log, and answers with the loads that are open at that very entry. Complete loads never travel |
 | How many rows were new? | Counting replies that are not replays: after a lost reply a sender takes its own batch for an old one | The load counts rows by sender, in replicated state. Two commands at once report shares that add up |
 | The default id, with a partition column | A hash for each partition: two nights that bring a small partition the same one row would be one load | One hash of the whole file |
 
 **One exception to "a new id always counts".** A file that grew after an interruption has a new hash, and would repeat the rows that were saved. If no id was given and the partition has
 an open load, the command hashes that many of the file's first rows, and refuses on an exact match. That costs a third reading, only then. Complete loads are not compared so: a day
-may honestly begin with the one row of an earlier file. `--load` overrides it.
+may legitimately begin with the one row of an earlier file. `--load` overrides it.
 
 **Replays.** A node sends a batch again by itself when a leader dies, and the second copy finds a receipt. So each request carries a random number, and replicas remember it for the last 1,024
 versions, outside the checkpoint. `Idempotent-Replayed` is set unless the number matches.
@@ -27,7 +27,7 @@ versions, outside the checkpoint. `Idempotent-Replayed` is set unless the number
 Receipts before drops would acknowledge a batch that is not there yet, and drops before receipts would let a resend count twice. So a restore is itself a load, which needs an empty partition and holds
 other batches back until both are in. That check is in the state machine, so no `--resume` can double the drops of the backup's own cluster.
 
-**Taking a load back** is not built, but needs no other manifest. A run does not know which batch a drop came from, so the client must send the rows again. It can cut the same batches from the file in any
+**Retracting a load** is not built, but needs no other manifest. A run does not know which batch a drop came from, so the client must send the rows again. It can cut the same batches from the file in any
 format, and each receipt says whether that batch was saved, with the hash of its content. What is missing is a `retracted` state and the log entry that subtracts.
 
 **Cost.** A manifest is about 130 bytes in each checkpoint, and all stay on the heap. A load takes four reads and one write of the log beside its batches.

@@ -16,7 +16,7 @@ Eight threads, with the nets fetched on the same cores. `depot verify`'s check c
 | Workload | Farthest-first | Packing, 0.1 to 0.8 s | 1 s | 3 s | 10 s | 60 s | Its check |
 |---|---|---|---|---|---|---|---|
 | courier, 100 million, km | 23.86 | 28.52 | 31.25 to 31.75 | 32.64 | 33.01 to 33.02 | 33.228 | 1.7 s |
-| The same, nets at hand | | 28.58 | 31.7 to 32.1 | 32.72 | 33.03 to 33.08 | | |
+| The same, nets already fetched | | 28.58 | 31.7 to 32.1 | 32.72 | 33.03 to 33.08 | | |
 | An earlier prototype in C++, checks not counted | 24.50 | 29.60 | 32.38 | 32.85 | 33.10 | 33.226 | |
 | uniform-2d, 10 million | 0.00977 | 0.01083 | | 0.01223 | 0.01244 to 0.01249 | 0.01261 | 1.8 s |
 | uniform-3d | 0.0341 | 0.0378 | | | 0.0473 to 0.0478 | 0.0486 | 8 s |
@@ -43,16 +43,16 @@ On 30 million courier drops in 10 s, k = 20,000 goes from 6.62 km to 8.69, and k
 
 ## The method
 
-A greedy sweep packing opens. Then come stages, each six times as long as the last. In each, the programme goes through *generation* (rows and
-balls come and go, and the radius is adjusted), *convergence* (radius and rows fixed, ever smaller steps), and the *proof* (`makeFeasible`).
+A greedy sweep packing comes first. Then come stages, each six times as long as the last. In each, the programme goes through *generation* (rows and
+balls are added and removed, and the radius is adjusted), *convergence* (radius and rows fixed, ever smaller steps), and the *proof* (`makeFeasible`).
 
-**One pass is the whole proof.** On a surface, each row in turn gives up the excess of the heaviest ball on whose boundary it lies.
+**One pass is the whole proof.** On a surface, each row's weight in turn is lowered by the excess of the heaviest ball on whose boundary it lies.
 Weights only fall, so one parallel pass with no locks leaves no ball overloaded. There is no second pass to check the first, and
 a bug anywhere else in the search can only cost quality. In a volume, branch and bound does the same: over boxes at first, and
 now [over tubes](billions-in-four-dimensions.md).
 
 **The programme is solved by iterative scaling**, which takes one ball at a time and needs no transposed matrix. That prototype's
-primal-dual method was not rebuilt, so the two have not been raced on one machine.
+primal-dual method was not rebuilt, so the two have not been compared on one machine.
 
 ## What mattered on a surface
 
@@ -69,7 +69,7 @@ worth 0.1 km.
 
 - We expected the solver of the programme to be the bottleneck. It is the finding of overloaded balls: given the chance, the
   weights fit the known balls and overload the rest. A small step size beats a large one, and the sweep takes half the time.
-- Rows matter more than rounds, down to some 25 rounds. So the clock sets the number of rows, and no length is a constant.
+- Rows matter more than rounds, down to some 25 rounds. So the number of rows is chosen from the time available, and no distance is a fixed constant.
 - **Moving the radius while the weights converge fails, either way.** Lowering it takes rows out of the known balls, the weights
   grow into the gap, and the proof's loss went from 21 to 40 in one round. Raising it to spend a surplus lost most of the one-second runs. The
   radius is now fixed before convergence, with a margin from the overload that the sweeps measure.
@@ -79,7 +79,7 @@ worth 0.1 km.
 - At 1e15, where doubles are 1/8 apart, centres could not be represented and the search proved nothing beyond the packing (5.30).
   Moving the drops to the origin, exactly, gave 6.20 in 6 s.
 
-## One method for all dimensions lost, both ways
+## Surfaces and volumes each need their own method
 
 | | 10 s, uniform-2d | 5 to 7 s of search, uniform-3d |
 |---|---|---|
@@ -87,9 +87,9 @@ worth 0.1 km.
 | Rows on a lattice, smooth weights, inflated balls | 0.01228 | **0.0484** |
 | Rows on a lattice, equal weights | | 0.0475 |
 
-The 3-D figures are extrapolated from the weight left at a fixed radius. In a volume there are too many distinct balls for cuts
+The 3-D figures are extrapolated from the weight left at a fixed radius. In a volume there are too many distinct balls for cutting planes
 to converge: 50,000 new overloads turned up in every round. What works is to keep the weights smooth, solve for slightly larger
-balls than are proved, and cut only what still sticks out. A proof's cost rises steeply as that margin shrinks, so
+balls than are proved, and add constraints only for balls that are still overloaded. A proof's cost rises steeply as that margin shrinks, so
 the margin follows the measured cost of proving samples. The two cases share the programme, its solver, the stages and the `RadiusController`, and differ in `LpStrategy`.
 
 - Greedy descents to heavy balls fit the noise where rows are dense (0.0481, against 0.0484 with random balls as well), but are
@@ -111,13 +111,13 @@ A stage that fails its proof adds nothing, so the worst of five runs depends on 
 With three or four rounds of convergence the proof took 9 to 16 of the weight, and with ten it took 1. So generation now stops in time for about six, and a proof that is under way may end 6% late (`BoundSchedule`).
 Twice the gain on the radius gains 0.1 km in a one-second plan, but oscillates in a long stage, so only the first stage does.
 
-**A bug that this made.** When a first stage was cut short and failed, the search took that for an aim too high, and halved it: ten seconds then proved 29.7 to 30.2 km. It now retreats only after a stage that had all its rounds.
+**A bug that this made.** When a first stage was cut short and failed, the search concluded that its target was too high, and halved it: ten seconds then proved 29.7 to 30.2 km. It now lowers the target only after a stage that had all its rounds.
 
 **What failed in one second.** Fewer rows (12 or 8 for a site against 20) proved 29.8 and 29.5 km against 30.3 on starved cores. Starting from evenly spread rows saved no time. The first six rounds are erratic either way.
 
 ## What is still weak
 
-- A cold JVM spends most of a second compiling. Without a rehearsal, a first one-second search proves only the packing.
+- A cold JVM spends most of a second compiling. Without a warm-up, a first one-second search proves only the packing.
 - A stage that fails its proof adds nothing, and the bound stays at the stage before, 3 to 4% lower on courier at 10 s.
 - In a volume, the first second or two rarely beat the packing, and a warm start inherits the radius but not the weights.
 - A thin sheet in four dimensions is checked as if it filled its boxes, and gains only 5% over the packing in 5 s.

@@ -3,9 +3,9 @@
 **Problem.** The schedule must outlive any node and publish one plan a day. Nothing here was measured; the choice is about failures.
 
 **An elected scheduler** (the catalog's leader asks, and records the date) needs a new record in the catalog, and still has a gap
-between recording and planning in which a crash either loses the night or doubles it.
+between recording and planning in which a crash either skips that night's plan or makes it twice.
 
-**Everybody asks** (chosen). The plan chain already takes one plan for a request's id, and planners already join a request that
+**Every planner asks** (chosen). The plan chain already takes one plan for a request's id, and planners already join a request that
 they know. So each planner asks under the id `nightly-DATE`, and no record of dates is needed. The question is not part of the
 id, as it is for a client's `Idempotency-Key`, or changing it during a rolling restart would plan the night twice. It must have a
 name, since the chain forgets a request when its plan expires.

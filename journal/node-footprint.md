@@ -17,7 +17,7 @@ hold three partitions **and** the catalog. "Private" leaves out mapped files, wh
 | **Both compilers, the threshold, 12 MiB young, no TLS stack, a collection when quiet** | **142 to 143** | **115 to 116** |
 | The same after two and a half minutes, in two runs | 145 to 163 | 114 to 130 |
 
-So the target is met apart from mapped files, and only just missed with them once the compiler has seen the heartbeats. Native
+So the target is met apart from mapped files, and only just missed with them once the code for heartbeats has been compiled. Native
 memory tracking showed where the first 70 MiB were: Netty keeps a chunk for each thread that ever wrote. What is left is mostly
 classes: 9,000 of them, in 40 MiB of metaspace and 8 of symbols, against 14 MiB of live heap.
 

@@ -25,10 +25,10 @@ A file cannot be split at arbitrary offsets, since a line break inside quotes lo
 scans 4 MB for quotes and line breaks, and then parses those rows while the next thread scans on. That also gives true line
 numbers, and works on a pipe.
 
-## One huge file: the audits were
+## With one huge file, the audits were the bottleneck
 
 We expected the sequential scan to be the limit. But an unsorted file became some 550 segments that each span the
-country, in a single partition, which one thread surveyed.
+country, in a single partition, which one thread queried.
 
 | One file | Summarise, s | Issue, s |
 |---|---|---|
@@ -38,7 +38,7 @@ country, in a single partition, which one thread surveyed.
 
 Merging raised the processor time from 44 to 61 s. Every audit of the search repays it.
 
-## Memory: the collector was
+## The garbage collector decided the memory
 
 The packed drops take about 6 bytes each, but G1 grew the heap with garbage. Peak MiB, single runs; rows marked * are from
 before chunks were merged.
@@ -61,7 +61,7 @@ at a load of over 100. We have not measured that on a quiet machine. `java -jar`
 ## A file that was cut off
 
 Most cuts leave too few columns, half a number or an open quote, and are errors anyway. But `-74.0060152` cut to `-7` is a
-valid drop, an ocean away, and it takes a depot. All that shows is a missing last line break, which RFC 4180 allows and many
+valid drop, an ocean away, and a whole depot is spent on it. All that shows is a missing last line break, which RFC 4180 allows and many
 programs omit.
 
 - *Refuse every such file:* safe, but turns away valid data every day.

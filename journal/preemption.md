@@ -1,17 +1,17 @@
 # Requests that end, and a nightly plan that does not wait
 
-**Problem.** In a review, two plain `POST`s for a day each, whose clients had gone, held every long seat. The nightly plan got a 429, and nobody could list or cancel them.
+**Problem.** In a review, two plain `POST`s for a day each, whose clients had gone, held every slot for long plans. The nightly plan got a 429, and nobody could list or cancel them.
 
-## Room for the nightly plan
+## Capacity for the nightly plan
 
 | Option | |
 |---|---|
-| A seat and cores that stay free for it | Idle all day. A small planner has one long seat, so it would have none for what-ifs, or half the heap for each |
+| A slot and cores that stay free for it | Idle all day. A small planner has one long slot, so it would have none for what-ifs, or half the heap for each |
 | End the what-ifs' searches early, and publish what they have | Loses no work. But one that was asked for ten minutes might get one second, and its client would not be told |
 | Refuse the what-ifs | Their clients would have to ask again |
 | **Stop them, and queue them again with their deadline** | Chosen. They lose their search so far, once a day |
 
-A what-if that does not stop within a second loses its seat regardless, so for a moment the heap may be overcommitted. Threads are fixed when a plan starts. So a what-if waits for the
+A what-if that does not stop within a second loses its slot regardless, so for a moment the heap may be overcommitted. Threads are fixed when a plan starts. So a what-if waits for the
 nightly plan's end if that costs less than half of its time, and otherwise runs on one thread.
 
 A ten-second plan under the schedule's name, k = 500 on 400,000 drops, three nodes on four cores, single runs:

@@ -36,27 +36,27 @@ On courier with the same delay, 36.45 and 36.49 km became 36.02 to 36.35.
 
 ## What follows from it
 
-- **Coarser nets will do.** Courier ended at 36.7 km from 330,000 cells in three audits; the prototypes had needed five for 37.2. On dense, 650,000 cells
-  did as well as 2.5 million (means of three: 37.19 against 37.25), since the search runs faster. So a net that is solid at its own scale is not refined much further.
-- **Nets come in steps**, each at most eight times the last, and the next is sent for only if the last was quick (`NetRefiner`). In courier-mixed the search used to wait
+- **Coarser nets suffice.** Courier ended at 36.7 km from 330,000 cells in three audits; the prototypes had needed five for 37.2. On dense, 650,000 cells
+  did as well as 2.5 million (means of three: 37.19 against 37.25), since the search runs faster. So a net with few empty cells among its occupied ones (a *solid* net) is not refined much further.
+- **Nets come in steps**, each at most eight times the last, and the next is fetched only if the last was quick (`NetRefiner`). In courier-mixed the search used to wait
   for two fine nets in a row, of which it used the second. On 12 cores the factor went from 1.204 to 1.111.
-- **The bound takes a fine net only if it is at hand.** A pool of 60 cells for each row proved no more than one of 16 (33.11 and 33.12 km), and one of 5 proved 33.02.
-- **A few partitions speak for all** only if their net is solid and fills the coarse one (`PartitionSampling`), as with uniform drops. We did not try that on courier, where the
+- **The bound takes a fine net only if it has already been fetched.** A pool of 60 cells for each row proved no more than one of 16 (33.11 and 33.12 km), and one of 5 proved 33.02.
+- **A sample of the partitions stands for all** only if their net is solid and fills the coarse one (`PartitionSampling`), as with uniform drops. We did not try that on courier, where the
   drops that decide the radius are the rare ones that a sample lacks.
 
 ## What failed
 
-- *Margins.* If cells in solid country must be covered with room to spare, the net's radius should be too low by the same amount everywhere. Means of three on dense: 37.39 and 37.52 km for two sizes
+- *Margins.* If cells in densely filled regions must be covered with room to spare, the net's radius should be too low by the same amount everywhere. Means of three on dense: 37.39 and 37.52 km for two sizes
   of margin, against 37.42 with none.
 - *Audits in the background during the descent*, once a second: 37.36 against 37.25. What they find is stale by the next step, and slows every move.
 - *Counting on only 70% of a gap's allowance*, the distance by which its farthest drop falls short of the vertex. Means of six against 95%: 36.07 and 36.00 km on courier,
   37.36 and 37.28 on dense. All of it is counted on now.
 - *More sweeps for each projection, longer moves, more or fewer rounds at the end, a faster decay of weights:* nothing that we could tell from noise. Longer rounds are a risk, since
-  tightened sites have no good true radius until the last rounds; two such runs of three ended 0.4 and 0.6 km high. So the last constraint generation keeps a round to spare.
+  tightened sites have no good true radius until the last rounds; two such runs of three ended 0.4 and 0.6 km high. So the last constraint generation reserves a spare round.
 
 **Wrong guesses.** We blamed the towns' edges, which a net erodes, and designed three kinds of summary for them before we counted. And we took courier-mixed for a
 problem of merging nets alone; its audits are also ten times slower, since every run of every partition borders on every site.
 
 **On real machines** (8 planner threads, ten seconds): the first version left about 8 billion drops at 37.46 to 37.57 km, and a later one left 3 billion of courier-mixed at 37.18 km, a factor of 1.122.
 
-**Not done.** Easing works only on a surface and for sites anywhere. Sites at drops still settle by the cover search.
+**Not done.** Projection repair works only on a surface and for sites anywhere. Sites at drops are still repaired by the cover search.

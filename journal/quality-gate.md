@@ -59,6 +59,6 @@ over a dozen other settings before we kept the one case that guards it.
 ## What it does not test
 
 - Speed. A kernel that becomes slower but counts the same operations passes. That is for benchmarks.
-- Threads, and whatever happens while a net is on its way, since on counted work every call ends at once.
+- Threads, and whatever happens while a net is being fetched, since on counted work every call ends at once.
 - A loss of under about 1% in the radius.
 - The counts are estimates. Changing one moves the results as a change of the time limit would.

@@ -9,7 +9,7 @@ load of 14 to 120, with one disk. Rates swing severalfold with that load, so the
 ## Our own gRPC service
 
 Ratis's gRPC transport can't carry a secret without TLS, and opens its client and administration protocols. We needed calls
-of our own for the gate anyway. So Ratis gets ours through its transport interface: one port, one check of the secret, and a
+of our own for the restart gate anyway. So Ratis gets ours through its transport interface: one port, one check of the secret, and a
 `LogSender` that sends one batch and waits for the reply. There is no pipelining, so a group moves at most 1 MiB a round trip:
 about 20 MiB/s at 50 ms. Ratis's transport was not measured beside it; an earlier trial got 75 to 97 MiB/s from it.
 
@@ -22,7 +22,7 @@ gRPC backs off for up to two minutes after a failure, so a connection that fails
 
 The rates are from alternating runs; the idle figures from one run each, of a node with three partitions and the catalog.
 
-## Time
+## Election timeouts
 
 A follower looks at the clock once a timeout, so it can take two to miss its leader. Timeouts of 1 to 2 s gave up to 3.8 s in
 the trial, too near the 4 s allowed. We use 0.8 to 1.2 s, with a heartbeat every 0.4 s. No load below caused an election.
@@ -48,7 +48,7 @@ What bounds the rest:
 - A leader takes 8 MiB and 1,024 commands a group, and an eighth of the heap for all groups. Beyond that it says "overloaded".
 - Ratis caches about two log files a group, so their size is the heap's share: 128 KiB to 4 MiB.
 - It also keeps each unapplied entry of a follower, and each file that it replays after a start. `RatisStateMachineAdapter` strips the first.
-  `RatisInternals` lifts the second by reflection. Both are from reading its source.
+  `RatisInternals` releases the second by reflection. Both are from reading its source.
 - A checkpoint comes every 16 MiB of log, or after 1 MiB and 20 s.
 
 **150 groups** work, but are heavy: 432 MiB, 879 threads and 20 to 23% of a core when idle (46% while compiling; all before the

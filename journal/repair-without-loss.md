@@ -7,9 +7,9 @@ In the worst schedule, one flipped bit was copied to all three replicas as they 
 |---|---|---|
 | One flipped bit destroyed three copies | A checkpoint hashed a segment as the disk returned it, so the digest certified the damage | The file's own checksum is verified after it is hashed |
 | A failed sync was forgotten | The restart synced the same file again, which succeeds and writes nothing | The open log file is written anew at each start. A download gets one sync |
-| Catching up overwrote committed entries | A donor lent what its slow disk had not yet truncated | It lends only what its log in memory holds |
+| Catching up overwrote committed entries | The source of the copy served entries that its slow disk had not yet truncated | It serves only what its log in memory holds |
 | Repairing a checkpoint deleted an intact log | A peer's older checkpoint did not join this log, which was dropped | The entries between the two are copied first |
-| A single copy lost half its log in silence | A short closed file passed for a torn write | A file shorter than its name says is corrupt |
+| A single copy lost half its log in silence | A short closed file was mistaken for a torn write | A file shorter than its name says is corrupt |
 | A bad sector stalled a replica for good | A read error aborted recovery | It is damage like any other |
 | Two leaders in one term | A start trusted a list of members that only one log held | It waits for everyone listed at the last command, or later |
 | A move stalled when one node died | Only the leaving member held its removal | A replica with no leader for 10 s copies a more advanced log |
@@ -44,12 +44,12 @@ terms of its files. If some log reaches that bound, nothing is missing. If not, 
 alone goes on, since every committed entry is then on another disk. Nothing is set aside before that decision, so a read error that passes costs nothing.
 
 **A torn write or a lost tail?** The open log file cannot tell. A marker's name now follows the committed index, by one unsynced rename each half second. An
-older marker is still true, so it needs no sync. Writing the last *synced* index instead would have stalled sound groups, since that entry may be replaced.
+older marker is still true, so it needs no sync. Writing the last *synced* index instead would have stalled intact groups, since that entry may be replaced.
 
 **Without a checkpoint, the log is not used.** Its first entry's predecessor is unknown, so it cannot be joined safely to a peer's checkpoint. It is set aside, and
 counts only towards the bound.
 
-**A leaderless replica asks before it starts over.** The review's rule restarted it every 10 s. A restart returns the state to the checkpoint until there is a
+**A leaderless replica polls its peers before it restarts.** The review's rule restarted it every 10 s. A restart returns the state to the checkpoint until there is a
 leader, so a lone survivor would have stopped serving its pinned versions.
 
 **The pause monitor** is still stopped by reflection. The corrected key is also its threshold, so it would now depose every leader after a stall of 2 s, and no
@@ -58,7 +58,7 @@ setting turns it off.
 ## Why the fault suite missed these
 
 It had no failed reads or syncs, and no damaged messages. Its flipped bits did not meet the narrow windows above: before a segment's first checkpoint and followed by
-two restarts under load, or a damaged replica ahead of its only donor. And it judged what clients saw, so a group that ran on two good copies looked the same as one on three.
+two restarts under load, or a damaged replica ahead of its only source replica. And it judged what clients saw, so a group that ran on two good copies looked the same as one on three.
 
 ## Evidence
 

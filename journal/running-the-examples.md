@@ -21,4 +21,4 @@ The rules for lag, the heap, the CA and unfit TLS files evaluate, but were not p
 Nothing alerted on the worst state, a partition with no leader, unless clients happened to be failing; hence `depot_groups`.
 
 **Left as it is.** A leader whose disk is nearly full refuses batches and keeps leading, although its peers have room. As a follower it
-would spend the reserve that lets it go on serving plans. So its partitions wait for an operator, whom `DepotDiskFilling` has called.
+would spend the reserve that lets it go on serving plans. So its partitions wait for an operator, whom `DepotDiskFilling` has alerted.

@@ -8,7 +8,7 @@ All figures are single runs with k = 2,000 on 8 cores of a busy 32-core machine;
 cubes 10 million. Radii are true ones unless marked *net*. Runs that differ only in the seed differ by about 0.05 km.
 `lab/run radius` prints the curves of the method that shipped.
 
-## The rivals
+## The methods compared
 
 1. **Penalty search with trials** (commit 46affbf): L-BFGS on patches of 24 sites, trials that move, remove or insert a
    site in patches of 13, and Metropolis acceptance.
@@ -26,7 +26,7 @@ cubes 10 million. Radii are true ones unless marked *net*. Runs that differ only
 
 The penalty runs gave their last 15% to an untuned cover search. The penalty search got one round of tuning and the others many, so the table is unfair to it; the prototype had 36.07.
 But the cover search passed 36.3 km on its first run, with no tuning at all, and also does sites at drops, candidates,
-fixed depots and warm starts. The trials were the largest piece of code, and they went.
+fixed depots and warm starts. The trials were the largest piece of code, and they were removed.
 
 **Choice.** The cover search always ends the search. Annealing comes first if the drops' box-counting dimension, at
 64 cells to a site, is over 1.92, and gets from 30% of the time on a square to 85% in a volume. Courier measures 1.83 to
@@ -52,21 +52,21 @@ We tuned on a fixed net of 2.5 million drops, with no audits (*net* radii in km,
 | Always the latest uncovered drop, not one of the last few (against 35.72 to 35.79) | 35.89 |
 | No tabu on the last mover (against 35.79) | 35.77 |
 
-So the tabu went. Taking the farthest drop of a whole uncovered area instead of one bucket's, and moving on while a few drops are still uncovered, gained nothing that we could tell from noise. A dozen other settings all end between 35.69 and 35.79.
+So the tabu was removed. Taking the farthest drop of a whole uncovered area instead of one bucket's, and moving on while a few drops are still uncovered, gained nothing that we could tell from noise. A dozen other settings all end between 35.69 and 35.79.
 
 ## Annealing
 
-- With momentum and a narrow band, sites coasted away from the drops that had been collected, and the cube's radius
+- With momentum and a narrow band, sites drifted away from the drops that had been collected, and the cube's radius
   *rose* from 0.061 to 0.11. Hence the limit on a move.
 - The worst cell stayed 3 to 4% above the typical one: a site in the middle of a cell that is too large feels no force,
   and its neighbours feel nothing of its drops. Letting far drops pull at the next three sites too took the cube from
   0.0610 to 0.0592 in 5 s. Nothing else that we tried gained as much.
-- A net keeps the least drop of each cell, so it shuns the upper faces of a cube. In four dimensions a solution that was
+- A net keeps the least drop of each cell, so it has few drops on the upper faces of a cube. In four dimensions a solution that was
   0.125 on the net was 0.150 in truth. Audits therefore run from the start.
 
 ## Wrong guesses
 
-We took the cover search for a finisher, and too slow for even data; it is the main method, and beats annealing on the
+We took the cover search for a finisher, and too slow for uniform data; it is the main method, and beats annealing on the
 square. We expected it to need vector instructions; a step takes some 50 µs, and a million steps are enough.
 
 ## What it reaches

@@ -36,7 +36,7 @@ The bound now adds them to each net that it indexes. Mean bounds of eight seeds 
 | With the audits' drops | 89.14 | 43.92 | 112.38 | 124.61 | 112.45 | 0.016597 | 0.12958 | 0.2606 |
 
 On a surface it gains nothing that we can tell from noise. On the cube it gains 0.5%, and did so for all eight seeds; on the 4-cube 0.9%, for six of
-eight. That favours it: on one thread every audit comes before the bound starts. With several threads the bound sees only the drops
+eight. This test favours the change: on one thread every audit comes before the bound starts. With several threads the bound sees only the drops
 that were found before it fetched its last net, and the runs below cannot tell the gain from noise. We kept it, since it costs one line.
 
 ## A mistake in merging the sweeps

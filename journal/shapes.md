@@ -1,4 +1,4 @@
-# Shapes that nothing was tuned to
+# Plans on distributions that the searches were not tuned to
 
 **Problem.** The searches were built on one country and three cubes. `lab/run shapes all --points 2000000 -k 10,100,2000,20000 --seconds 1,10 --threads 6`
 plans and verifies on 21 made-up terrains, in one process; `Terrain` describes them.
@@ -31,7 +31,7 @@ heavily loaded 32-core machine, at `d1f41e9` down to far-square and `c1f4f8f` fr
 | gaussian-4d | 1.14; 1.05 | 1.25; 1.16 | 1.94; 1.30 | 2.05 (**3.6 s**); 1.69 |
 
 An earlier pass, before the changes below, had one second on world at 1.06 for k = 2,000, and on clumps-4d at 1.51. We have not found out how much
-of that difference is load. An even surface cannot be proved much below 1.10, since discs that cover it must overlap, and a volume fares worse.
+of that difference is load. A uniformly filled surface cannot be proved much below 1.10, since discs that cover it must overlap, and a volume fares worse.
 
 ## What it found
 
@@ -39,7 +39,7 @@ The worst cases had k = 20,000. On 3 million uniform 4-D drops, a first plan too
 pole, one second took 6.4 s, and ten took 12.8 s to reach 2.08.
 
 - **Audits filtered more sites than there were drops.** Where a partition's drops are sparser than the sites, a leaf is wider than a site's
-  cell and keeps hundreds of candidates. Such drops now look their site up in a k-d tree. A tally of 20,000 sites over 200,000 4-D drops went from
+  cell and keeps hundreds of candidates. Such drops now look their site up in a k-d tree. A counting audit of 20,000 sites over 200,000 4-D drops went from
   4.3 to 0.7 µs a drop, and over 100,000 in 3-D from 2.2 to 0.5. Switching at 32 candidates made k = 2,000 up to three times slower, so it is 256. On a thin sample
   of courier with 20,000 sites the look-up was slower (0.7 against 0.4 µs); we then made the switch rarer for inner nodes, and did not measure again.
 - **The packing's tiles held one drop each** in four dimensions, because their width was chosen for a surface.

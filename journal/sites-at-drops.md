@@ -11,20 +11,20 @@ Single runs of `lab/run radius --at-drops`, 5 million drops, k = 2,000, on a bus
 | Anneal, round to the nearest known drop, cover search | 3, 12 | 0.1523 | 0.0665 | 1.049 | 1.42 |
 | With `IteratedConditionalModes` after the rounding | 3, 12 | 0.1491 | 0.0626 | 1.049 | 1.41 |
 | The same | 6, 12 | 0.1352 | | 1.054 | 1.21 |
-| **With a survey for the nearest drops** | 6, 10 | 0.1363, 0.1361 | | **1.001** | **1.000** |
+| **With a query for the nearest drops** | 6, 10 | 0.1363, 0.1361 | | **1.001** | **1.000** |
 | For scale: sites anywhere | 6, 12 | 0.1237 | | | |
 
 **Choice: both.**
 - `NearestDropsQuery` brings the nearest drop in each orthant around some points. It is asked once, at the places where sites would stand if they
-  were free. It reuses an audit's findings and their merge, by reporting how far a drop lies *inside* a reach.
+  were free. It reuses an audit's findings and their merge, by reporting how far a drop lies *inside* a given distance.
 - `IteratedConditionalModes` lets each site in turn pick the best of its 16 nearest drops, given where its neighbours stand, so that they make up
   for each other. A cost of the eighth power left the worst known drop at 0.1313, and the fourth at 0.1332 and 0.1362.
 
-On courier (30 million drops, 3 threads, 12 s) the survey changes nothing: 35.86 to 35.98 km with it, and 35.92 to 36.01 without.
+On courier (30 million drops, 3 threads, 12 s) the query changes nothing: 35.86 to 35.98 km with it, and 35.92 to 36.01 without.
 
-**Wrong guesses.** We thought that the survey alone would do. It solves planted balls, and gains nothing that we could see on the 4-cube,
+**Wrong guesses.** We thought that the query alone would do. It solves planted balls, and gains nothing that we could see on the 4-cube,
 whose net already holds over half of these drops. For two runs it also seemed to do nothing for planted balls: the lab's wrapper round the auditor was not passing it on.
 
-**Missed.** The 4-cube is still 10% worse at drops. Most cells reach 0.127, and the rest is a tail of single sites that a few audits cannot repair.
+**Missed.** The 4-cube is still 10% worse at drops. Most cells reach 0.127, and the rest are a few single sites that a few audits cannot repair.
 Part of the gap is real, and the certificate cannot show it: its balls are centred anywhere.
-On a cluster with 10 million drops, planted balls reached 1.005 and 1.000 in two and three dimensions, but [only 1.20 in four](reach.md).
+On a cluster with 10 million drops, planted balls reached 1.005 and 1.000 in two and three dimensions, but [only 1.20 in four](cluster-factors.md).

@@ -43,11 +43,11 @@ A merge first notes two bytes for each point and then allocates its result exact
 small: a planner over files merges on every thread at once, and holds a pair of nets on each.
 
 **Agreeing on the scale.** Asked only for a budget, each regional partition fills all of it at its own fine scale.
-`NetFetcher` asks for 256 cells first, measures how fast cells multiply from level to level, and then names the level.
+`NetFetcher` asks for 256 cells first, measures how fast cells multiply from level to level, and then asks for a specific level.
 
 **No provenance in nets.** Our first design had each row remember its partition, so that rows could be dropped with a
 partition. But versions only grow, so that matters only when a partial plan loses a partition in mid-flight. Then the planner
-holds a roll call of its rows among the partitions that remain (`DraftPlan.movedTo`). Nets are a fifth smaller, and an
+looks its rows up in the partitions that remain (`DraftPlan.movedTo`). Nets are a fifth smaller, and an
 earlier plan needs no hidden column to serve as a warm start.
 
 **Wrong guess.** We expected farthest-point to be far slower to build. With boxes over runs in Z-order it is within a

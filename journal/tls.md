@@ -25,12 +25,12 @@ second each (100 hosts took 10.6 s), and that keys must be PKCS#8, which one lin
 - **The API's port stays shared.** It asks for a certificate, and `/wire` demands one. A third port would have changed every node's
   record in the catalog. The check looks at the connection, because a plain request can say `GET https://...`.
 - **The secret stays.** A certificate says only that the CA signed it, and an operator's CA may sign much else.
-- **A node shakes hands with itself,** in memory, before it listens and before it takes up new files. So names, dates, uses, chain and
+- **A node performs a TLS handshake with itself,** in memory, before it listens and before it takes up new files. So names, dates, uses, chain and
   key are judged by the very code that its peers run, and we hold no second copy of those rules.
 - **Renewal needs no restart,** since nodes restart one at a time, and there may be 3,000. Jetty, gRPC and the JDK's client each have
   their own way to reload, or none. One `SSLContext` that forwards to the latest serves all three. For that reason replication uses the JDK's
   TLS and not the BoringSSL inside Ratis, which was not timed.
-- **All nodes or none.** A port that served both would be open to whoever asks in the clear. Plain HTTP is parsed only to be told so.
+- **All nodes or none.** A port that served both would be open to whoever asks in the clear. Plain HTTP is parsed only to answer that TLS is required.
 - Our limit on slow headers looked for an HTTP parser, and under TLS would have found none. It now looks inside, and also cuts off
   a trickled handshake.
 
@@ -52,13 +52,13 @@ That is 6% more work on the nodes for a backfill, and no difference in a first p
 data nodes had been told to optimise later, were worse: 85 and 83 processor seconds against 76 and 68, or 17%. One of those runs met a
 load of 160, and took 24.5 s against 10.9, and 3.09 s against 1.70 for its first plan.
 
-**Small machines feel it more.** Three nodes on one shared core formed a cluster in 29 s against 20, took 3 million drops in 30 s
+**It costs more on small machines.** Three nodes on one shared core formed a cluster in 29 s against 20, took 3 million drops in 30 s
 against 15, and gave a first plan in 4.7 s against 3.2 (one run each). On all the cores, the same small load cost the nodes 13 to 14
 processor seconds against 9 to 10. We guessed that the cipher was waiting for the optimising compiler, which alone uses the processor's AES
 instructions. Having it compiled a hundred times sooner gave 10 to 13, but added 3 to the start, so that was dropped.
 
 **A new connection costs a node 10 to 23 ms of processor,** against 1 to 2, over its first 500 full handshakes. Idle connections
-close after 20 s, so a plan after a pause shakes hands again: 0.31 and 1.65 s, against 0.36 and 0.51. `depot status` calls every node
+close after 20 s, so a plan after a pause needs new handshakes: 0.31 and 1.65 s, against 0.36 and 0.51. `depot status` calls every node
 from one, so on thousands of nodes it would cost that one many seconds, and may report some as unreachable. **TLS has not been run beyond five nodes.**
 
 ## Tried by hand, beside the tests

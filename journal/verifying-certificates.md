@@ -9,7 +9,7 @@ Witnesses, of which no ball may hold two, need only each row's nearest neighbour
 at any margin.
 
 Everything else is one branch and bound over regions of centres (`HeavyBallSearch`). A row is in all of a region's balls, in none,
-or in doubt. The region is cleared if the first and last kinds are light enough together, and is otherwise halved. Sums are
+or in doubt. The region is cleared if the rows that are in all balls or in doubt are light enough together, and is otherwise halved. Sums are
 of integers, and L is widened by the rounding error, so error can only reject. A space supplies just its regions:
 
 - **Sphere:** rectangles of latitude and longitude, tested by the triangle inequality on chords. Poles, the antimeridian and
@@ -63,4 +63,4 @@ part in a million or more.
 
 On a lattice many drops are equally near two sites, and the planner may count them for either. Bounding each site's count
 from above and below would let a forger move drops between distant sites. So the verifier groups drops by their set of
-nearest sites, and finds a flow from the groups to the stated counts (`Assignment`).
+nearest sites, and finds a flow from the groups to the stated counts (`TieAssignment`).

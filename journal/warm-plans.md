@@ -4,7 +4,7 @@
 against 35.94), with no site moved, although it nearly worked in one process. And ten warm seconds moved four sites in five for 0.2%.
 
 Figures are single runs of `lab/run reach --drops 50000000 --threads 12`, courier, k = 2,000, with the whole cluster on 14
-cores of a busy machine. A day's drops spoil a plan of 35.4 km to between 36 and 43.
+cores of a busy machine. A day's drops raise the radius of a plan of 35.4 km to between 36 and 43.
 
 ## Where the second went
 
@@ -16,7 +16,7 @@ The fine net is then indexed within 0.1 s, during the first audit. After a long 
 plan's share of the heap holds only a coarser net (1.6 million cells against 3.1), which must first be made.
 
 That alone still ended 1.5 to 2.9% high on a loaded machine, because the search conceded too much: 1% after one failure to cover, and
-a sixth of the gap when an audit found one stray drop 5 km out. We raced settings on a running cluster, each from the same sites on the
+a sixth of the gap when an audit found one stray drop 5 km out. We compared settings on a running cluster, each from the same sites on the
 same cut, for 0.55 s, with 30 ms added to every audit. Each mean is of eight searches on four days; the fresh plans averaged 35.41.
 
 | | km |
@@ -31,10 +31,10 @@ same cut, for 0.55 s, with 30 ms added to every audit. Each mean is of eight sea
 Only the first row is clearly apart from the others. **What failed:** more drops near the radius and more threads, our first two
 guesses, gained nothing that we could tell from noise, so the bound keeps its threads.
 
-## Moves must pay
+## A penalty for moving sites
 
 `MovePenalty` reports a solution only if its radius, plus 1% of it times the share of sites moved, is the least so far. The search is not
-held back, since only trying tells a poor plan from a good one. The price of 1% is a judgement, and was not tuned.
+held back, since only trying tells a poor plan from a good one. The penalty of 1% is a judgement, and was not tuned.
 
 ## Before and after
 
@@ -56,7 +56,7 @@ With 100 million drops on 16 nodes, after the change and every plan verified: fr
 and 36.25 (1); then warm 10 s, 35.96 (1,516).
 
 **Missed.** One warm second ends 0.3 to 0.6% above a fresh ten, not level with it. Ten warm seconds still move most sites when
-that gains about 0.8% over the best local repair, as it did in two runs of four; in the others, staying put cost up to 0.7% of radius.
+that gains about 0.8% over the best local repair, as it did in two runs of four; in the others, not moving them cost up to 0.7% of radius.
 A solution that `MovePenalty` withholds does not count towards a factor that the question asks for.
 Brief plans never refresh a net: it ages until a longer plan comes, or is forgotten at 25% growth. With no net remembered, as after a change
 of planner, one second is still too short for the fine one; we did not measure that case again.
@@ -71,9 +71,9 @@ One warm second in one process, with 15 ms added to each audit, on a busy machin
 | | Change | Sites moved |
 |---|---|---|
 | As shipped, in two series | −0.03 to +0.07%; −0.03 to +0.32% | 0 to 16 |
-| Covering the strays at the earlier radius itself | +0.08 to +0.28% | 23 to 112 |
+| Covering the stray drops at the earlier radius itself | +0.08 to +0.28% | 23 to 112 |
 | Projecting straight to the earlier radius, which saves an audit | +0.01 to +0.65% | 1 to 99 |
 | Leaving small violations to the next round, not to the cover search | +0.00 to +0.23% | 0 to 4 |
 
 A fresh plan leaves no slack, so every quicker way down moves more sites than it is worth. With no net remembered, one run of an earlier version ended 0.22% high, with 8 sites moved; before projection repair that case was 3.5% high.
-[reach.md](reach.md) has the runs on a cluster.
+[cluster-factors.md](cluster-factors.md) has the runs on a cluster.

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,25 @@ import org.junit.jupiter.api.Test;
 class DocumentsTest {
   private static final Path ROOT = Path.of(System.getProperty("depot.root")).toAbsolutePath();
   private static final List<String> MODULES = List.of("core", "client", "files", "service", "lab");
+
+  /// Names that look like our classes but are not: the JDK's classes, HTTP headers and so on.
+  private static final Set<String> EXTERNAL_NAMES =
+      Set.of(
+          "CrossOriginProtection",
+          "Example",
+          "ExecStart",
+          "Host",
+          "IllegalArgumentException",
+          "Latitude",
+          "Link",
+          "Location",
+          "NullPointerException",
+          "Origin",
+          "RejectedExecutionException",
+          "StrictMath");
+
+  /// Deleted classes that the journal may still name. Update the journal for a renamed one instead.
+  private static final Set<String> REMOVED_CLASSES = Set.of();
 
   @Test
   void everyPromiseNamesATest() throws IOException {
@@ -51,13 +72,23 @@ class DocumentsTest {
   }
 
   @Test
-  void theArchitectureNamesOnlyClassesThatExist() throws IOException {
-    var classes = new ArrayList<>(sources("main"));
-    classes.addAll(sources("test"));
+  void everyClassThatADocumentNamesExists() throws IOException {
+    var known = new HashSet<>(EXTERNAL_NAMES);
+    known.addAll(matches(ROOT.resolve("deploy/alerts.yml"), "alert: (\\w+)"));
+    for (String kind : List.of("main", "test")) {
+      for (Path source : sources(kind)) {
+        known.addAll(matches(source, "\\b(?:class|record|interface|enum) ([A-Z]\\w*)"));
+      }
+    }
 
-    assertThat(matches(ROOT.resolve("ARCHITECTURE.md"), "`([A-Z][a-z]\\w*)`"))
-        .filteredOn(named -> classes.stream().noneMatch(source -> stem(source).equals(named)))
-        .isEmpty();
+    for (Path document : documents()) {
+      boolean inJournal = document.startsWith(ROOT.resolve("journal"));
+      assertThat(matches(document, "`([A-Z][a-z]\\w*)(?:\\.[\\w.…]+)?(?:\\([^`]*\\))?`"))
+          .filteredOn(name -> !known.contains(name))
+          .filteredOn(name -> !(inJournal && REMOVED_CLASSES.contains(name)))
+          .as("classes that %s names, and that do not exist", document)
+          .isEmpty();
+    }
   }
 
   @Test
@@ -74,7 +105,7 @@ class DocumentsTest {
   private static List<Path> documents() throws IOException {
     var documents =
         new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("ARCHITECTURE.md")));
-    for (String directory : List.of("docs", "journal", "independent-check")) {
+    for (String directory : List.of("docs", "journal", "independent-check", "lab/fleet")) {
       documents.addAll(files(ROOT.resolve(directory), ".md"));
     }
     return documents;

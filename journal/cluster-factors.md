@@ -1,4 +1,4 @@
-# What plans reach on a cluster
+# The factors that plans reach on a cluster
 
 **Problem.** Both searches were tuned in one process, where an audit takes milliseconds and the JVM is warm. On the first real
 cluster a one-second plan came back no better than farthest-first, and a warm one had moved nothing. `lab/run reach` asks a fresh
@@ -42,17 +42,17 @@ The targets are for the worst of five seeds, and only the rows with five figures
 Lowering the JIT's thresholds on every node gave 1.229 and 1.225 at one second, no clear gain, and was not kept.
 
 **Why the misses.**
-- One second leaves the searches 0.5 to 0.7 s: a pin and a tally come before, and a pin, a tally and publication after. The bound needs about 14 rounds before its first weighted proof,
+- One second leaves the searches 0.5 to 0.7 s: a pin and a counting audit come before, and a pin, a counting audit and publication after. The bound needs about 14 rounds before its first weighted proof,
   and with less time it proves only the packing's 28.4 km. A cluster's first plans also run on code that is not yet compiled.
 - **The one-second row is worse than before, probably for the day between:** without it, the sixth seed's plans were as good as ever. This time it came after a day's drops, so the remembered nets had to be brought up to date; and the search for
   sites now has 6 threads of 16, not 8. With 4 nodes and 50 million drops on 12 busy cores, just before that change of threads, five such plans gave 1.218, 1.224, 1.178, 1.186 and 1.162.
-- A fresh plan leaves no slack, so one warm second at best draws level with it. In one process it comes within 0.1% most days; on a cluster it has fewer audits.
-- In courier-mixed the first net and the first and last tallies take 1.3 to 2 s, and every audit a third of a second or more, because every run of every partition borders on every site.
+- A fresh plan leaves no slack, so one warm second at best matches it. In one process it comes within 0.1% most days; on a cluster it has fewer audits.
+- In courier-mixed the first net and the first and last counting audits take 1.3 to 2 s, and every audit a third of a second or more, because every run of every partition borders on every site.
 
 **Wrong guess.** We took a search that does well in one process, with a delay added to each audit, to be ready for a cluster. The fixed
 costs around it, and a cold JVM, mattered more than the audits' delay.
 
-## Off the map, with five seeds
+## Euclidean workloads, with five seeds
 
 Commit `0abbbd8`, on the quiet machine: 10 million drops, 8 nodes, 96 partitions, 16 planner threads, and each plan the first on its own cluster.
 Three clusters ran at once, so **each had only 10 or 11 cores** for its planner and its nodes. Every plan verified, and came within 2% of its seconds or stopped early.
