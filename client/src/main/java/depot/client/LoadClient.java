@@ -57,6 +57,12 @@ public final class LoadClient {
     return load(ApiRequest.of("POST", path(partition, id) + "/close", JSON, new byte[0]));
   }
 
+  /// Ends a restore whose drops, receipts and loads have all been sent.
+  public Load finishRestore(int partition, String id) throws IOException {
+    return load(
+        ApiRequest.of("POST", path(partition, id) + "/close?restored=true", JSON, new byte[0]));
+  }
+
   public Optional<Load> find(int partition, String id) throws IOException {
     return withId(OptionalInt.of(partition), id).stream().findAny();
   }

@@ -94,11 +94,11 @@ public final class ArchiveTargets {
             new PlanChainCommand.Move(1, holders, List.of("n2"), 1),
             new PlanChainCommand.Trace("a", "note"),
             new PlanChainCommand.Close("c", "note"),
-            new PlanChainCommand.Reopen("b"),
+            new PlanChainCommand.Reopen("b", "note"),
             new PlanChainCommand.Latest("nightly"),
             new PlanChainCommand.Earlier("2", null),
             new PlanChainCommand.Before(9, null, 1),
-            new PlanChainCommand.HeldBy("n0"),
+            new PlanChainCommand.HeldBy("n0", 9, 2),
             new PlanChainCommand.LeaveQueue("u"))
         .map(JsonMapper.shared()::writeValueAsBytes)
         .toList();

@@ -179,7 +179,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
     }
     sendLoads(client, load);
-    client.close(load.partition(), load.id());
+    client.finishRestore(load.partition(), load.id());
   }
 
   private void sendDrops(LoadClient client, Space space, Load load, LongConsumer meter)

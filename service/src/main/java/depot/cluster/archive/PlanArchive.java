@@ -77,7 +77,7 @@ public final class PlanArchive {
   /// The plan that answered a request, and the note stored with the request. Only the notes on the
   /// most recent requests are kept.
   ///
-  /// @param note replaces the note, if given
+  /// @param note if given, replaces the note on a request that is not closed
   public PlanChainReply trace(String request, @Nullable String note)
       throws ArchiveUnavailableException {
     return chain.submit(new PlanChainCommand.Trace(request, note), Timing.CLIENT_COMMIT);
@@ -98,9 +98,9 @@ public final class PlanArchive {
     return chain.submit(new PlanChainCommand.Close(request, note), Timing.CLIENT_COMMIT);
   }
 
-  /// Undoes [#close], for a request that is asked again.
-  public void reopen(String request) throws ArchiveUnavailableException {
-    chain.submit(new PlanChainCommand.Reopen(request), Timing.CLIENT_COMMIT);
+  /// Undoes [#close], for a request that is asked again, unless its final note is another by now.
+  public void reopen(String request, String note) throws ArchiveUnavailableException {
+    chain.submit(new PlanChainCommand.Reopen(request, note), Timing.CLIENT_COMMIT);
   }
 
   /// A plan whose certificate has its bound but not its rows.
@@ -134,10 +134,10 @@ public final class PlanArchive {
   public PlanCopies countCopies(Set<String> nodes) throws ArchiveUnavailableException {
     List<PlanListing> plans =
         chain
-            .submit(
-                new PlanChainCommand.Before(Long.MAX_VALUE, null, Integer.MAX_VALUE),
+            .list(
+                id -> new PlanChainCommand.Before(id, null, PlanChainClient.PAGE_PLANS),
                 Timing.Archive.COUNT_TIMEOUT)
-            .listings();
+            .plans();
     List<String> holders =
         plans.stream()
             .flatMap(plan -> plan.holders().stream())

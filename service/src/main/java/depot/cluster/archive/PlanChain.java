@@ -120,17 +120,16 @@ public final class PlanChain implements CatalogTable {
       case PlanChainCommand.Delete(long id) -> found(Stream.ofNullable(listings.remove(id)));
       case PlanChainCommand.Earlier earlier -> found(earlier(earlier).stream());
       case PlanChainCommand.Before(long before, String name, int limit) ->
-          found(
-              listings.headMap(before, false).reversed().values().stream()
-                  .filter(listing -> isNamed(listing.header(), name))
-                  .limit(limit));
-      case PlanChainCommand.HeldBy(String node) ->
-          found(listings.values().stream().filter(listing -> listing.holders().contains(node)));
+          page(before, limit, listing -> isNamed(listing.header(), name));
+      case PlanChainCommand.HeldBy(String node, long before, int limit) ->
+          page(before, limit, listing -> listing.holders().contains(node));
       case PlanChainCommand.Move move -> found(move(move).stream());
       case PlanChainCommand.Trace trace -> trace(trace);
       case PlanChainCommand.Close close -> close(close);
-      case PlanChainCommand.Reopen(String request) -> {
-        closed.remove(request);
+      case PlanChainCommand.Reopen(String request, String note) -> {
+        if (note.equals(notes.get(request))) {
+          closed.remove(request);
+        }
         yield found(Stream.empty());
       }
       case PlanChainCommand.JoinQueue attend -> reply(0, List.of(), turns.attend(attend), null);
@@ -139,6 +138,11 @@ public final class PlanChain implements CatalogTable {
         yield found(Stream.empty());
       }
     };
+  }
+
+  private PlanChainReply page(long before, int limit, Predicate<PlanListing> wanted) {
+    return found(
+        listings.headMap(before, false).reversed().values().stream().filter(wanted).limit(limit));
   }
 
   private Optional<PlanListing> publish(PlanChainCommand.Publish publish, LeaderTime time) {
@@ -235,9 +239,8 @@ public final class PlanChain implements CatalogTable {
   }
 
   private PlanChainReply trace(PlanChainCommand.Trace trace) {
-    if (trace.note() != null) {
+    if (trace.note() != null && !closed.contains(trace.request())) {
       notes.putLast(trace.request(), trace.note());
-      closed.remove(trace.request());
       if (notes.size() > MAX_NOTES) {
         closed.remove(notes.pollFirstEntry().getKey());
       }
@@ -247,8 +250,7 @@ public final class PlanChain implements CatalogTable {
   }
 
   private PlanChainReply close(PlanChainCommand.Close close) {
-    String note = closed.contains(close.request()) ? null : close.note();
-    PlanChainReply reply = trace(new PlanChainCommand.Trace(close.request(), note));
+    PlanChainReply reply = trace(new PlanChainCommand.Trace(close.request(), close.note()));
     closed.add(close.request());
     return reply;
   }

@@ -2,10 +2,35 @@ package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The [PlanChain], from any node. Reads pass through the catalog's log, so none is stale.
 record PlanChainClient(Catalog catalog) {
+  /// A reply is limited to 32 MiB, and named plans never expire, so long lists come in pages.
+  static final int PAGE_PLANS = 2_000;
+
+  /// @param newestId of all plans, when the first page was read
+  record Listed(List<PlanListing> plans, long newestId) {}
+
+  /// Reads every page of a list, the newest plans first.
+  ///
+  /// @param pageBefore the command for the [#PAGE_PLANS] plans with ids below the one given
+  /// @param timeout for each page
+  Listed list(LongFunction<PlanChainCommand> pageBefore, Duration timeout)
+      throws ArchiveUnavailableException {
+    PlanChainReply page = submit(pageBefore.apply(Long.MAX_VALUE), timeout);
+    long newestId = page.newestId();
+    var plans = new ArrayList<>(page.listings());
+    while (page.listings().size() == PAGE_PLANS) {
+      page = submit(pageBefore.apply(plans.getLast().id()), timeout);
+      plans.addAll(page.listings());
+    }
+    return new Listed(plans, newestId);
+  }
+
   PlanChainReply submit(PlanChainCommand command, Duration timeout)
       throws ArchiveUnavailableException {
     byte[] reply =

@@ -71,8 +71,9 @@ sealed interface PlanChainCommand {
   @JsonTypeName("list-before")
   record Before(long before, @Nullable String name, int limit) implements PlanChainCommand {}
 
+  /// Finds up to `limit` of a node's plans with ids below `before`, the newest first.
   @JsonTypeName("held-by")
-  record HeldBy(String node) implements PlanChainCommand {
+  record HeldBy(String node, long before, int limit) implements PlanChainCommand {
     public HeldBy {
       Objects.requireNonNull(node, "node");
     }
@@ -91,7 +92,7 @@ sealed interface PlanChainCommand {
   }
 
   /// Finds the plan that answered a request, and the note on it, after replacing that if given one.
-  /// A new note reopens the request.
+  /// The note on a closed request is never replaced.
   @JsonTypeName("trace-request")
   record Trace(String request, @Nullable String note) implements PlanChainCommand {
     public Trace {
@@ -110,9 +111,13 @@ sealed interface PlanChainCommand {
   }
 
   /// Allows a plan to be published for a closed request again.
+  ///
+  /// @param note the final note that was seen; a request that has ended otherwise since stays
+  ///   closed
   @JsonTypeName("reopen-request")
-  record Reopen(String request) implements PlanChainCommand {
+  record Reopen(String request, String note) implements PlanChainCommand {
     public Reopen {
+      Objects.requireNonNull(note, "note");
       Objects.requireNonNull(request, "request");
     }
   }

@@ -92,9 +92,11 @@ final class PlanRepair {
     }
     store.scrub();
     Set<String> present = store.files();
-    PlanChainReply held =
-        chain.submit(new PlanChainCommand.HeldBy(self), Timing.Membership.BACKGROUND_COMMIT);
-    List<PlanListing> plans = held.listings().stream().sorted(NAMED_THEN_NEWEST).toList();
+    PlanChainClient.Listed held =
+        chain.list(
+            id -> new PlanChainCommand.HeldBy(self, id, PlanChainClient.PAGE_PLANS),
+            Timing.Membership.BACKGROUND_COMMIT);
+    List<PlanListing> plans = held.plans().stream().sorted(NAMED_THEN_NEWEST).toList();
     var round = new Round(plans, held.newestId());
     assignedPlans = plans.stream().filter(plan -> !round.copies.lost(plan)).toList();
     noneListed = plans.isEmpty();

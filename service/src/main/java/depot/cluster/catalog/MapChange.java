@@ -62,12 +62,23 @@ public sealed interface MapChange {
     }
   }
 
-  /// Sets a node's state, at the operator's request.
+  /// Sets a node's state, at the operator's request. The record gets a new epoch even if the state
+  /// stays, so that no earlier command that is still on its way can undo this one.
+  ///
+  /// @param seenEpoch of the node's record; the command is refused if that has changed since
   @JsonTypeName("set-node-state")
-  record SetNodeState(String node, NodeState standing) implements MapChange {
+  record SetNodeState(String node, NodeState standing, long seenEpoch) implements MapChange {
+    public static SetNodeState on(CatalogMap map, String node, NodeState standing) {
+      return new SetNodeState(node, standing, known(map, node).epoch());
+    }
+
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       NodeRecord known = known(map, node);
+      if (known.epoch() != seenEpoch) {
+        throw new IllegalArgumentException(
+            "the record of %s has changed meanwhile: ask again".formatted(node));
+      }
       List<GroupAssignment> held = map.assignmentsOf(node);
       if (standing == NodeState.REMOVED && !held.isEmpty()) {
         throw new IllegalArgumentException(
@@ -79,11 +90,14 @@ public sealed interface MapChange {
       if (standing == NodeState.DRAINING) {
         PlacementPolicy.requirePlacementWithout(map, node);
       }
-      return withNode(map, known.member(), standing, known.away() || standing == NodeState.LOST);
+      boolean away = known.away() || standing == NodeState.LOST;
+      return map.with(
+          List.of(new NodeRecord(known.member(), standing, away, map.epoch() + 1)), List.of());
     }
   }
 
-  /// Places groups, starts moves or cancels them. A step made from an outdated record is skipped.
+  /// Places groups, starts moves or cancels them. A step made from an outdated record is skipped,
+  /// and so is one that adds a node that has been removed since.
   @JsonTypeName("place-groups")
   record PlaceGroups(List<Step> steps) implements MapChange {
     /// @param seenEpoch of the group's record; 0 if it has none
@@ -94,8 +108,12 @@ public sealed interface MapChange {
       long now = map.epoch() + 1;
       var assigned = new ArrayList<GroupAssignment>();
       for (Step step : steps) {
-        step.target().forEach(node -> known(map, node));
         Optional<GroupAssignment> current = map.assignment(step.group());
+        List<String> hosts = current.map(GroupAssignment::hosts).orElse(List.of());
+        if (step.target().stream()
+            .anyMatch(node -> !known(map, node).standing().member() && !hosts.contains(node))) {
+          continue;
+        }
         if (current.isEmpty() && step.group() < map.partitions()) {
           assigned.add(new GroupAssignment(step.group(), step.target(), step.target(), false, now));
         } else if (current.isPresent() && current.get().epoch() == step.seenEpoch()) {

@@ -73,7 +73,9 @@ public final class PlanRequests {
   /// What the catalog knew of a submission.
   ///
   /// @param noted the state in which its id was last seen
-  private record Admission(Requester requester, Optional<RequestState> noted) {
+  /// @param note as the catalog had it then
+  private record Admission(
+      Requester requester, Optional<RequestState> noted, Optional<String> note) {
     /// The end of a request that is not tried again.
     Optional<SubmissionResult> replay() {
       return noted
@@ -112,9 +114,7 @@ public final class PlanRequests {
     if (admission.replay().isPresent()) {
       return admission.replay().get();
     }
-    if (admission.noted().orElse(null) instanceof RequestState.Refusal) {
-      archive.reopen(submission.id());
-    }
+    reopenIfRefused(submission.id(), admission);
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
     var follower =
         new PlanJobClient(planners, submission.id(), asked, deadline, clientDisconnected);
@@ -151,7 +151,16 @@ public final class PlanRequests {
         follower.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
     if (state instanceof RequestState.Working) {
       var note = new Note(asked.inBrief(), askedAtMillis, state);
-      archive.trace(submission.id(), JsonMapper.shared().writeValueAsString(note));
+      reopenIfRefused(submission.id(), admission);
+      PlanChainReply trace =
+          archive.trace(submission.id(), JsonMapper.shared().writeValueAsString(note));
+      if (stateIn(trace).orElseThrow() instanceof RequestState.Refusal end) {
+        // It was closed meanwhile, or the catalog was too slow to say so before.
+        if (end instanceof RequestState.Withdrawn) {
+          follower.withdraw();
+        }
+        return new SubmissionResult(end, true);
+      }
       state = follow(follower, note).read();
     }
     return new SubmissionResult(state, replayed);
@@ -239,7 +248,15 @@ public final class PlanRequests {
     // An administrator's what-if has no more priority than anybody else's.
     return new Admission(
         reserved || caller == Requester.SCHEDULE ? caller : Requester.USER,
-        known.flatMap(PlanRequests::stateIn));
+        known.flatMap(PlanRequests::stateIn),
+        known.map(PlanChainReply::note));
+  }
+
+  private void reopenIfRefused(String request, Admission admission)
+      throws ArchiveUnavailableException {
+    if (admission.noted().orElse(null) instanceof RequestState.Refusal) {
+      archive.reopen(request, admission.note().orElseThrow());
+    }
   }
 
   /// A planner remembers a plan as it was when it was published. It may have been superseded since,

@@ -45,7 +45,7 @@ public final class MembershipService implements AutoCloseable {
     LocalReplicas replicas = parts.replicas();
     reports = new NodeReporter(parts.wire(), cache, replicas, partitions, directory);
     var lostNodes = new LostNodes(parts.wire(), cache, catalog, replicas);
-    administration = new NodeAdministration(catalog, reports, lostNodes);
+    administration = new NodeAdministration(cache, catalog, reports, lostNodes);
     var replicaReconciler = new ReplicaReconciler(parts, partitions, reports);
     var placement =
         new PlacementDriver(cache, catalog, replicas, reports, repairDelay, System::nanoTime);

@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogClient.Outcome;
+import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
@@ -14,11 +15,16 @@ import java.util.stream.Collectors;
 /// The operator's commands on nodes: drain, activate, remove and declare lost.
 public final class NodeAdministration {
 
+  private static final int MAX_ATTEMPTS = 4;
+
+  private final MapCache cache;
   private final CatalogClient catalog;
   private final NodeReporter reports;
   private final LostNodes lostNodes;
 
-  NodeAdministration(CatalogClient catalog, NodeReporter reports, LostNodes lostNodes) {
+  NodeAdministration(
+      MapCache cache, CatalogClient catalog, NodeReporter reports, LostNodes lostNodes) {
+    this.cache = cache;
     this.catalog = catalog;
     this.reports = reports;
     this.lostNodes = lostNodes;
@@ -70,7 +76,15 @@ public final class NodeAdministration {
       }
       lostNodes.announce(node.id());
     }
-    return catalog.change(
-        new MapChange.SetNodeState(node.id(), state), Timing.Membership.NODE_STATE_COMMIT);
+    // A refusal brings the map up to date. If the record was newer there, the command is made anew.
+    for (int attempt = 1; ; attempt++) {
+      var change = MapChange.SetNodeState.on(cache.map(), node.id(), state);
+      Outcome outcome = catalog.change(change, Timing.Membership.NODE_STATE_COMMIT);
+      if (!(outcome instanceof Outcome.Refused)
+          || attempt == MAX_ATTEMPTS
+          || change.seenEpoch() == cache.map().requireNode(node.id()).epoch()) {
+        return outcome;
+      }
+    }
   }
 }

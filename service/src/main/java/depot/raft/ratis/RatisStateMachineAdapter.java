@@ -69,6 +69,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private volatile Checkpoint checkpoint;
   private volatile boolean stopped;
+  private volatile boolean logChecked;
   private volatile @Nullable UnknownFormatException unknownEntry;
   private volatile RaftServer.@Nullable Division division;
   private volatile GroupMembers members;
@@ -108,6 +109,15 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
   /// By follower id, while this replica leads.
   public Map<String, LogSender> senders() {
     return senders;
+  }
+
+  /// Whether what Ratis loaded has passed [RunningReplica#requireLoaded].
+  boolean logChecked() {
+    return logChecked;
+  }
+
+  void markLogChecked() {
+    logChecked = true;
   }
 
   /// How many requests for votes this replica has sent.

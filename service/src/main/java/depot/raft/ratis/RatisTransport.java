@@ -82,6 +82,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     RaftRpcRequestProto header = request.getServerRequest();
     RatisStateMachineAdapter adapter =
         adapters.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
+    if (!adapter.logChecked()) {
+      throw new IOException("the log that was loaded has not been checked yet");
+    }
     adapter.voteRequests().incrementAndGet();
     if (!request.getPreVote()) {
       // Ratis has renamed its new term into place, but syncs no directory.

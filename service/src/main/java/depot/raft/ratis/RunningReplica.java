@@ -66,7 +66,8 @@ public final class RunningReplica {
     this.requests = new RatisRequests(ratisServer, division, this::leader);
   }
 
-  /// Ratis reads the files for itself, and takes a missing end of the log for a torn write.
+  /// Ratis reads the files for itself, and takes a missing end of the log for a torn write. The
+  /// replica asks for no vote until this has passed.
   ///
   /// @throws IOException if it has found less than was there when they were last checked
   public void requireLoaded(RecoveryTarget checked) throws IOException {
@@ -77,6 +78,7 @@ public final class RunningReplica {
           "the term or the log in %s was damaged during the start"
               .formatted(adapter.replicaDir().log()));
     }
+    adapter.markLogChecked();
   }
 
   public RatisStateMachineAdapter adapter() {

@@ -86,6 +86,13 @@ public final class LoadRoutes {
 
   private HttpReply close(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
+    if (!call.query("restored").equals(Optional.of("true"))
+        && page(partition, new LoadQuery(Load.State.OPEN.toString(), id(call), "", "")).stream()
+            .anyMatch(load -> load.manifest().restore())) {
+      throw new ProblemException(
+          409,
+          "this load is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'");
+    }
     PartitionReply answer = host.closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());

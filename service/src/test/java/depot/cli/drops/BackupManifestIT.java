@@ -152,6 +152,7 @@ class BackupManifestIT {
       loads.open(0, new LoadManifest("interrupted", 2, 2, sha256, true));
       loads.save(0, "interrupted", 0, REPEATED);
       Run.depot("loads", "--close=interrupted", "--url", fresh.url()).complains("--resume");
+      assertThatThrownBy(() -> loads.close(0, "interrupted")).hasMessageContaining("--resume");
       assertThat(loads.listOpen(OptionalInt.of(0))).hasSize(1);
     }
   }

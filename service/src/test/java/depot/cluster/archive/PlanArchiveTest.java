@@ -189,13 +189,34 @@ class PlanArchiveTest {
     assertThat(archive.close("a", "refused otherwise").note()).isEqualTo("refused");
     assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
 
-    archive.reopen("a");
+    archive.reopen("a", "refused");
     assertThat(publish(0, "a", at(null, 1, 1))).isPresent();
     assertThat(archive.close("a", "too late").first()).isPresent();
 
     archive.close("b", "refused");
-    archive.trace("b", "started again");
+    archive.reopen("b", "refused");
+    assertThat(archive.trace("b", "started again").note()).isEqualTo("started again");
     assertThat(publish(0, "b", at(null, 1, 1))).isPresent();
+  }
+
+  @Test
+  void aDelayedNoteDoesNotReopenAWithdrawnRequest() throws IOException {
+    archives.get(4).close("a", "withdrawn");
+
+    assertThat(archives.get(3).trace("a", "started").note()).isEqualTo("withdrawn");
+    assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
+  }
+
+  @Test
+  void aRepeatedReopeningDoesNotUndoALaterWithdrawal() throws IOException {
+    PlanArchive archive = archives.get(4);
+    archive.close("a", "refused");
+    archive.reopen("a", "refused");
+    archive.close("a", "withdrawn");
+
+    archive.reopen("a", "refused");
+
+    assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
   }
 
   @Test

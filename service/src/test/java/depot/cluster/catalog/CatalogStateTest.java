@@ -170,10 +170,27 @@ class CatalogStateTest {
     assertThat(maps.getLast().requireNode("n1").away()).isFalse();
   }
 
+  /// The first declaration never arrived in time, and the second arrives twice.
+  @Test
+  void aDelayedDeclarationOfLossDoesNotUndoAnActivation() {
+    for (boolean arrivedBefore : List.of(false, true)) {
+      var lost = MapChange.SetNodeState.on(maps.getLast(), "n1", NodeState.LOST);
+      if (arrivedBefore) {
+        assertThat(change(lost).refusal()).isEmpty();
+      }
+      var activate = MapChange.SetNodeState.on(maps.getLast(), "n1", NodeState.ACTIVE);
+      assertThat(change(activate).refusal()).isEmpty();
+
+      change(lost);
+
+      assertThat(change(new MapChange.ConfirmLost("n1")).refusal()).isPresent();
+    }
+  }
+
   @Test
   void aRemovedNodeCannotJoinAgainByItself() {
     change(new MapChange.Join(node(3, 3)));
-    change(new MapChange.SetNodeState("n3", NodeState.REMOVED));
+    change(MapChange.SetNodeState.on(maps.getLast(), "n3", NodeState.REMOVED));
     change(new MapChange.Join(node(3, 3)));
 
     assertThat(maps.getLast().members()).isEqualTo(nodes(3));

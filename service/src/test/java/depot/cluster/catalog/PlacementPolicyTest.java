@@ -123,7 +123,7 @@ class PlacementPolicyTest {
     assertThat(five.replicas(GroupAssignment.CATALOG)).hasSize(5);
 
     CatalogMap drained =
-        settled(new MapChange.SetNodeState("n1", NodeState.DRAINING).applyTo(five));
+        settled(MapChange.SetNodeState.on(five, "n1", NodeState.DRAINING).applyTo(five));
     assertThat(drained.assignmentsOf("n1")).isEmpty();
     CatalogMap three = settled(away(settled(away(drained, "n2")), "n3"));
     assertThat(three.replicas(GroupAssignment.CATALOG))
@@ -141,12 +141,25 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void aDelayedStepGivesNothingToANodeThatWasRemovedMeanwhile() {
+    CatalogMap joined = new MapChange.Join(node(3, 3)).applyTo(formed(nodes(3), 8));
+    var delayed = new MapChange.PlaceGroups(PlacementPolicy.next(joined));
+    assertThat(delayed.applyTo(joined).assignmentsOf("n3")).isNotEmpty();
+
+    CatalogMap removed = MapChange.SetNodeState.on(joined, "n3", NodeState.REMOVED).applyTo(joined);
+
+    assertThat(delayed.applyTo(removed).assignmentsOf("n3")).isEmpty();
+  }
+
+  @Test
   void aNodeIsNeitherDrainedWithoutRoomNorRemovedWithReplicas() {
     CatalogMap three = formed(nodes(3), 2);
 
-    assertThatThrownBy(() -> new MapChange.SetNodeState("n0", NodeState.DRAINING).applyTo(three))
+    assertThatThrownBy(
+            () -> MapChange.SetNodeState.on(three, "n0", NodeState.DRAINING).applyTo(three))
         .hasMessageContaining("add a node first");
-    assertThatThrownBy(() -> new MapChange.SetNodeState("n0", NodeState.REMOVED).applyTo(three))
+    assertThatThrownBy(
+            () -> MapChange.SetNodeState.on(three, "n0", NodeState.REMOVED).applyTo(three))
         .hasMessageContaining("drain it first");
   }
 

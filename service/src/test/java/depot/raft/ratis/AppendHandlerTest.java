@@ -2,11 +2,13 @@ package depot.raft.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import depot.raft.LineListMachine;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.TestGroup;
+import depot.raft.recovery.RecoveryTarget;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
@@ -14,12 +16,14 @@ import depot.raft.storage.StoredReplica;
 import depot.raft.transport.NettyResources;
 import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerRefusedException;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -97,6 +101,17 @@ class AppendHandlerTest {
   private void accept(LogPosition previous, LogEntryProto entry) throws IOException {
     assertThat(replica.appendHandler().append(append(previous, entry)).getResult())
         .isEqualTo(AppendResult.SUCCESS);
+  }
+
+  /// Ratis stands for election on its own thread, however long the replica's thread stalls.
+  @Test
+  void noVoteIsAskedForUntilTheLoadedLogHasBeenChecked() throws IOException {
+    AtomicLong asked = replica.adapter().voteRequests();
+    await().during(Timing.Raft.MAX_ELECTION_TIMEOUT).until(() -> asked.get() == 0);
+
+    replica.requireLoaded(new RecoveryTarget(1, LogPosition.GENESIS));
+
+    await().until(() -> asked.get() > 0);
   }
 
   @Test
