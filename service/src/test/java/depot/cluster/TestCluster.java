@@ -12,6 +12,7 @@ import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -155,12 +157,18 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /// Waits until the assertions hold.
+  /// Waits until the assertions hold. Nodes that have just been started may not be listening yet.
   public void awaitStatus(Consumer<ClusterStatus> assertions) {
     await()
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(250))
+        .ignoreExceptionsMatching(TestCluster::isConnectionRefused)
         .untilAsserted(() -> assertions.accept(status()));
+  }
+
+  private static boolean isConnectionRefused(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(ConnectException.class::isInstance);
   }
 
   public void awaitHealthy() {
