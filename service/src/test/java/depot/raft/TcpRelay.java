@@ -23,7 +23,7 @@ public final class TcpRelay implements AutoCloseable {
   private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
   private volatile boolean cut;
 
-  TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
+  public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
     Thread.startVirtualThread(() -> {
       while (!serverSocket.isClosed()) {
         relay(destination);
@@ -31,8 +31,12 @@ public final class TcpRelay implements AutoCloseable {
     });
   }
 
+  public int port() {
+    return serverSocket.getLocalPort();
+  }
+
   String address() {
-    return "127.0.0.1:" + serverSocket.getLocalPort();
+    return "127.0.0.1:" + port();
   }
 
   private void relay(Supplier<InetSocketAddress> destination) {
@@ -70,7 +74,7 @@ public final class TcpRelay implements AutoCloseable {
   }
 
   /// Flips a bit in this text, the next time that it passes.
-  void damageNext(String text) {
+  public void damageNext(String text) {
     toDamage.set(text);
   }
 

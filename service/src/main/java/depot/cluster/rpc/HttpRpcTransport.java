@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
@@ -42,7 +43,11 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// day, so the nodes' clocks need not agree.
   public static final String TIMEOUT_HEADER = "Depot-Timeout-Millis";
 
-  /// The status for a node, cluster or method that is not here.
+  /// The CRC-32C of the body, in a request and in a reply. TCP's checksum is weak, and a leader
+  /// would store a damaged batch under a good checksum of its own.
+  public static final String CHECKSUM_HEADER = "Depot-Checksum";
+
+  /// The status for a node, cluster or method that is not here, or a request that arrived damaged.
   public static final int MISDIRECTED = 421;
 
   /// The statuses for a caller without TLS, the secret or a certificate.
@@ -134,6 +139,17 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     return handler;
   }
 
+  public static String checksum(byte[] body) {
+    var crc = new CRC32C();
+    crc.update(body);
+    return Long.toHexString(crc.getValue());
+  }
+
+  /// An empty body, such as that of an operator's `node.hello` by curl, needs no header.
+  public static boolean isIntact(byte[] body, Optional<String> checksumHeader) {
+    return checksumHeader.map(checksum(body)::equals).orElse(body.length == 0);
+  }
+
   private RpcException refuse(Kind kind, String reason) {
     rejectedPeers.note("a caller", reason);
     return new RpcException(kind, reason);
@@ -169,6 +185,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
     secret.ifPresent(value -> request.header("Authorization", "Bearer " + value));
     request.header(CLUSTER_HEADER, cluster + "/" + identity);
+    request.header(CHECKSUM_HEADER, checksum(body));
     request.header(TIMEOUT_HEADER, Long.toString(timeout.toMillis()));
     try {
       HttpResponse<byte[]> response =
@@ -191,6 +208,9 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
 
   private static byte[] bodyOf(String call, HttpResponse<byte[]> response) throws RpcException {
     if (response.statusCode() == 200) {
+      if (!isIntact(response.body(), response.headers().firstValue(CHECKSUM_HEADER))) {
+        throw new RpcException(Kind.NO_REPLY, call + ": the reply fails its checksum");
+      }
       return response.body();
     }
     Kind kind =

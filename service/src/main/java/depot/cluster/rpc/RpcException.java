@@ -6,7 +6,8 @@ import java.io.IOException;
 public final class RpcException extends IOException {
   /// Why not.
   public enum Kind {
-    /// Nothing listens there, or not the node and method that were meant. The handler did not run.
+    /// Nothing listens there, or not the node and method that were meant, or the request arrived
+    /// damaged. The handler did not run.
     UNREACHABLE,
     /// The node has no room for the request now. The handler did not run.
     OVERLOADED,

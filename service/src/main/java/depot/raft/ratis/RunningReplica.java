@@ -34,13 +34,18 @@ public final class RunningReplica {
   /// @param syncedIndex the last entry that this run may have acknowledged
   /// @param confirmed the most advanced entry that this run is known to have acknowledged or
   ///   applied
-  public record FinalState(long term, long syncedIndex, LogPosition confirmed) {
+  /// @param logChecked whether the run passed [RunningReplica#requireLoaded]
+  public record FinalState(long term, long syncedIndex, LogPosition confirmed, boolean logChecked) {
     /// The highest term and entry that the replica may have voted in or acknowledged. The log, read
     /// again, may end too early, or be an older one that is longer. The term of the last synced
     /// entry is then not known, but is at most the replica's own.
     ///
     /// @param atStart the same, from before this run
     public RecoveryTarget target(RecoveryTarget atStart, LogPosition last) {
+      if (!logChecked && last.term() > atStart.entry().term()) {
+        // A sole member needs no votes. It has led, and its new entries hide those that were lost.
+        return new RecoveryTarget(term, new LogPosition(last.term(), last.index() + 1));
+      }
       LogPosition known = confirmed.max(atStart.entry());
       boolean intact = last.index() >= syncedIndex && !last.precedes(known);
       return new RecoveryTarget(
@@ -214,6 +219,6 @@ public final class RunningReplica {
     return new FinalState(
         division.getInfo().getCurrentTerm(),
         log().getFlushIndex(),
-        appendHandler.acknowledged().max(LogPosition.of(adapter.getLastAppliedTermIndex())));
+        appendHandler.acknowledged().max(LogPosition.of(adapter.getLastAppliedTermIndex())), adapter.logChecked());
   }
 }

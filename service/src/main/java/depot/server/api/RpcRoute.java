@@ -37,8 +37,14 @@ public final class RpcRoute {
     }
     Deadline deadline = Timeouts.forCallee(callersTimeout(call)).orWhen(call::clientDisconnected);
     byte[] request = call.body(RpcTransport.MAX_MESSAGE_BYTES);
+    if (!HttpRpcTransport.isIntact(request, call.header(HttpRpcTransport.CHECKSUM_HEADER))) {
+      log.warn("a request for {} fails its checksum: the network damages messages", method);
+      throw new ProblemException(HttpRpcTransport.MISDIRECTED, "the request fails its checksum");
+    }
     try {
-      return HttpReply.of(200, "application/octet-stream", handler.answer(request, deadline));
+      byte[] reply = handler.answer(request, deadline);
+      return HttpReply.of(200, "application/octet-stream", reply)
+          .withHeader(HttpRpcTransport.CHECKSUM_HEADER, HttpRpcTransport.checksum(reply));
     } catch (Exception e) {
       log.warn("{} failed: {}", method, e.toString());
       log.debug("{} failed", method, e);

@@ -1,5 +1,8 @@
 package depot.server.api;
 
+import depot.raft.TcpRelay;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -73,6 +76,38 @@ class HttpWireTest {
     caller.close();
     callee.close();
     server.close();
+  }
+
+  /// Batches on their way to a leader, commands for the catalog and audits all travel this way.
+  @Test
+  void aBitThatFlipsInARequestOrAReplyIsNoticed() throws IOException {
+    var received = new CopyOnWriteArrayList<String>();
+    callee.handle(
+        "save",
+        (request, _) -> {
+          received.add(new String(request, StandardCharsets.UTF_8));
+          return "radius 5".getBytes(StandardCharsets.UTF_8);
+        });
+    byte[] batch = "48.1,11.5".getBytes(StandardCharsets.UTF_8);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port());
+    try (var relay = new TcpRelay(() -> address)) {
+      var node = new RpcEndpoint("callee", "127.0.0.1", relay.port());
+
+      relay.damageNext("48.1,");
+      assertThatThrownBy(() -> caller.send(node, "save", batch, TIMEOUT))
+          .isInstanceOfSatisfying(
+              RpcException.class,
+              e -> assertThat(e.kind()).isEqualTo(RpcException.Kind.UNREACHABLE));
+      assertThat(received).isEmpty();
+
+      relay.damageNext("radius 5");
+      assertThatThrownBy(() -> caller.send(node, "save", batch, TIMEOUT))
+          .isInstanceOfSatisfying(
+              RpcException.class, e -> assertThat(e.kind()).isEqualTo(RpcException.Kind.NO_REPLY));
+
+      assertThat(caller.send(node, "save", batch, TIMEOUT)).asString().isEqualTo("radius 5");
+      assertThat(received).containsOnly("48.1,11.5");
+    }
   }
 
   @Test
