@@ -57,3 +57,37 @@ acknowledgments and votes; concurrent senders of one load; a backup during a loa
 
 **Changes to existing tests** of the cluster, the store, the fault suite and the independent check were read too. Two had become looser, and are strict again: the placement test took any refused join for a right one, and
 `StoredLogTest` overlooked files that are neither log files nor set aside.
+
+## A third reading: late commands and the transport
+
+**Read:** every command of the catalog, a replica's start, the store's runs, merges and pins, `restore`, the deletion of replicas, the calls between nodes, and the checksums and streams of Raft's transport.
+Not read again: identity, catching up and the restart gate. Each test below but the last failed without its fix; for the first six, the fix was switched off to show that. The last was written with its fix.
+
+| Finding | Schedule | Fix | Test |
+|---|---|---|---|
+| **A late `lost` undid `activate`** | The command times out, the operator activates the node, and the command arrives. From then on its peers start without waiting for it, so one old disk can lose entries | The command names the record's epoch, and each command raises it | `CatalogStateTest` |
+| A late note revived a withdrawn request | The note that starts it arrives after the withdrawal. The request can get a plan | A note never changes a closed request | `PlanArchiveTest` |
+| So did a repeated `reopen-request` | Refused, asked again, withdrawn, and the reopening arrives once more | It names the final note that it undoes | `PlanArchiveTest` |
+| A late placement gave replicas to a removed node | A node joins and is removed while the step is on its way | Such a step is skipped | `PlacementPolicyTest` |
+| 70,000 named plans stopped the count of copies | The list passes 32 MiB. A node's own list for repair had the same limit | Both are read in pages of 2,000 | `LongChainTest` |
+| Ratis asked for votes before its log was checked | The replica's thread stalls after the start | The transport sends none until then | `AppendHandlerTest` |
+| **A flipped bit between nodes was believed** | Only Raft's messages had a checksum. Without TLS, a batch on its way to the leader could be saved with other coordinates, and a query's reply could change | A CRC-32C on each request and reply | `HttpWireTest` |
+| **A sole member hid a lost log file** | The file goes during the start and the thread stalls. The member needs no votes, leads, and its entry of a newer term makes the log look complete | A run that failed its check and appended counts as having lost entries | `RunningReplicaTest` |
+| The close route ended an unfinished restore | Any holder of the ingest token closes all open loads | 409, unless the caller says `restored=true` | `BackupManifestIT` |
+
+Three commands gained a field at format level 1, so a catalog's log from before this change may not be readable.
+
+**Harmless, by reading.**
+- *A restore during a backup* shows in the second list of loads, and the backup fails. One that begins later finds that partition's export finished and empty.
+- *The loads of a partition with no drops* have saved nothing, so nothing can count twice.
+- *A deletion that races a change of members.* A leader hands the new map to a node before it adds it, and the deletion checks the map last. A thread that stalls between that check and the deletion empties one disk, which the fault model allows.
+- *A late `join`* is corrected by the node's next check of its record, or by the next report of its silence.
+
+**Suspicions, not shown.**
+- A `reserve-name` that is delayed past its planner's restart restores the old name, until the next restart.
+- A `publish` that is repeated within 5 s of its cut, after the plan was deleted, lists the plan again under a new id.
+- The catalog forgets that a request is closed after 1,000 newer notes. A planner that missed the withdrawal and is still at work could then publish.
+- A late `move-body` may name nodes that have been removed since. The plan is at risk only if that is true of all its new holders.
+
+**Changes to tests.** The second reading's edits to `PlacementPolicyTest` and `StoredLogTest` only add to what is asserted. The disk matrix's longer wait for an armed sync ends when the sync fails, and is
+no part of the limit on recovery. The cells for a failed sync of `raft-meta.conf` tested nothing: every start writes that file anew from the checkpoint.

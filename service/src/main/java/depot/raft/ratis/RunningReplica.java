@@ -219,6 +219,7 @@ public final class RunningReplica {
     return new FinalState(
         division.getInfo().getCurrentTerm(),
         log().getFlushIndex(),
-        appendHandler.acknowledged().max(LogPosition.of(adapter.getLastAppliedTermIndex())), adapter.logChecked());
+        appendHandler.acknowledged().max(LogPosition.of(adapter.getLastAppliedTermIndex())),
+        adapter.logChecked());
   }
 }

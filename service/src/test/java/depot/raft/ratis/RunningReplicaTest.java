@@ -39,7 +39,8 @@ class RunningReplicaTest {
     stored.prepareForRatis(checked.term(), SELF.id());
     var machine = new LineListMachine(root.resolve("state"));
     var adapter =
-        new RatisStateMachineAdapter(directory, machine, stored.checkpoint().orElseThrow(), () -> {});
+        new RatisStateMachineAdapter(
+            directory, machine, stored.checkpoint().orElseThrow(), () -> {});
     NettyResources network = NettyResources.create();
     try (var server = new SharedRatisServer(settings, new PeerClient(settings, network), network)) {
       var replica = new RunningReplica(server, adapter);
