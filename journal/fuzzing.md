@@ -39,8 +39,8 @@ tokenizer, so they are large for any JSON.
 | segment-area | Clipping and density over it | 500,000 | 774 |
 | survey | Every kind of query, then answered | 500,000 | 1,333 |
 | survey-result | Their results, resealed, then merged | 500,000 | 1,319 |
-| tree-order | A request down the tree, then split into branches | 500,000 | 314 |
-| tree-report | A response up the tree | 500,000 | 669 |
+| tree-request | A request down the tree, then split into branches | 500,000 | 314 |
+| tree-response | A response up the tree | 500,000 | 669 |
 | run | A resealed run file, with its receipts and arrivals | 500,000 | 576 |
 | store-manifest | A resealed manifest, then restored and written to | 500,000 | 922 |
 | partition-commands | A log, applied to a real store, then a checkpoint and a restore | 395,585 | 929 |

@@ -86,7 +86,7 @@ final class JitWarmUp implements AutoCloseable {
       if (topology.isFirstPlanner()) {
         rehearse(drops, TYPICAL_SITES, 0);
         rehearse(drops, TYPICAL_SITES, 0);
-        encode(jobRunner.runDry(TYPICAL_SITES, Deadline.after(0, System::nanoTime)));
+        encode(jobRunner.dryRun(TYPICAL_SITES, Deadline.after(0, System::nanoTime)));
       }
       runQueryRounds(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
@@ -109,7 +109,7 @@ final class JitWarmUp implements AutoCloseable {
     for (int round = fromRound; round < toRound; round++) {
       Deadline deadline = Deadline.after(ROUND_SECONDS, System::nanoTime);
       for (int query = 0; query < QUERIES_PER_ROUND && !deadline.passed(); query++) {
-        partitions.drill(round * QUERIES_PER_ROUND + query);
+        partitions.warmUp(round * QUERIES_PER_ROUND + query);
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -130,7 +130,7 @@ final class JitWarmUp implements AutoCloseable {
   /// Encodes a plan in every format that it passes through on its way to a client.
   private static void encode(PlanOutcome outcome) throws ArchiveUnavailableException {
     if (outcome instanceof PlanOutcome.Issued(Plan plan)) {
-      PlanJobServer.rehearse(plan.question(), PlanArchive.rehearse(plan));
+      PlanJobServer.warmUp(plan.question(), PlanArchive.rehearse(plan));
     }
   }
 }

@@ -60,11 +60,11 @@ public final class Node implements AutoCloseable {
     probes.addTo(router);
     MapRoutes.addPageTo(router);
     Optional<SSLContext> tls = tls(probes);
-    HttpRpcTransport wire =
+    HttpRpcTransport transport =
         open(
             new HttpRpcTransport(
                 settings.cluster(), self.id(), settings.credentials().secret(), tls));
-    RpcRoute.addTo(router, wire);
+    RpcRoute.addTo(router, transport);
     open(
         new HttpServer(
             address(self.port()),
@@ -75,13 +75,17 @@ public final class Node implements AutoCloseable {
             router,
             metrics));
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
-    log.info("{} listens at {}", self.id(), wire.url(self.endpoint()));
+    log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
-    MembershipService.Parts parts = findCluster(wire, directory, tls);
+    MembershipService.Parts parts = findCluster(transport, directory, tls);
     NodeServices services =
         open(
             new NodeServices(
-                parts.cache(), parts.peers(), wire::url, parts.catalog(), settings.directory()));
+                parts.cache(),
+                parts.peers(),
+                transport::url,
+                parts.catalog(),
+                settings.directory()));
     if (self.has(NodeRole.PLANNER)) {
       services.startSchedule(settings.schedule()).ifPresent(probes::measure);
     }
@@ -111,11 +115,11 @@ public final class Node implements AutoCloseable {
   }
 
   private MembershipService.Parts findCluster(
-      HttpRpcTransport wire, NodeDirectory directory, Optional<SSLContext> tls)
+      HttpRpcTransport transport, NodeDirectory directory, Optional<SSLContext> tls)
       throws IOException, InterruptedException {
     var bootstrap =
         new Bootstrap(
-            wire,
+            transport,
             settings.self(),
             settings.seeds(),
             settings.config(),
@@ -124,17 +128,17 @@ public final class Node implements AutoCloseable {
     problem = () -> Optional.of(bootstrap.waitingFor());
     UUID cluster = bootstrap.identify();
     directory.claim(cluster);
-    wire.setIdentity(cluster);
+    transport.setIdentity(cluster);
 
     var replicas = new LocalReplicas(open(replication(cluster, directory.groups(), tls)));
-    var cache = new MapCache(settings.self(), wire, directory.mapFile());
+    var cache = new MapCache(settings.self(), transport, directory.mapFile());
     var state = new CatalogState(NodeServices.CATALOG_TABLES, cache::adopt);
-    var announcements = new AddressAnnouncements(wire, cache, replicas, settings.seeds());
+    var announcements = new AddressAnnouncements(transport, cache, replicas, settings.seeds());
     bootstrap.findMap(cluster, cache, replicas, state, announcements);
     var peers =
         new Peers(
             settings.self().id(),
-            wire,
+            transport,
             node -> cache.map().member(node).map(announcements::endpoint),
             cache::doubt,
             System::nanoTime);
@@ -145,7 +149,8 @@ public final class Node implements AutoCloseable {
             announcements::endpoint,
             state,
             () -> replicas.get(GroupAssignment.CATALOG));
-    return new MembershipService.Parts(wire, peers, cache, replicas, state, catalog, announcements);
+    return new MembershipService.Parts(
+        transport, peers, cache, replicas, state, catalog, announcements);
   }
 
   private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)

@@ -148,7 +148,7 @@ final class PlanningServices implements AutoCloseable {
     if (nameReservation.isPresent()) {
       nameReservation.get().join();
     }
-    nightly.look();
+    nightly.runIfDue();
   }
 
   PlanArchive archive() {

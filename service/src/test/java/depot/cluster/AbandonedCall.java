@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 
-/// Checks that a wire tells a handler when its caller is interrupted, and not before.
+/// Checks that a transport tells a handler when its caller is interrupted, and not before.
 public final class AbandonedCall {
   private AbandonedCall() {}
 

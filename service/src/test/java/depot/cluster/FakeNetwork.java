@@ -75,10 +75,14 @@ public final class FakeNetwork implements ClusterMap {
   /// Starts a node's calls afresh, with a new failure detector.
   public Peers peersOf(String node) {
     return new Peers(
-        node, wireOf(node), id -> member(id).map(Member::endpoint), () -> {}, System::nanoTime);
+        node,
+        transportOf(node),
+        id -> member(id).map(Member::endpoint),
+        () -> {},
+        System::nanoTime);
   }
 
-  public RpcTransport wireOf(String node) {
+  public RpcTransport transportOf(String node) {
     return new RpcTransport() {
       @Override
       public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)

@@ -37,11 +37,11 @@ public final class PlanningTargets {
   private static List<byte[]> calls() {
     PlanHeader header = ArchiveTargets.header("a", null);
     var poll =
-        new PlanJobServer.Enquiry(
+        new PlanJobServer.Poll(
             "a",
             PlanJob.of(Question.of(2, 1), Requester.USER),
             0.5,
-            PlanJobServer.Wish.START,
+            PlanJobServer.Action.START,
             "f",
             false);
     Stream<byte[]> replies =
@@ -55,7 +55,7 @@ public final class PlanningTargets {
                 new RequestState.Withdrawn(),
                 new RequestState.Failed("broke"))
             .map(state ->
-                PlanJobServer.POLL.reply().encode(PlanJobServer.EnquiryReply.of(state, false)))
+                PlanJobServer.POLL.reply().encode(PlanJobServer.PollReply.of(state, false)))
             .map(reply -> FuzzSeeds.choosing(1, reply));
     return Stream.concat(
             Stream.of(FuzzSeeds.choosing(0, PlanJobServer.POLL.request().encode(poll))), replies)

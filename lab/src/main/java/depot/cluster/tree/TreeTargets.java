@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /// Fuzzing of what travels down and up the tree.
 public final class TreeTargets {
   private static final Coverage.Entry ENTRY = new Coverage.Entry(3, 2, 203);
-  private static final List<TreeOperation<?>> ERRANDS =
+  private static final List<TreeOperation<?>> OPERATIONS =
       Stream.<TreeOperation<?>>concat(
               Stream.of(new TreeOperation.Pin()),
               QueryTargets.queries().stream()
@@ -25,57 +25,64 @@ public final class TreeTargets {
   public static List<FuzzTarget> all() {
     return List.of(
         new FuzzTarget(
-            "tree-order", IllegalArgumentException.class, TreeTargets::pass, TreeTargets::orders),
-        new FuzzTarget(
-            "tree-report",
+            "tree-request",
             IllegalArgumentException.class,
-            input -> merge(FuzzSeeds.choice(input, ERRANDS), FuzzSeeds.rest(input)),
-            TreeTargets::reports));
+            TreeTargets::forward,
+            TreeTargets::requests),
+        new FuzzTarget(
+            "tree-response",
+            IllegalArgumentException.class,
+            input -> merge(FuzzSeeds.choice(input, OPERATIONS), FuzzSeeds.rest(input)),
+            TreeTargets::responses));
   }
 
-  private static void pass(byte[] input) {
-    TreeRequest<?> order = TreeRequest.unpack(BranchCaller.GATHER.request().decode(input));
-    TreeBranch.split(order.tasks(), 2, order.depth());
-    order.pack();
+  private static void forward(byte[] input) {
+    TreeRequest<?> request = TreeRequest.unpack(BranchCaller.GATHER.request().decode(input));
+    TreeBranch.split(request.tasks(), 2, request.depth());
+    request.pack();
   }
 
-  private static <R> void merge(TreeOperation<R> errand, byte[] bytes) {
-    TreeResponse<R> report = TreeResponse.unpack(errand, BranchCaller.GATHER.reply().decode(bytes));
-    errand.merge(errand.none(), report.covered());
-    report.pack(errand);
+  private static <R> void merge(TreeOperation<R> operation, byte[] bytes) {
+    TreeResponse<R> response =
+        TreeResponse.unpack(operation, BranchCaller.GATHER.reply().decode(bytes));
+    operation.merge(operation.none(), response.covered());
+    response.pack(operation);
   }
 
-  private static List<byte[]> orders() {
+  private static List<byte[]> requests() {
     var tasks =
         List.of(
             new PartitionTask(ENTRY, List.of("n1", "n2")),
             new PartitionTask(new Coverage.Entry(4, 0, 0), List.of("n0")));
-    var orders = new ArrayList<byte[]>();
-    for (TreeOperation<?> errand : ERRANDS) {
-      orders.add(
+    var requests = new ArrayList<byte[]>();
+    for (TreeOperation<?> operation : OPERATIONS) {
+      requests.add(
           BranchCaller.GATHER
               .request()
               .encode(
                   new TreeRequest<>(
-                          errand, new QueryOwner(7, AggregationTree.Priority.SCHEDULED), tasks, 1)
+                          operation,
+                          new QueryOwner(7, AggregationTree.Priority.SCHEDULED),
+                          tasks,
+                          1)
                       .pack()));
     }
-    return orders;
+    return requests;
   }
 
-  private static List<byte[]> reports() {
-    var reports = new ArrayList<byte[]>();
-    for (TreeOperation<?> errand : ERRANDS) {
-      reports.add(FuzzSeeds.choosing(reports.size(), report(errand)));
+  private static List<byte[]> responses() {
+    var responses = new ArrayList<byte[]>();
+    for (TreeOperation<?> operation : OPERATIONS) {
+      responses.add(FuzzSeeds.choosing(responses.size(), response(operation)));
     }
-    return reports;
+    return responses;
   }
 
-  private static <R> byte[] report(TreeOperation<R> errand) {
+  private static <R> byte[] response(TreeOperation<R> operation) {
     R result =
-        errand instanceof TreeOperation.Query<R> ask
+        operation instanceof TreeOperation.Query<R> ask
             ? ask.query().answer(QueryTargets.holdingFor(ask.query()))
-            : errand.none().result();
+            : operation.none().result();
     return BranchCaller.GATHER
         .reply()
         .encode(
@@ -83,6 +90,6 @@ public final class TreeTargets {
                     new CoveredResult<>(Coverage.of(ENTRY), result),
                     Map.of(ENTRY.partition(), "n1"),
                     99)
-                .pack(errand));
+                .pack(operation));
   }
 }

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /// [ModelLinks]. Leaves cache their answers, so what is timed is the tree's own work.
 final class ModelCluster implements ClusterMap, PartitionAccess {
   private final Space space;
-  private final List<PartitionSnapshot> holdings;
+  private final List<PartitionSnapshot> snapshots;
   private final Map<Integer, Object> answers;
   private final int replicas;
   private final List<Member> members;
@@ -32,13 +32,13 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   /// @param answers each partition's answer to the one query that will be asked; filled on first
   ///   use
   ModelCluster(
-      Space space, List<PartitionSnapshot> holdings, Map<Integer, Object> answers, int replicas) {
+      Space space, List<PartitionSnapshot> snapshots, Map<Integer, Object> answers, int replicas) {
     this.space = space;
-    this.holdings = holdings;
+    this.snapshots = snapshots;
     this.answers = answers;
     this.replicas = replicas;
     this.members =
-        IntStream.rangeClosed(0, holdings.size())
+        IntStream.rangeClosed(0, snapshots.size())
             .mapToObj(Integer::toString)
             .map(id -> new Member(id, id, 1, 2, id, List.of(NodeRole.DATA), List.of()))
             .toList();
@@ -57,7 +57,7 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
           var peers =
               new Peers(
                   member.id(),
-                  links.wireOf(member.id()),
+                  links.transportOf(member.id()),
                   id -> member(id).map(Member::endpoint),
                   () -> {},
                   System::nanoTime);
@@ -70,14 +70,14 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   }
 
   @Override
-  public Optional<Coverage> pin(int partition, Duration patience) {
-    return Optional.of(Coverage.of(holdings.get(partition).entry()));
+  public Optional<Coverage> pin(int partition, Duration deadline) {
+    return Optional.of(Coverage.of(snapshots.get(partition).entry()));
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
-    return Optional.of((R) answers.computeIfAbsent(partition, p -> reader.apply(holdings.get(p))));
+    return Optional.of((R) answers.computeIfAbsent(partition, p -> reader.apply(snapshots.get(p))));
   }
 
   @Override
@@ -97,7 +97,7 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
 
   @Override
   public int partitions() {
-    return holdings.size();
+    return snapshots.size();
   }
 
   @Override

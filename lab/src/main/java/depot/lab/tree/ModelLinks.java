@@ -33,7 +33,7 @@ final class ModelLinks {
     return received.values().stream().mapToLong(LongAdder::sum).max().orElse(0);
   }
 
-  RpcTransport wireOf(String self) {
+  RpcTransport transportOf(String self) {
     return new RpcTransport() {
       @Override
       public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)

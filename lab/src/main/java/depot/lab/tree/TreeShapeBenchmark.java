@@ -50,23 +50,24 @@ public final class TreeShapeBenchmark implements Runnable {
   public void run() {
     Workload workload = Workload.named(name, points, partitions, 1);
     Space space = workload.space();
-    List<PartitionSnapshot> holdings = GeneratedDrops.holdings(workload);
-    Net net = answer(holdings, new NetQuery(space, NestedGrid.FINEST, cells));
+    List<PartitionSnapshot> snapshots = GeneratedDrops.holdings(workload);
+    Net net = answer(snapshots, new NetQuery(space, NestedGrid.FINEST, cells));
     int[] sites = IntStream.range(0, SITES).map(site -> site * (net.size() / SITES)).toArray();
     var tally = new AuditQuery(AuditRequest.tally(net.points().select(sites)));
-    compareFanIns("net of " + net.size(), space, holdings, new NetQuery(space, net.level(), cells));
-    compareFanIns("tally", space, holdings, tally);
-    compareHedging(space, holdings, tally);
+    compareFanIns(
+        "net of " + net.size(), space, snapshots, new NetQuery(space, net.level(), cells));
+    compareFanIns("tally", space, snapshots, tally);
+    compareHedging(space, snapshots, tally);
   }
 
   private void compareFanIns(
-      String label, Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> query) {
+      String label, Space space, List<PartitionSnapshot> snapshots, PartitionQuery<?> query) {
     Map<Integer, Object> answers = new ConcurrentHashMap<>();
     for (int fanIn : new int[] {4, 8, 16, 32, 64, partitions}) {
       var links = new ModelLinks();
-      DropSource drops = new ModelCluster(space, holdings, answers, 3).start(links, fanIn);
+      DropSource drops = new ModelCluster(space, snapshots, answers, 3).start(links, fanIn);
       double[] millis =
-          DoubleStream.generate(() -> time(drops, holdings, query)).limit(REPEATS + 1).toArray();
+          DoubleStream.generate(() -> time(drops, snapshots, query)).limit(REPEATS + 1).toArray();
       millis = DoubleStream.of(millis).skip(1).sorted().toArray();
       System.out.printf(
           "%s, fan-in %d: median %.0f ms, worst %.0f ms; %.1f MB moved, at most %.1f MB to a node%n",
@@ -82,20 +83,20 @@ public final class TreeShapeBenchmark implements Runnable {
   /// With one replica to choose from there is no second replica to hedge with, and the read is a
   /// plain one.
   private void compareHedging(
-      Space space, List<PartitionSnapshot> holdings, PartitionQuery<?> query) {
+      Space space, List<PartitionSnapshot> snapshots, PartitionQuery<?> query) {
     Map<Integer, Object> answers = new ConcurrentHashMap<>();
     for (int replicas : new int[] {1, 3}) {
       // The least name heads its group at every level, and the greatest is a leaf.
       for (String node : List.of("0", "99")) {
         var links = new ModelLinks();
         DropSource drops =
-            new ModelCluster(space, holdings, answers, replicas)
+            new ModelCluster(space, snapshots, answers, replicas)
                 .start(links, AggregationTree.FAN_IN);
-        time(drops, holdings, query);
+        time(drops, snapshots, query);
         links.pause(node, PAUSE);
         System.out.printf("%s, node %s paused:", replicas == 1 ? "plain" : "hedged", node);
         for (int repeat = 0; repeat < 3; repeat++) {
-          System.out.printf(" %.0f ms", time(drops, holdings, query));
+          System.out.printf(" %.0f ms", time(drops, snapshots, query));
         }
         System.out.println();
       }
@@ -103,8 +104,8 @@ public final class TreeShapeBenchmark implements Runnable {
   }
 
   private static double time(
-      DropSource drops, List<PartitionSnapshot> holdings, PartitionQuery<?> query) {
-    var cut = new Coverage(holdings.stream().map(PartitionSnapshot::entry).toList());
+      DropSource drops, List<PartitionSnapshot> snapshots, PartitionQuery<?> query) {
+    var cut = new Coverage(snapshots.stream().map(PartitionSnapshot::entry).toList());
     Deadline deadline = Deadline.after(120, System::nanoTime);
     if (!drops.ask(cut, query, deadline).coverage().equals(cut)) {
       throw new IllegalStateException("the query did not cover its cut");
@@ -112,7 +113,7 @@ public final class TreeShapeBenchmark implements Runnable {
     return 1e3 * deadline.secondsElapsed();
   }
 
-  private static <R> R answer(List<PartitionSnapshot> holdings, PartitionQuery<R> query) {
-    return holdings.parallelStream().map(query::answer).reduce(query::combine).orElseThrow();
+  private static <R> R answer(List<PartitionSnapshot> snapshots, PartitionQuery<R> query) {
+    return snapshots.parallelStream().map(query::answer).reduce(query::combine).orElseThrow();
   }
 }

@@ -34,20 +34,20 @@ public final class MapCache implements Topology {
   record Offer(long epoch, Optional<CatalogMap.Update> update) {}
 
   private final Member self;
-  private final RpcTransport wire;
+  private final RpcTransport transport;
   private final Path file;
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long savedEpoch;
 
-  public MapCache(Member self, RpcTransport wire, Path file) {
+  public MapCache(Member self, RpcTransport transport, Path file) {
     this.self = self;
-    this.wire = wire;
+    this.transport = transport;
     this.file = file;
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
-    wire.serve(EXCHANGE, (offer, _) -> answer(offer));
+    transport.serve(EXCHANGE, (offer, _) -> answer(offer));
   }
 
   /// The map that a cache saved, unless it is missing or damaged.
@@ -126,10 +126,10 @@ public final class MapCache implements Topology {
   public boolean exchange(RpcEndpoint other) {
     try {
       Offer theirs =
-          wire.call(other, EXCHANGE, new Offer(epoch(), Optional.empty()), Timeouts.CALL);
+          transport.call(other, EXCHANGE, new Offer(epoch(), Optional.empty()), Timeouts.CALL);
       Offer mine = answer(theirs);
       if (mine.update().isPresent()) {
-        wire.call(other, EXCHANGE, mine, Timeouts.CALL);
+        transport.call(other, EXCHANGE, mine, Timeouts.CALL);
       }
       return true;
     } catch (RpcException e) {

@@ -4,7 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/// The latest state of a request, for any number of readers. The first final one stays.
+/// The latest state of a request, for any number of readers. The first final state is never
+/// replaced.
 final class JobStatus {
   private final CountDownLatch ended = new CountDownLatch(1);
   private RequestState state;
@@ -14,10 +15,10 @@ final class JobStatus {
     post(first);
   }
 
-  synchronized void post(RequestState news) {
+  synchronized void post(RequestState next) {
     if (!hasEnded()) {
-      state = news;
-      if (!(news instanceof RequestState.Working)) {
+      state = next;
+      if (!(next instanceof RequestState.Working)) {
         ended.countDown();
       }
     }

@@ -30,8 +30,8 @@ public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
     }
   }
 
-  /// A time that the clocks skip comes as much later as they jump; one that they repeat, the first
-  /// time.
+  /// A time that daylight saving skips is moved later by the length of the gap. A time that occurs
+  /// twice is taken the first time.
   Instant dueOn(LocalDate day) {
     return ZonedDateTime.of(day, time, zone).toInstant();
   }

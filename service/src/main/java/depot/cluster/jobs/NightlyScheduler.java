@@ -12,34 +12,33 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps a [NightlySchedule]. Every planner does, and none is elected to: all ask under the same
-/// id, which is the date, and the chain takes only one plan for an id. See
-/// journal/nightly-schedule.md.
+/// Runs a [NightlySchedule]. Every planner does so, with no election: all ask under the same id,
+/// which is the date, and the chain takes only one plan for an id. See journal/nightly-schedule.md.
 ///
-/// One thread calls [#look] over and over.
+/// One thread calls [#runIfDue] repeatedly.
 public final class NightlyScheduler {
   private static final Logger log = LoggerFactory.getLogger(NightlyScheduler.class);
 
-  /// A day that was missed is made up for this long. Any later, it would compete with the day's
-  /// use.
-  private static final Duration GRACE = Duration.ofHours(6);
+  /// A missed plan is still made up to this long after its time. Any later, it would compete with
+  /// daytime work.
+  private static final Duration MAX_CATCH_UP_DELAY = Duration.ofHours(6);
 
   private static final long MAX_PAUSE_SECONDS = 300;
 
   /// Finds the plan that answered a request.
-  public interface Answers {
-    Optional<PlanListing> to(String request) throws ArchiveUnavailableException;
+  public interface PlanLookup {
+    Optional<PlanListing> planFor(String request) throws ArchiveUnavailableException;
   }
 
-  /// Sees a request through to a final state.
-  public interface Planners {
+  /// Submits a request, and waits for its final state.
+  public interface Submitter {
     RequestState answer(String request, Question question)
         throws InterruptedException, ArchiveUnavailableException;
   }
 
   private final NightlySchedule schedule;
-  private final Answers answers;
-  private final Planners planners;
+  private final PlanLookup plans;
+  private final Submitter submitter;
   private final InstantSource calendar;
 
   private LocalDate day = LocalDate.MIN;
@@ -49,15 +48,15 @@ public final class NightlyScheduler {
   private volatile @Nullable Instant awaitedSince;
 
   public NightlyScheduler(
-      NightlySchedule schedule, Answers answers, Planners planners, InstantSource calendar) {
+      NightlySchedule schedule, PlanLookup plans, Submitter submitter, InstantSource calendar) {
     this.schedule = schedule;
-    this.answers = answers;
-    this.planners = planners;
+    this.plans = plans;
+    this.submitter = submitter;
     this.calendar = calendar;
   }
 
   /// Makes an attempt if one is due, and waits for its end.
-  public void look() throws InterruptedException {
+  public void runIfDue() throws InterruptedException {
     Instant now = calendar.instant();
     LocalDate due = schedule.lastDue(now);
     if (!due.equals(day)) {
@@ -66,7 +65,9 @@ public final class NightlyScheduler {
       attempts = 0;
       nextAttempt = Instant.MIN;
     }
-    if (answered || now.isBefore(nextAttempt) || now.isAfter(schedule.dueOn(day).plus(GRACE))) {
+    if (answered
+        || now.isBefore(nextAttempt)
+        || now.isAfter(schedule.dueOn(day).plus(MAX_CATCH_UP_DELAY))) {
       return;
     }
     if (awaitedSince == null) {
@@ -87,7 +88,7 @@ public final class NightlyScheduler {
     }
   }
 
-  /// How long this node has waited for a plan that is due; 0 if it has seen the last.
+  /// How long this node has waited for a plan that is due; 0 if none is due.
   public double overdueSeconds() {
     Instant since = awaitedSince;
     return since == null ? 0 : Duration.between(since, calendar.instant()).toMillis() / 1e3;
@@ -100,12 +101,12 @@ public final class NightlyScheduler {
 
   private RequestState attempt(String request) throws InterruptedException {
     try {
-      Optional<PlanListing> plan = answers.to(request);
+      Optional<PlanListing> plan = plans.planFor(request);
       if (plan.isPresent()) {
         return new RequestState.Published(plan.get());
       }
       log.info("Asking for {}", request);
-      return planners.answer(request, schedule.question());
+      return submitter.answer(request, schedule.question());
     } catch (ArchiveUnavailableException | RuntimeException e) {
       return new RequestState.Failed(e.toString());
     }

@@ -10,26 +10,26 @@ import java.util.Objects;
 /// One with candidate sites or polygons may run to megabytes. That is too much for the catalog, and
 /// to repeat four times a second, so only the node that took it has it, and sends it once.
 ///
-/// @param json empty if it is withheld
+/// @param json empty if it has been left out
 record PlanJob(byte[] json, double seconds, Requester requester) {
   PlanJob {
     Objects.requireNonNull(json, "json");
     Objects.requireNonNull(requester, "requester");
   }
 
-  private static final int LARGEST_REPEATED_BYTES = 8 << 10;
+  private static final int MAX_SMALL_QUESTION_BYTES = 8 << 10;
 
   static PlanJob of(Question question, Requester requester) {
     return new PlanJob(QuestionJson.write(question), question.seconds(), requester);
   }
 
-  /// Its share of a node's limit on large questions.
-  int bulk() {
-    return json.length > LARGEST_REPEATED_BYTES ? json.length : 0;
+  /// What it counts towards a node's limit on large questions; 0 if it is small.
+  int largeBytes() {
+    return json.length > MAX_SMALL_QUESTION_BYTES ? json.length : 0;
   }
 
-  /// Withholds a large question.
-  PlanJob inBrief() {
-    return bulk() > 0 ? new PlanJob(new byte[0], seconds, requester) : this;
+  /// The same job, but without its question if that is large.
+  PlanJob withoutLargeQuestion() {
+    return largeBytes() > 0 ? new PlanJob(new byte[0], seconds, requester) : this;
   }
 }

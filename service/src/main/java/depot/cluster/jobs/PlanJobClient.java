@@ -13,17 +13,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Sees one request through: finds it a planner, and another whenever that one stops answering. Two
-/// planners may then work on it at once, but the chain takes only one plan for a request.
+/// Follows one request to its end: finds it a planner, and another whenever that one stops
+/// answering. Two planners may then work on it at once, but the chain takes only one plan for a
+/// request.
 ///
 /// One thread at a time uses it.
 final class PlanJobClient {
   private static final Logger log = LoggerFactory.getLogger(PlanJobClient.class);
-  private static final double SECONDS_PAST_DEADLINE = 10;
+  private static final double PLACEMENT_SECONDS_PAST_DEADLINE = 10;
 
-  /// A successor gets back this much of the time that was lost. It must usually sit out an election
-  /// first, and the plan should still be less than five seconds late.
-  private static final double SECONDS_FOR_A_TAKEOVER = 3.5;
+  /// A successor gets back this much of the time that was lost. It must usually wait for an
+  /// election first, and the plan should still be less than five seconds late.
+  private static final double TAKEOVER_CREDIT_SECONDS = 3.5;
 
   private final String id = UUID.randomUUID().toString();
   private final PlannerClient planners;
@@ -32,8 +33,8 @@ final class PlanJobClient {
   private final Deadline deadline;
   private final @Nullable BooleanSupplier clientDisconnected;
 
-  /// Of the seconds elapsed, how many a planner that starts now is not told of.
-  private double forgivenSeconds;
+  /// Subtracted from the elapsed time that a planner is told, so that a successor has longer.
+  private double creditedSeconds;
 
   private boolean joined;
 
@@ -60,7 +61,7 @@ final class PlanJobClient {
     return question;
   }
 
-  /// Whether the planner that answered last had the request from another follower.
+  /// Whether the planner that answered last had the request from another client.
   boolean joined() {
     return joined;
   }
@@ -69,14 +70,14 @@ final class PlanJobClient {
   /// failing that any with room.
   RequestState place() throws InterruptedException {
     ReplicaSelector selector = planners.select();
-    Deadline limit = deadline.extendedBy(SECONDS_PAST_DEADLINE).orWhen(this::isUnwanted);
-    if (isUnwanted()) {
+    Deadline limit = deadline.extendedBy(PLACEMENT_SECONDS_PAST_DEADLINE).orWhen(this::isAbandoned);
+    if (isAbandoned()) {
       return new RequestState.Withdrawn();
     }
     do {
       var busy = new ArrayList<String>();
       for (String planner : selector) {
-        Optional<RequestState> state = enquire(planner, PlanJobServer.Wish.START_IF_IDLE, question);
+        Optional<RequestState> state = poll(planner, PlanJobServer.Action.START_IF_IDLE, question);
         if (state.orElse(null) instanceof RequestState.Busy) {
           busy.add(planner);
         } else if (state.isPresent()) {
@@ -89,48 +90,52 @@ final class PlanJobClient {
         return state.get();
       }
     } while (selector.awaitNextRound(Timeouts.SHARED_RETRY_PAUSE, limit));
-    return isUnwanted()
+    return isAbandoned()
         ? new RequestState.Withdrawn()
         : new RequestState.Unavailable(
             "no planner answers, of %s. See 'depot status'".formatted(planners.planners()),
             List.of());
   }
 
-  /// Posts each state until one is final, and returns that one. If the client leaves, that is
-  /// [RequestState.Withdrawn], though the request goes on for any other client that waits.
-  RequestState follow(JobStatus bulletin) throws InterruptedException {
-    forgivenSeconds = SECONDS_FOR_A_TAKEOVER;
-    RequestState state = bulletin.read();
+  /// Publishes each state to `status` until one is final, and returns that one. If the client
+  /// leaves, that is [RequestState.Withdrawn], though the request goes on for any other client that
+  /// waits.
+  RequestState follow(JobStatus status) throws InterruptedException {
+    creditedSeconds = TAKEOVER_CREDIT_SECONDS;
+    RequestState state = status.read();
     while (state instanceof RequestState.Working working) {
-      if (isUnwanted()) {
+      if (isAbandoned()) {
         log.info("A client of request {} has left", request);
-        enquire(working.planner(), PlanJobServer.Wish.RELEASE, question.inBrief());
+        poll(working.planner(), PlanJobServer.Action.RELEASE, question.withoutLargeQuestion());
         return new RequestState.Withdrawn();
       }
-      bulletin.post(working);
-      Optional<RequestState> news =
-          enquire(working.planner(), PlanJobServer.Wish.START, question.inBrief());
-      if (news.isEmpty()) {
-        log.info("{} does not answer for request {}; seeking another", working.planner(), request);
+      status.post(working);
+      Optional<RequestState> polled =
+          poll(working.planner(), PlanJobServer.Action.START, question.withoutLargeQuestion());
+      if (polled.isEmpty()) {
+        log.info(
+            "Planner {} does not answer for request {}; moving it to another",
+            working.planner(),
+            request);
       }
-      state = news.isPresent() ? news.get() : place();
+      state = polled.isPresent() ? polled.get() : place();
     }
     return state;
   }
 
   /// Tells every planner, since any might be asked to take the request over.
   void withdraw() {
-    planners.tellAll(enquiry(PlanJobServer.Wish.WITHDRAW, question.inBrief()));
+    planners.tellAll(message(PlanJobServer.Action.WITHDRAW, question.withoutLargeQuestion()));
   }
 
-  private boolean isUnwanted() {
+  private boolean isAbandoned() {
     return clientDisconnected != null && clientDisconnected.getAsBoolean();
   }
 
   private Optional<RequestState> placeAmong(List<String> busy) {
     Optional<RequestState> refusal = Optional.empty();
     for (String planner : busy) {
-      Optional<RequestState> state = enquire(planner, PlanJobServer.Wish.START, question);
+      Optional<RequestState> state = poll(planner, PlanJobServer.Action.START, question);
       if (state.orElse(null) instanceof RequestState.Busy) {
         refusal = state;
       } else if (state.isPresent()) {
@@ -140,14 +145,14 @@ final class PlanJobClient {
     return refusal;
   }
 
-  private Optional<RequestState> enquire(String planner, PlanJobServer.Wish wish, PlanJob told) {
-    Optional<PlanJobServer.EnquiryReply> reply = planners.enquire(planner, enquiry(wish, told));
+  private Optional<RequestState> poll(String planner, PlanJobServer.Action action, PlanJob job) {
+    Optional<PlanJobServer.PollReply> reply = planners.poll(planner, message(action, job));
     reply.ifPresent(answered -> joined = answered.joined());
-    return reply.flatMap(PlanJobServer.EnquiryReply::state);
+    return reply.flatMap(PlanJobServer.PollReply::state);
   }
 
-  private PlanJobServer.Enquiry enquiry(PlanJobServer.Wish wish, PlanJob told) {
-    double elapsed = Math.max(0, deadline.secondsElapsed() - forgivenSeconds);
-    return new PlanJobServer.Enquiry(request, told, elapsed, wish, id, clientDisconnected == null);
+  private PlanJobServer.Poll message(PlanJobServer.Action action, PlanJob job) {
+    double elapsed = Math.max(0, deadline.secondsElapsed() - creditedSeconds);
+    return new PlanJobServer.Poll(request, job, elapsed, action, id, clientDisconnected == null);
   }
 }

@@ -18,15 +18,15 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Does the work that a [PlanJobServer] takes: runs a [Planner] on the tree's drops, from the
-/// archive's earlier plan, and has it publish there.
+/// Runs the jobs that a [PlanJobServer] accepts: a [Planner] queries the drops through the tree,
+/// starts from the archive's earlier plan, and publishes in the archive.
 public final class PlanJobRunner implements PlanJobServer.Work {
   private static final Logger log = LoggerFactory.getLogger(PlanJobRunner.class);
 
-  /// An ε that any first draft keeps.
-  private static final double NO_REPAIRS = 100;
+  /// An ε so large that any first draft meets it, and needs no repair.
+  private static final double DRY_RUN_EPSILON = 100;
 
-  private static final long DRY_HEAP_BYTES = 128 << 20;
+  private static final long DRY_RUN_HEAP_BYTES = 128 << 20;
 
   private final NetCache nets = new NetCache();
   private final AggregationTree tree;
@@ -39,17 +39,17 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     this.calendar = calendar;
   }
 
-  /// Makes a first plan for the real drops and takes a turn, but publishes nothing. That leads
-  /// every node through its part, and leaves the scale of the drops in memory.
-  public PlanOutcome runDry(int k, Deadline now) {
+  /// Makes a first plan for the real drops and passes through the publication queue, but publishes
+  /// nothing. That warms up the code on every node, and caches the scale of the drops.
+  public PlanOutcome dryRun(int k, Deadline now) {
     archive
         .publisherFor("dry-run", Requester.USER)
         .awaitTurn(now.fromNow(1))
         .ifPresent(PlanPublisher.Turn::close);
-    var question = Question.of(k, 0).withEpsilon(NO_REPAIRS).withFresh(true);
+    var question = Question.of(k, 0).withEpsilon(DRY_RUN_EPSILON).withFresh(true);
     var scratch = new NetCache();
     PlanOutcome outcome =
-        new Planner(tree.drops(), PlanPublisher.ALONE, scratch, DRY_HEAP_BYTES, calendar, 0)
+        new Planner(tree.drops(), PlanPublisher.ALONE, scratch, DRY_RUN_HEAP_BYTES, calendar, 0)
             .answer(question, now, null, _ -> {});
     nets.rememberCellCountsOf(scratch);
     log.info(

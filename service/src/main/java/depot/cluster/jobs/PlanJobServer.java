@@ -23,20 +23,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Where a planner node takes requests. Its main call starts a request unless it knows it already,
-/// and says how it stands; so anyone may ask, at any time, and a planner that has restarted simply
-/// starts again. A request that nobody waits for any longer (see [Leases]) is stopped and
-/// forgotten.
+/// Accepts plan requests on a planner node. Its main call, a [Poll], starts a request unless it is
+/// known already, and returns its state; so anyone may ask, at any time, and a planner that has
+/// restarted simply starts again. A request that nobody waits for any longer (see [Leases]) is
+/// stopped and forgotten.
 public final class PlanJobServer {
   /// The question may be tens of megabytes, so it is sent as the payload.
-  static final RpcMethod<Enquiry, EnquiryReply> POLL =
+  static final RpcMethod<Poll, PollReply> POLL =
       new RpcMethod<>(
           "plans.poll",
-          MessageCodec.packed(Enquiry.class)
+          MessageCodec.packed(Poll.class)
               .as(
                   message -> message.header().withJson(message.copyOfPayload()),
                   poll -> PackedMessage.of(poll.withJson(new byte[0]), poll.question().json())),
-          MessageCodec.json(EnquiryReply.class));
+          MessageCodec.json(PollReply.class));
 
   static final RpcMethod<RpcMethod.Empty, OpenRequest[]> LIST =
       RpcMethod.of("plans.list-requests", OpenRequest[].class);
@@ -46,11 +46,11 @@ public final class PlanJobServer {
   private static final int MAX_REMEMBERED_REQUESTS = 1_000;
   private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
 
-  /// A plan that starts late, after a wait for a seat, is better a little later still than with no
-  /// search at all. It gets this share of its seconds, up to the limit.
-  private static final double LATE_SHARE = 0.75;
+  /// A plan that starts late, after a wait for a seat, still gets this share of its seconds, up to
+  /// the limit below: a slightly later plan is better than one with no search.
+  private static final double LATE_START_SHARE = 0.75;
 
-  private static final double LATE_LIMIT_SECONDS = 1.5;
+  private static final double MAX_LATE_START_SECONDS = 1.5;
 
   /// Answers a question, and publishes the plan under the request's id. Returns a final state.
   @FunctionalInterface
@@ -65,40 +65,40 @@ public final class PlanJobServer {
   }
 
   /// What to do about a request.
-  enum Wish {
+  enum Action {
     @JsonProperty("start-if-idle")
     START_IF_IDLE,
     @JsonProperty("start")
     START,
-    /// The follower's client has left.
+    /// The user who was waiting has disconnected.
     @JsonProperty("release")
     RELEASE,
     @JsonProperty("withdraw")
     WITHDRAW
   }
 
-  /// @param follower the caller's unique id
+  /// @param client the caller's unique id
   /// @param detached the request goes on whether or not the caller calls again
-  record Enquiry(
+  record Poll(
       String request,
       PlanJob question,
       double secondsElapsed,
-      Wish wish,
-      String follower,
+      Action action,
+      String client,
       boolean detached) {
-    private Enquiry withJson(byte[] json) {
+    private Poll withJson(byte[] json) {
       var job = new PlanJob(json, question.seconds(), question.requester());
-      return new Enquiry(request, job, secondsElapsed, wish, follower, detached);
+      return new Poll(request, job, secondsElapsed, action, client, detached);
     }
   }
 
   /// @param state empty if this planner does not have the request, and has not started it
   /// @param joined another client started the request
-  record EnquiryReply(Optional<RequestState> state, boolean joined) {
-    static final EnquiryReply UNKNOWN = new EnquiryReply(Optional.empty(), false);
+  record PollReply(Optional<RequestState> state, boolean joined) {
+    static final PollReply UNKNOWN = new PollReply(Optional.empty(), false);
 
-    static EnquiryReply of(RequestState state, boolean joined) {
-      return new EnquiryReply(Optional.of(state), joined);
+    static PollReply of(RequestState state, boolean joined) {
+      return new PollReply(Optional.of(state), joined);
     }
   }
 
@@ -106,30 +106,30 @@ public final class PlanJobServer {
   private final class Job {
     final String request;
     final Requester requester;
-    final String firstFollower;
+    final String firstClient;
     final double seconds;
-    final int bulkBytes;
-    final JobStatus bulletin = new JobStatus(new RequestState.Working(node, null));
+    final int largeBytes;
+    final JobStatus status = new JobStatus(new RequestState.Working(node, null));
     final Leases leases;
     final Deadline deadline;
     volatile @Nullable String name;
     volatile int k;
     volatile int threads;
 
-    Job(Enquiry first) {
+    Job(Poll first) {
       request = first.request();
       requester = first.question().requester();
-      firstFollower = first.follower();
+      firstClient = first.client();
       seconds = first.question().seconds();
-      bulkBytes = first.question().bulk();
+      largeBytes = first.question().largeBytes();
       Deadline asked = Deadline.after(seconds, nanoClock).begunAgo(first.secondsElapsed());
       leases = new Leases(asked);
-      leases.renew(first.follower(), first.detached());
+      leases.renew(first.client(), first.detached());
       deadline = asked.orWhen(() -> !isOpen());
     }
 
     boolean isOpen() {
-      return !bulletin.hasEnded() && !leases.isAbandoned();
+      return !status.hasEnded() && !leases.isAbandoned();
     }
 
     OpenRequest describe() {
@@ -143,11 +143,11 @@ public final class PlanJobServer {
   private final Work work;
   private final LongSupplier nanoClock;
 
-  /// Also the lock for [#bulkBytes].
+  /// Also the lock for [#largeBytes].
   private final SequencedMap<String, Job> jobs = new LinkedHashMap<>();
 
-  /// Of the large questions whose threads have not ended.
-  private long bulkBytes;
+  /// The total size of the large questions whose threads have not ended.
+  private long largeBytes;
 
   private volatile boolean closed;
 
@@ -161,29 +161,30 @@ public final class PlanJobServer {
   public void serve(Peers peers) {
     peers.serve(
         POLL,
-        (enquiry, deadline) -> {
-          EnquiryReply reply = answer(enquiry, deadline);
-          return closed ? EnquiryReply.UNKNOWN : reply;
+        (poll, deadline) -> {
+          PollReply reply = answer(poll, deadline);
+          return closed ? PollReply.UNKNOWN : reply;
         });
     peers.serve(LIST, (_, _) -> openRequests());
   }
 
-  /// A node that is shutting down fails its plans. From now on it denies knowing any request, so
-  /// they are taken over as they would be if it had died.
+  /// A node that is shutting down fails its plans. From now on it answers that it knows no request,
+  /// so they are taken over as they would be if it had died.
   public void close() {
     closed = true;
   }
 
-  /// Takes a request and its answer through their formats.
-  public static void rehearse(Question question, PlanListing answer) {
+  /// Encodes and decodes a request and its answer, so that the first real one finds that code
+  /// loaded.
+  public static void warmUp(Question question, PlanListing answer) {
 
-    var enquiry = new Enquiry("", PlanJob.of(question, Requester.USER), 0, Wish.START, "", false);
-    QuestionJson.read(POLL.request().decode(POLL.request().encode(enquiry)).question().json());
+    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, Action.START, "", false);
+    QuestionJson.read(POLL.request().decode(POLL.request().encode(poll)).question().json());
     for (RequestState state :
         List.of(
             new RequestState.Working("", new PlanProgress(0, 0, 0)),
             new RequestState.Published(answer))) {
-      var _ = POLL.reply().decode(POLL.reply().encode(EnquiryReply.of(state, false)));
+      var _ = POLL.reply().decode(POLL.reply().encode(PollReply.of(state, false)));
     }
   }
 
@@ -196,67 +197,67 @@ public final class PlanJobServer {
     }
   }
 
-  private EnquiryReply answer(Enquiry enquiry, Deadline deadline) throws InterruptedException {
+  private PollReply answer(Poll poll, Deadline deadline) throws InterruptedException {
     Job job;
     synchronized (jobs) {
-      job = jobs.get(enquiry.request());
-      if (enquiry.wish() == Wish.RELEASE) {
+      job = jobs.get(poll.request());
+      if (poll.action() == Action.RELEASE) {
         if (job != null) {
-          job.leases.release(enquiry.follower());
+          job.leases.release(poll.client());
         }
-        return EnquiryReply.UNKNOWN;
+        return PollReply.UNKNOWN;
       }
-      if (enquiry.wish() == Wish.WITHDRAW) {
-        return withdraw(enquiry, job);
+      if (poll.action() == Action.WITHDRAW) {
+        return withdraw(poll, job);
       }
-      if (job == null || !join(enquiry, job)) {
-        jobs.remove(enquiry.request());
-        return admit(enquiry);
+      if (job == null || !join(poll, job)) {
+        jobs.remove(poll.request());
+        return admit(poll);
       }
     }
-    RequestState state = job.bulletin.readAfter(Timeouts.within(deadline, Timeouts.LONG_POLL));
-    return job.leases.isAbandoned() && !job.bulletin.hasEnded()
-        ? EnquiryReply.UNKNOWN
-        : EnquiryReply.of(state, !job.firstFollower.equals(enquiry.follower()));
+    RequestState state = job.status.readAfter(Timeouts.within(deadline, Timeouts.LONG_POLL));
+    return job.leases.isAbandoned() && !job.status.hasEnded()
+        ? PollReply.UNKNOWN
+        : PollReply.of(state, !job.firstClient.equals(poll.client()));
   }
 
   /// Even an unknown request is remembered, since this planner might be asked to take it over.
-  private EnquiryReply withdraw(Enquiry enquiry, @Nullable Job known) {
-    Job job = known == null ? remember(new Job(enquiry)) : known;
-    job.bulletin.post(new RequestState.Withdrawn());
-    return EnquiryReply.of(job.bulletin.read(), known != null);
+  private PollReply withdraw(Poll poll, @Nullable Job known) {
+    Job job = known == null ? remember(new Job(poll)) : known;
+    job.status.post(new RequestState.Withdrawn());
+    return PollReply.of(job.status.read(), known != null);
   }
 
-  /// False if the request must start again. A refusal is kept only for those who follow the
-  /// request: to be asked to place it is a new try.
-  private static boolean join(Enquiry enquiry, Job job) {
-    return switch (job.bulletin.read()) {
-      case RequestState.Working _ -> job.leases.renew(enquiry.follower(), enquiry.detached());
+  /// False if the request must start again. A refusal is repeated only to clients that are
+  /// following the request: one that is placing it makes a new attempt.
+  private static boolean join(Poll poll, Job job) {
+    return switch (job.status.read()) {
+      case RequestState.Working _ -> job.leases.renew(poll.client(), poll.detached());
       case RequestState.Published _, RequestState.Withdrawn _ -> true;
-      case RequestState.Refusal _ -> enquiry.wish() != Wish.START_IF_IDLE;
+      case RequestState.Refusal _ -> poll.action() != Action.START_IF_IDLE;
     };
   }
 
   /// Cannot start a request whose question was left out. The limits hold for each priority apart,
-  /// so what-ifs cannot shut the nightly plan out.
-  private EnquiryReply admit(Enquiry enquiry) {
-    PlanJob asked = enquiry.question();
+  /// so what-ifs cannot crowd out the nightly plan.
+  private PollReply admit(Poll poll) {
+    PlanJob asked = poll.question();
     if (asked.json().length == 0) {
-      return EnquiryReply.UNKNOWN;
+      return PollReply.UNKNOWN;
     }
     List<Job> open = jobs.values().stream().filter(Job::isOpen).toList();
     boolean full =
         open.stream().filter(job -> job.requester == asked.requester()).count() >= MAX_OPEN_REQUESTS
             || (asked.requester() != Requester.SCHEDULE
-                && bulkBytes + asked.bulk() > PlanRequests.MAX_BULK_BYTES);
-    if (full || (enquiry.wish() == Wish.START_IF_IDLE && !open.isEmpty())) {
+                && largeBytes + asked.largeBytes() > PlanRequests.MAX_LARGE_QUESTIONS_BYTES);
+    if (full || (poll.action() == Action.START_IF_IDLE && !open.isEmpty())) {
       String reason = "%s is working on %s plans".formatted(node, open.size());
-      return EnquiryReply.of(new RequestState.Busy(reason), false);
+      return PollReply.of(new RequestState.Busy(reason), false);
     }
-    Job job = remember(new Job(enquiry));
-    bulkBytes += job.bulkBytes;
+    Job job = remember(new Job(poll));
+    largeBytes += job.largeBytes;
     Threads.daemon("plan-" + job.request).start(() -> run(job, asked));
-    return EnquiryReply.of(job.bulletin.read(), false);
+    return PollReply.of(job.status.read(), false);
   }
 
   private Job remember(Job job) {
@@ -282,10 +283,10 @@ public final class PlanJobServer {
       end = new RequestState.Failed("the planner on %s failed: %s".formatted(node, e));
     }
     synchronized (jobs) {
-      bulkBytes -= job.bulkBytes;
-      // An abandoned request has no end to tell: a follower that comes back starts it again.
+      largeBytes -= job.largeBytes;
+      // An abandoned request gets no final state: a client that comes back starts it again.
       if (end instanceof RequestState.Published || !job.leases.isAbandoned()) {
-        job.bulletin.post(end);
+        job.status.post(end);
       }
     }
   }
@@ -308,7 +309,7 @@ public final class PlanJobServer {
       }
       log.info("Request {} was pre-empted, and is queued again", job.request);
       job.threads = 0;
-      job.bulletin.post(new RequestState.Working(node, null));
+      job.status.post(new RequestState.Working(node, null));
     }
     return new RequestState.Busy(
         node + " was busy with other plans for all of this one's time. See GET /v1/requests");
@@ -317,14 +318,14 @@ public final class PlanJobServer {
   private RequestState runIn(PlannerCapacity.Seat seat, Job job, Question question) {
     job.threads = seat.threads();
     Deadline deadline = job.deadline.orWhen(seat::isPreempted);
-    double least = Math.min(LATE_SHARE * question.seconds(), LATE_LIMIT_SECONDS);
+    double minSeconds = Math.min(LATE_START_SHARE * question.seconds(), MAX_LATE_START_SECONDS);
     return work.answer(
         job.request,
         job.requester,
         question.withThreads(seat.threads()),
-        deadline.secondsLeft() >= least ? deadline : endingIn(deadline, least),
+        deadline.secondsLeft() >= minSeconds ? deadline : endingIn(deadline, minSeconds),
         seat.heapBytes(),
-        progress -> job.bulletin.post(new RequestState.Working(node, progress)));
+        progress -> job.status.post(new RequestState.Working(node, progress)));
   }
 
   private static Deadline endingIn(Deadline deadline, double seconds) {

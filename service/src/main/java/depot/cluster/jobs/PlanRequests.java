@@ -29,28 +29,29 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// A request whose client waits for the plan lasts only as long as some client does.
 ///
-/// A request that a client leaves to run is noted in the catalog. Any node that is asked about it
-/// then follows it too, so it outlives both its planner and the node that took it. A large question
-/// is not in the note (see [PlanJob]), so it outlives either of them but not both.
+/// An asynchronous request is noted in the catalog. Any node that is asked about it then follows it
+/// too, so it outlives both its planner and the node that took it. A large question is not in the
+/// note (see [PlanJob]), so it outlives either of them but not both.
 ///
-/// Its followers may have given it to different planners, of which one refuses and one goes on. So
-/// a refusal is told only once the catalog has closed the request to plans.
+/// The nodes that follow it may have given it to different planners, of which one refuses and one
+/// goes on. So a refusal is reported only once the catalog has closed the request to plans.
 public final class PlanRequests {
-  /// A million packed candidates in four dimensions fit, and the wire's limit is a third more.
-  public static final int LARGEST_QUESTION_BYTES = 46 << 20;
+  /// A million packed candidates in four dimensions fit, and the limit on a call between nodes is a
+  /// third more.
+  public static final int MAX_QUESTION_BYTES = 46 << 20;
 
   /// The most bytes of large questions that a node follows, or a planner works on, at once.
-  static final int MAX_BULK_BYTES = 128 << 20;
+  static final int MAX_LARGE_QUESTIONS_BYTES = 128 << 20;
 
   private static final Logger log = LoggerFactory.getLogger(PlanRequests.class);
   private static final int MAX_FOLLOWED = 256;
   private static final RequestState FULL =
-      new RequestState.Busy("this node is following as many requests as it can");
+      new RequestState.Busy("this node has too many open requests; try again, or ask another node");
 
-  /// The room is counted in bytes, and even a small request takes this share of it.
-  private static final int MIN_SHARE = MAX_BULK_BYTES / MAX_FOLLOWED;
+  /// The limit is counted in bytes, and even a small request counts as this many.
+  private static final int MIN_CHARGED_BYTES = MAX_LARGE_QUESTIONS_BYTES / MAX_FOLLOWED;
 
-  /// A request does not wait out an election for what the catalog knows of it.
+  /// Looking a request up in the catalog is optional, so it does not wait for an election.
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
   /// What another node needs in order to follow a request.
@@ -76,7 +77,7 @@ public final class PlanRequests {
   /// @param note as the catalog had it then
   private record Admission(
       Requester requester, Optional<RequestState> noted, Optional<String> note) {
-    /// The end of a request that is not tried again.
+    /// The final state of a request that must not be run again.
     Optional<SubmissionResult> replay() {
       return noted
           .filter(
@@ -89,7 +90,7 @@ public final class PlanRequests {
   private final PlanArchive archive;
   private final LongSupplier nanoClock;
   private final InstantSource calendar;
-  private final Semaphore room = new Semaphore(MAX_BULK_BYTES);
+  private final Semaphore capacityBytes = new Semaphore(MAX_LARGE_QUESTIONS_BYTES);
   private final Map<String, JobStatus> followed = new ConcurrentHashMap<>();
 
   public PlanRequests(
@@ -116,20 +117,19 @@ public final class PlanRequests {
     }
     reopenIfRefused(submission.id(), admission);
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
-    var follower =
-        new PlanJobClient(planners, submission.id(), asked, deadline, clientDisconnected);
-    if (!room.tryAcquire(shareOf(follower))) {
+    var client = new PlanJobClient(planners, submission.id(), asked, deadline, clientDisconnected);
+    if (!capacityBytes.tryAcquire(chargedBytes(client))) {
       return new SubmissionResult(FULL, false);
     }
     try {
-      RequestState first = follower.place();
-      RequestState end = follower.follow(new JobStatus(first));
+      RequestState first = client.place();
+      RequestState end = client.follow(new JobStatus(first));
       boolean duplicate = end instanceof RequestState.Published published && published.duplicate();
       return new SubmissionResult(
           first instanceof RequestState.Published ? asListedNow(submission.id()) : end,
-          submission.repeatable() && (duplicate || follower.joined()));
+          submission.repeatable() && (duplicate || client.joined()));
     } finally {
-      room.release(shareOf(follower));
+      capacityBytes.release(chargedBytes(client));
     }
   }
 
@@ -145,32 +145,32 @@ public final class PlanRequests {
       return admission.replay().get();
     }
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
-    var follower = new PlanJobClient(planners, submission.id(), asked, deadline, null);
-    RequestState state = follower.place();
+    var client = new PlanJobClient(planners, submission.id(), asked, deadline, null);
+    RequestState state = client.place();
     boolean replayed =
-        follower.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
+        client.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
     if (state instanceof RequestState.Working) {
-      var note = new Note(asked.inBrief(), askedAtMillis, state);
+      var note = new Note(asked.withoutLargeQuestion(), askedAtMillis, state);
       reopenIfRefused(submission.id(), admission);
       PlanChainReply trace =
           archive.trace(submission.id(), JsonMapper.shared().writeValueAsString(note));
       if (stateIn(trace).orElseThrow() instanceof RequestState.Refusal end) {
         // It was closed meanwhile, or the catalog was too slow to say so before.
         if (end instanceof RequestState.Withdrawn) {
-          follower.withdraw();
+          client.withdraw();
         }
         return new SubmissionResult(end, true);
       }
-      state = follow(follower, note).read();
+      state = follow(client, note).read();
     }
     return new SubmissionResult(state, replayed);
   }
 
-  /// How a request stands, after a short wait for its end. Empty if it is unknown.
+  /// The state of a request, after a short wait for its end. Empty if it is unknown.
   public Optional<RequestState> state(String request)
       throws InterruptedException, ArchiveUnavailableException {
-    JobStatus bulletin = followed.get(request);
-    if (bulletin == null) {
+    JobStatus status = followed.get(request);
+    if (status == null) {
       PlanChainReply trace = archive.trace(request, null);
       Optional<RequestState> noted = stateIn(trace);
       if (noted.isEmpty()) {
@@ -180,9 +180,9 @@ public final class PlanRequests {
         return noted;
       }
       Note note = noteIn(trace).orElseThrow();
-      bulletin = follow(follower(request, note), note);
+      status = follow(clientFor(request, note), note);
     }
-    return Optional.of(bulletin.readAfter(Timeouts.LONG_POLL));
+    return Optional.of(status.readAfter(Timeouts.LONG_POLL));
   }
 
   /// Asks every planner for its running and queued requests. One that two planners have is listed
@@ -224,7 +224,7 @@ public final class PlanRequests {
               .formatted(request));
     }
     close(request, note, new RequestState.Withdrawn());
-    follower(request, note).withdraw();
+    clientFor(request, note).withdraw();
     return true;
   }
 
@@ -292,40 +292,44 @@ public final class PlanRequests {
         .or(() -> noteIn(trace).map(Note::state));
   }
 
-  private JobStatus follow(PlanJobClient follower, Note note) {
-    if (!room.tryAcquire(shareOf(follower))) {
+  private JobStatus follow(PlanJobClient client, Note note) {
+    if (!capacityBytes.tryAcquire(chargedBytes(client))) {
       return new JobStatus(note.state());
     }
-    var bulletin = new JobStatus(note.state());
-    JobStatus rival = followed.putIfAbsent(follower.request(), bulletin);
-    if (rival != null) {
-      room.release(shareOf(follower));
-      return rival;
+    var status = new JobStatus(note.state());
+    JobStatus existing = followed.putIfAbsent(client.request(), status);
+    if (existing != null) {
+      capacityBytes.release(chargedBytes(client));
+      return existing;
     }
-    Thread.startVirtualThread(() -> followToTheEnd(follower, note, bulletin));
-    return bulletin;
+    Thread.startVirtualThread(() -> followToTheEnd(client, note, status));
+    return status;
   }
 
-  private void followToTheEnd(PlanJobClient follower, Note note, JobStatus bulletin) {
+  private void followToTheEnd(PlanJobClient client, Note note, JobStatus status) {
     try {
-      RequestState end = follower.follow(bulletin);
-      bulletin.post(
-          end instanceof RequestState.Published ? end : close(follower.request(), note, end));
+      RequestState end = client.follow(status);
+      status.post(end instanceof RequestState.Published ? end : close(client.request(), note, end));
     } catch (InterruptedException | ArchiveUnavailableException e) {
-      log.info("The end of request {} is not noted: {}", follower.request(), e.toString());
+      log.info(
+          "The final state of request {} could not be recorded in the catalog: {}",
+          client.request(),
+          e.toString());
     } finally {
-      followed.remove(follower.request());
-      room.release(shareOf(follower));
+      followed.remove(client.request());
+      capacityBytes.release(chargedBytes(client));
     }
   }
 
-  /// The schedule has one request at a time, and needs no room.
-  private static int shareOf(PlanJobClient follower) {
-    PlanJob question = follower.question();
-    return question.requester() == Requester.SCHEDULE ? 0 : Math.max(MIN_SHARE, question.bulk());
+  /// The schedule has one request at a time, and is exempt from the limit.
+  private static int chargedBytes(PlanJobClient client) {
+    PlanJob question = client.question();
+    return question.requester() == Requester.SCHEDULE
+        ? 0
+        : Math.max(MIN_CHARGED_BYTES, question.largeBytes());
   }
 
-  /// Returns the request's true end: this refusal, an earlier one, or a plan.
+  /// Returns the request's actual final state: this refusal, an earlier one, or a plan.
   private RequestState close(String request, Note note, RequestState refusal)
       throws ArchiveUnavailableException {
     var last = new Note(note.question(), note.askedAtMillis(), refusal);
@@ -333,7 +337,7 @@ public final class PlanRequests {
         .orElseThrow();
   }
 
-  private PlanJobClient follower(String request, Note note) {
+  private PlanJobClient clientFor(String request, Note note) {
     PlanJob question = note.question();
     Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
     double secondsElapsed = Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1);

@@ -12,9 +12,10 @@ import java.util.stream.Stream;
 /// Shares one planner's memory and cores among the plans that it works on. See
 /// journal/sharing-a-planner.md.
 ///
-/// Long plans share half of the heap and short ones a quarter, in separate seats, so neither kind
-/// can shut the other out. A plan keeps within its seat's share by searching a coarser net. Among
-/// plans of one priority, cores go by time left.
+/// A *seat* is the right to run one plan, with a share of the heap. Long plans share half of the
+/// heap and short ones a quarter, in separate seats, so neither kind can starve the other. A plan
+/// keeps within its seat's share by searching a coarser net. Among plans of one priority, cores are
+/// shared in proportion to the time left.
 ///
 /// A plan of higher priority, such as the nightly one, gets a long seat within a second, and all
 /// the cores. It pre-empts the plans that are in its way, and others get one thread while it runs.
@@ -24,6 +25,8 @@ public final class PlannerCapacity {
 
   private static final long SHORT_SEAT_BYTES = 256L << 20;
   private static final int MAX_SEATS_PER_POOL = 4;
+
+  /// A question with more seconds than this is long.
   private static final double LONG_SECONDS = 5;
 
   /// Even a plan with no time left has this much work to do.
@@ -102,7 +105,7 @@ public final class PlannerCapacity {
   private final SeatPool longSeats;
   private final SeatPool shortSeats;
 
-  /// In an outage the others fill with plans that wait for the missing partitions.
+  /// In an outage the other pools fill with plans that wait for the missing partitions.
   private final SeatPool spareForPartialPlans;
 
   private final List<Seat> queued = new ArrayList<>();
@@ -179,29 +182,31 @@ public final class PlannerCapacity {
             .filter(other -> !(graceIsOver && other.preempted && seat.outranks(other)))
             .count();
     long ahead =
-        in(seat.pool, queued).filter(other -> other.precedes(seat) && !defers(other)).count();
-    return occupied + ahead < seat.pool.seats && !defers(seat);
+        in(seat.pool, queued)
+            .filter(other -> other.precedes(seat) && !waitsForHigherPriority(other))
+            .count();
+    return occupied + ahead < seat.pool.seats && !waitsForHigherPriority(seat);
   }
 
   /// A plan's threads are fixed when it starts. So it waits for the end of a plan of higher
   /// priority if that costs less than half of its time, instead of running on one thread
   /// throughout.
-  private boolean defers(Seat seat) {
-    return superiorsOf(seat)
-        .anyMatch(superior -> seat.weight() > 2 * Math.max(superior.weight(), LONG_SECONDS));
+  private boolean waitsForHigherPriority(Seat seat) {
+    return higherPriorityThan(seat)
+        .anyMatch(higher -> seat.weight() > 2 * Math.max(higher.weight(), LONG_SECONDS));
   }
 
   private int threadsFor(Seat seat, int maxThreads) {
-    if (superiorsOf(seat).findAny().isPresent()) {
+    if (higherPriorityThan(seat).findAny().isPresent()) {
       return 1;
     }
-    double peers =
+    double others =
         running.stream().filter(other -> !seat.outranks(other)).mapToDouble(Seat::weight).sum();
     double own = seat.weight();
-    return Math.clamp(Math.round(cores * own / (own + peers)), 1, maxThreads);
+    return Math.clamp(Math.round(cores * own / (own + others)), 1, maxThreads);
   }
 
-  private Stream<Seat> superiorsOf(Seat seat) {
+  private Stream<Seat> higherPriorityThan(Seat seat) {
     return Stream.concat(running.stream(), queued.stream()).filter(other -> other.outranks(seat));
   }
 

@@ -29,14 +29,14 @@ record PlannerClient(Topology topology, Peers peers) {
   }
 
   /// Empty if the planner does not answer, or neither knows the request nor was told its question.
-  Optional<PlanJobServer.EnquiryReply> enquire(String planner, PlanJobServer.Enquiry enquiry) {
-    Duration timeout = Timeouts.plannerCall(enquiry.question().bulk());
-    return call(planner, PlanJobServer.POLL, enquiry, timeout)
+  Optional<PlanJobServer.PollReply> poll(String planner, PlanJobServer.Poll poll) {
+    Duration timeout = Timeouts.plannerCall(poll.question().largeBytes());
+    return call(planner, PlanJobServer.POLL, poll, timeout)
         .filter(reply -> reply.state().isPresent());
   }
 
-  void tellAll(PlanJobServer.Enquiry enquiry) {
-    callAll(planner -> enquire(planner, enquiry));
+  void tellAll(PlanJobServer.Poll poll) {
+    callAll(planner -> poll(planner, poll));
   }
 
   /// For each planner, its open requests; or empty if it does not answer.

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/// How a request for a plan stands. All but [Working] are final.
+/// The state of a request for a plan. All but [Working] are final.
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "state")
 public sealed interface RequestState {
+  /// Queued or running on a planner.
+  ///
   /// @param progress absent until there is a first plan to improve on
   @JsonTypeName("working")
   record Working(String planner, @Nullable PlanProgress progress) implements RequestState {
@@ -34,7 +36,7 @@ public sealed interface RequestState {
   /// The request has ended without a plan.
   sealed interface Refusal extends RequestState {}
 
-  /// @param missing the partitions that did not answer, if that was the trouble
+  /// @param missing the partitions that did not answer, if that was the cause
   @JsonTypeName("unavailable")
   record Unavailable(String reason, List<Integer> missing) implements Refusal {
     public Unavailable {
@@ -50,7 +52,7 @@ public sealed interface RequestState {
     }
   }
 
-  /// There is no room for the request now.
+  /// No planner has capacity for the request now.
   @JsonTypeName("busy")
   record Busy(String reason) implements Refusal {
     public Busy {
@@ -61,7 +63,7 @@ public sealed interface RequestState {
   @JsonTypeName("withdrawn")
   record Withdrawn() implements Refusal {}
 
-  /// The planner broke: a bug, or too little memory.
+  /// The planner threw an exception: a bug, or too little memory.
   @JsonTypeName("failed")
   record Failed(String reason) implements Refusal {
     public Failed {

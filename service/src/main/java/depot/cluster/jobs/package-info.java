@@ -1,3 +1,3 @@
-/// Gets a request to a planner and sees it through: [PlanRequests] on any node, a [PlanJobServer]
-/// on a planner.
+/// Sends a plan request to a planner and follows it to its end: [PlanRequests] on any node, a
+/// [PlanJobServer] on a planner.
 package depot.cluster.jobs;

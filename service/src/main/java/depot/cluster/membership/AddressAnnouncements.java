@@ -23,19 +23,19 @@ public final class AddressAnnouncements {
   /// @param recorded the outdated description in the map; the notice expires once the map's changes
   record Notice(Member recorded, Member actual) {}
 
-  private final RpcTransport wire;
+  private final RpcTransport transport;
   private final MapCache cache;
   private final LocalReplicas replicas;
   private final List<RpcEndpoint> seeds;
   private final Map<String, Notice> notices = new ConcurrentHashMap<>();
 
   public AddressAnnouncements(
-      RpcTransport wire, MapCache cache, LocalReplicas replicas, List<RpcEndpoint> seeds) {
-    this.wire = wire;
+      RpcTransport transport, MapCache cache, LocalReplicas replicas, List<RpcEndpoint> seeds) {
+    this.transport = transport;
     this.cache = cache;
     this.replicas = replicas;
     this.seeds = seeds;
-    wire.serve(
+    transport.serve(
         ANNOUNCE,
         (notice, _) -> {
           take(notice);
@@ -67,7 +67,7 @@ public final class AddressAnnouncements {
 
   private List<Notice> tell(RpcEndpoint seed, Notice notice) {
     cache.exchange(seed);
-    return wire.tryCall(seed, ANNOUNCE, notice, Timeouts.CALL).map(List::of).orElse(List.of());
+    return transport.tryCall(seed, ANNOUNCE, notice, Timeouts.CALL).map(List::of).orElse(List.of());
   }
 
   private void take(Notice notice) {

@@ -39,7 +39,7 @@ public final class Bootstrap {
   private static final int ROUNDS_BETWEEN_POLLS = 10;
   private static final int MAX_GROUP_PEERS_ASKED = 8;
 
-  private final RpcTransport wire;
+  private final RpcTransport transport;
   private final Member self;
   private final List<RpcEndpoint> seeds;
   private final Optional<ClusterConfig> config;
@@ -53,13 +53,13 @@ public final class Bootstrap {
   /// @param storedCluster the identity on the disk
   /// @param storedMap the map of that cluster on the disk
   public Bootstrap(
-      RpcTransport wire,
+      RpcTransport transport,
       Member self,
       List<RpcEndpoint> seeds,
       Optional<ClusterConfig> config,
       Optional<UUID> storedCluster,
       Optional<CatalogMap> storedMap) {
-    this.wire = wire;
+    this.transport = transport;
     this.self = self;
     this.seeds = seeds;
     this.config = config;
@@ -69,7 +69,7 @@ public final class Bootstrap {
     this.own = () -> stored;
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
-    wire.serve(HELLO, (_, _) -> own.get());
+    transport.serve(HELLO, (_, _) -> own.get());
   }
 
   private static BootstrapMessage.MapSummary summary(
@@ -185,7 +185,7 @@ public final class Bootstrap {
     if (namesake.isPresent()) {
       throw new IllegalArgumentException(
           "a node named %s is already running at %s"
-              .formatted(self.id(), wire.url(namesake.get().endpoint())));
+              .formatted(self.id(), transport.url(namesake.get().endpoint())));
     }
   }
 
@@ -280,7 +280,7 @@ public final class Bootstrap {
 
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
-      return Optional.of(wire.call(node, HELLO, new RpcMethod.Empty(), Timeouts.CALL));
+      return Optional.of(transport.call(node, HELLO, new RpcMethod.Empty(), Timeouts.CALL));
     } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();

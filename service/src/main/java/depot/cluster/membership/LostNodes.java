@@ -36,19 +36,19 @@ final class LostNodes {
   /// @param asOf read from the receiver during the command, so that a delayed message does no harm
   record Declaration(String node, ClockReading asOf) {}
 
-  private final RpcTransport wire;
+  private final RpcTransport transport;
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
   private final String process = UUID.randomUUID().toString();
 
-  LostNodes(RpcTransport wire, MapCache cache, CatalogClient catalog, LocalReplicas replicas) {
-    this.wire = wire;
+  LostNodes(RpcTransport transport, MapCache cache, CatalogClient catalog, LocalReplicas replicas) {
+    this.transport = transport;
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
-    wire.serve(READ_CLOCK, (_, _) -> new ClockReading(process, System.nanoTime()));
-    wire.serve(DECLARE, (declaration, _) -> accept(declaration));
+    transport.serve(READ_CLOCK, (_, _) -> new ClockReading(process, System.nanoTime()));
+    transport.serve(DECLARE, (declaration, _) -> accept(declaration));
   }
 
   private boolean accept(Declaration declaration) {
@@ -76,9 +76,11 @@ final class LostNodes {
   }
 
   private boolean tell(Member peer, String lost) {
-    return wire.tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
+    return transport
+        .tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
         .flatMap(clock ->
-            wire.tryCall(peer.endpoint(), DECLARE, new Declaration(lost, clock), Timeouts.CALL))
+            transport.tryCall(
+                peer.endpoint(), DECLARE, new Declaration(lost, clock), Timeouts.CALL))
         .isPresent();
   }
 

@@ -23,7 +23,7 @@ public final class MembershipService implements AutoCloseable {
 
   /// What a node has by the time it has found its cluster.
   public record Parts(
-      RpcTransport wire,
+      RpcTransport transport,
       Peers peers,
       MapCache cache,
       LocalReplicas replicas,
@@ -43,8 +43,8 @@ public final class MembershipService implements AutoCloseable {
     MapCache cache = parts.cache();
     CatalogClient catalog = parts.catalog();
     LocalReplicas replicas = parts.replicas();
-    reports = new NodeReporter(parts.wire(), cache, replicas, partitions, directory);
-    var lostNodes = new LostNodes(parts.wire(), cache, catalog, replicas);
+    reports = new NodeReporter(parts.transport(), cache, replicas, partitions, directory);
+    var lostNodes = new LostNodes(parts.transport(), cache, catalog, replicas);
     administration = new NodeAdministration(cache, catalog, reports, lostNodes);
     var replicaReconciler = new ReplicaReconciler(parts, partitions, reports);
     var placement =

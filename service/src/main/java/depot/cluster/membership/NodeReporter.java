@@ -28,7 +28,7 @@ public final class NodeReporter {
 
   record OneReplica(Optional<ReplicaStatus> status) {}
 
-  private final RpcTransport wire;
+  private final RpcTransport transport;
   private final MapCache cache;
   private final LocalReplicas replicas;
   private final PartitionLifecycle partitions;
@@ -36,18 +36,18 @@ public final class NodeReporter {
   private final StatusCollector collector;
 
   NodeReporter(
-      RpcTransport wire,
+      RpcTransport transport,
       MapCache cache,
       LocalReplicas replicas,
       PartitionLifecycle partitions,
       Path directory) {
-    this.wire = wire;
+    this.transport = transport;
     this.cache = cache;
     this.replicas = replicas;
     this.partitions = partitions;
     this.directory = directory;
-    this.collector = new StatusCollector(wire, this::own);
-    wire.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
+    this.collector = new StatusCollector(transport, this::own);
+    transport.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
   }
 
   private Optional<ReplicaStatus> status(int group) {
@@ -147,7 +147,7 @@ public final class NodeReporter {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
       copies.update(collector.of(copies.behind()));
     }
-    return ClusterStatus.of(map, copies, planCopies(copies), wire::url);
+    return ClusterStatus.of(map, copies, planCopies(copies), transport::url);
   }
 
   private Optional<PlanCopies> planCopies(ReplicaCopies copies) {
@@ -172,7 +172,8 @@ public final class NodeReporter {
 
   /// Empty if the node is silent or does not host the group.
   Optional<ReplicaStatus> of(Member node, int group) {
-    return wire.tryCall(node.endpoint(), REPLICA_STATUS, group, Timeouts.CALL)
+    return transport
+        .tryCall(node.endpoint(), REPLICA_STATUS, group, Timeouts.CALL)
         .flatMap(OneReplica::status);
   }
 }

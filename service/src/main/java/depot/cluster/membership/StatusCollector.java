@@ -25,12 +25,12 @@ final class StatusCollector {
 
   record Reports(Map<String, NodeReport> byNode) {}
 
-  private final RpcTransport wire;
+  private final RpcTransport transport;
 
-  StatusCollector(RpcTransport wire, Supplier<NodeReport> own) {
-    this.wire = wire;
-    wire.serve(REPORT, (_, _) -> own.get());
-    wire.serve(
+  StatusCollector(RpcTransport transport, Supplier<NodeReport> own) {
+    this.transport = transport;
+    transport.serve(REPORT, (_, _) -> own.get());
+    transport.serve(
         COLLECT,
         (members, deadline) -> askEach(List.of(members), Timeouts.within(deadline, Timeouts.CALL)));
   }
@@ -59,8 +59,8 @@ final class StatusCollector {
     // One call to the aggregator, which makes one to each node.
     Duration timeout = Timeouts.CALL.multipliedBy(2);
     return Stream.of(subset.getFirst(), subset.getLast())
-        .flatMap(
-            aggregator -> wire.tryCall(aggregator.endpoint(), COLLECT, request, timeout).stream())
+        .flatMap(aggregator ->
+            transport.tryCall(aggregator.endpoint(), COLLECT, request, timeout).stream())
         .findFirst()
         .orElseGet(() -> askEach(subset, Timeouts.CALL));
   }
@@ -76,6 +76,6 @@ final class StatusCollector {
   }
 
   private Optional<NodeReport> ask(Member node, Duration timeout) {
-    return wire.tryCall(node.endpoint(), REPORT, new RpcMethod.Empty(), timeout);
+    return transport.tryCall(node.endpoint(), REPORT, new RpcMethod.Empty(), timeout);
   }
 }

@@ -10,21 +10,22 @@ import depot.store.Digest;
 import java.util.ArrayList;
 import java.util.List;
 
-/// A batch as the log takes it: cut into blocks that each fit one entry. The blocks depend on the
-/// drops and their order alone, so the digest is the same whatever form the client sent.
+/// A batch in the form that the log takes: split into blocks that each fit one entry. The blocks
+/// depend on the drops and their order alone, so the digest is the same whatever form the client
+/// sent.
 public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   /// A mebibyte of doubles.
   private static final int BLOCK_COORDINATES = 1 << 17;
 
   /// Encodes drops as they come, so that a large batch is never on the heap as doubles.
   public static final class Builder {
-    private final Points.Builder waiting;
+    private final Points.Builder pending;
     private final int blockDrops;
     private final List<byte[]> blocks = new ArrayList<>();
     private int drops;
 
     public Builder(Space space) {
-      this.waiting = new Points.Builder(space);
+      this.pending = new Points.Builder(space);
       this.blockDrops = BLOCK_COORDINATES / space.axes();
     }
 
@@ -39,20 +40,20 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
 
     public void add(Points more) {
       drops += more.size();
-      if (waiting.size() == 0 && more.size() == blockDrops) {
+      if (pending.size() == 0 && more.size() == blockDrops) {
         blocks.add(DropBinary.encode(more));
         return;
       }
       for (int drop = 0, size = more.size(); drop < size; drop++) {
-        waiting.add(more, drop);
-        if (waiting.size() == blockDrops) {
+        pending.add(more, drop);
+        if (pending.size() == blockDrops) {
           endBlock();
         }
       }
     }
 
     public Batch build(String id) {
-      if (waiting.size() > 0) {
+      if (pending.size() > 0) {
         endBlock();
       }
       var key = new BatchKey(Digest.of(List.of(id.getBytes(UTF_8))), Digest.of(blocks));
@@ -60,8 +61,8 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
     }
 
     private void endBlock() {
-      blocks.add(DropBinary.encode(waiting.build()));
-      waiting.clear();
+      blocks.add(DropBinary.encode(pending.build()));
+      pending.clear();
     }
   }
 }

@@ -8,14 +8,15 @@ import java.util.Map;
 final class BatchAdmission {
   private static final int MAX_BATCHES = 384;
 
-  /// A partition that is flooded or has no leader leaves room for the others.
-  private static final int MAX_FOR_A_PARTITION = 256;
+  /// Lower, so that a partition that is overloaded or has no leader cannot block the others.
+  private static final int MAX_BATCHES_PER_PARTITION = 256;
 
   private final Map<Integer, Integer> byPartition = new HashMap<>();
   private int batches;
 
   synchronized boolean tryEnter(int partition) {
-    if (batches == MAX_BATCHES || byPartition.getOrDefault(partition, 0) == MAX_FOR_A_PARTITION) {
+    if (batches == MAX_BATCHES
+        || byPartition.getOrDefault(partition, 0) == MAX_BATCHES_PER_PARTITION) {
       return false;
     }
     batches++;

@@ -4,41 +4,41 @@ import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/// Lets plans go before merges. A merge that gives way still works a tenth of the time, so plans
-/// without end only slow it.
+/// Gives plans priority over compaction. A throttled merge still works a tenth of the time, so a
+/// steady stream of plans only slows it.
 final class CompactionThrottle {
-  /// Spans the gaps between one plan's visits.
-  private static final long CLAIM_NANOS = Duration.ofSeconds(1).toNanos();
+  /// How long a pin or query throttles merges. It spans the gaps between one plan's queries.
+  private static final long THROTTLE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final int REST_FOR_EACH_UNIT_OF_WORK = 9;
-  private static final long MAX_REST_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int SLEEP_TO_WORK_RATIO = 9;
+  private static final long MAX_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
   private final LongSupplier nanoClock;
-  private final LongConsumer rest;
-  private volatile long claimEndNanos;
+  private final LongConsumer sleep;
+  private volatile long throttleEndNanos;
 
-  /// @param rest sleeps for some nanoseconds
-  CompactionThrottle(LongSupplier nanoClock, LongConsumer rest) {
+  /// @param sleep sleeps for some nanoseconds
+  CompactionThrottle(LongSupplier nanoClock, LongConsumer sleep) {
     this.nanoClock = nanoClock;
-    this.rest = rest;
-    this.claimEndNanos = nanoClock.getAsLong();
+    this.sleep = sleep;
+    this.throttleEndNanos = nanoClock.getAsLong();
   }
 
-  void claim() {
-    claimEndNanos = nanoClock.getAsLong() + CLAIM_NANOS;
+  void noteQuery() {
+    throttleEndNanos = nanoClock.getAsLong() + THROTTLE_NANOS;
   }
 
-  /// For one merge to call every few milliseconds.
-  Runnable giveWay() {
+  /// A yield point, for one merge to call every few milliseconds.
+  Runnable yieldPoint() {
     return new Runnable() {
       private long resumedNanos = nanoClock.getAsLong();
 
       @Override
       public void run() {
         long now = nanoClock.getAsLong();
-        if (claimEndNanos - now > 0) {
+        if (throttleEndNanos - now > 0) {
           long worked = now - resumedNanos;
-          rest.accept(Math.min(REST_FOR_EACH_UNIT_OF_WORK * worked, MAX_REST_NANOS));
+          sleep.accept(Math.min(SLEEP_TO_WORK_RATIO * worked, MAX_SLEEP_NANOS));
         }
         resumedNanos = nanoClock.getAsLong();
       }

@@ -21,9 +21,10 @@ import java.util.function.LongSupplier;
 
 /// This node's replica of one partition.
 record HostedPartition(
-    PartitionStateMachine machine, Replica replica, LongSupplier roomBytes, WriteQueue door) {
-  /// A follower hears of a commit a little after the leader has answered.
-  private static final Duration CATCH_UP = Duration.ofMillis(200);
+    PartitionStateMachine machine, Replica replica, LongSupplier freeBytes, WriteQueue writeQueue) {
+  /// How long a read waits for its version: a follower hears of a commit a little after the leader
+  /// has answered.
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(200);
 
   /// With more runs than this, merging has fallen behind and batches must wait for it.
   private static final int MAX_RUNS = 200;
@@ -36,7 +37,7 @@ record HostedPartition(
       throws InterruptedException {
     ReplicaStatus status = replica.status();
     if (status.phase() != Phase.LEADING) {
-      return PartitionReply.of(Kind.ELSEWHERE, status.leader().map(RaftMember::id).orElse(""));
+      return PartitionReply.of(Kind.NOT_LEADER, status.leader().map(RaftMember::id).orElse(""));
     }
     try {
       machine.validate(encoded);
@@ -52,16 +53,17 @@ record HostedPartition(
   }
 
   private PartitionReply save(byte[] encoded, Duration timeout) throws InterruptedException {
-    if (roomBytes.getAsLong() < 0) {
+    if (freeBytes.getAsLong() < 0) {
       return PartitionReply.of(Kind.REFUSED, "the disk of its leader is nearly full");
     }
     if (machine.store().filter(store -> store.liveRuns() > MAX_RUNS).isPresent()) {
       return PartitionReply.of(Kind.BUSY, "its leader must compact first");
     }
     long startNanos = System.nanoTime();
-    WriteQueue.Submission inTurn =
+    WriteQueue.Submission submission =
         () -> commit(encoded, timeout.minusNanos(System.nanoTime() - startNanos));
-    return door.pass(encoded.length, timeout.dividedBy(2), inTurn)
+    return writeQueue
+        .submit(encoded.length, timeout.dividedBy(2), submission)
         .orElseGet(() -> answer(new RaftReply.Overloaded()));
   }
 
@@ -79,7 +81,7 @@ record HostedPartition(
       case RaftReply.NotLeader _ ->
           PartitionReply.of(Kind.UNKNOWN, "its leader has just stepped down");
       case RaftReply.Overloaded() ->
-          PartitionReply.of(Kind.BUSY, "its leader has too much in flight");
+          PartitionReply.of(Kind.BUSY, "its leader has too many commands in flight");
       case RaftReply.Unavailable(String reason) -> PartitionReply.of(Kind.UNKNOWN, reason);
     };
   }
@@ -88,14 +90,14 @@ record HostedPartition(
     return use(version, store -> store.read(version).map(lease -> readAndClose(lease, reader)));
   }
 
-  private <R> Optional<R> use(long version, PartitionStateMachine.Use<R> use) {
+  private <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {
     if (!replica.status().phase().running()) {
       return Optional.empty();
     }
     try {
       return machine.use(store -> {
-        store.awaitVersion(version, CATCH_UP);
-        return use.of(store);
+        store.awaitVersion(version, CATCH_UP_TIMEOUT);
+        return action.run(store);
       });
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

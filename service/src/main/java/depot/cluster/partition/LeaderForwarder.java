@@ -72,7 +72,7 @@ final class LeaderForwarder {
           break;
         }
         PartitionReply reply = attempt(partition, node, encoded, deadline);
-        if (reply.kind() == Kind.ELSEWHERE) {
+        if (reply.kind() == Kind.NOT_LEADER) {
           reply.leader().ifPresent(selector::tryNext);
         } else if (reply.kind() == Kind.UNKNOWN || (reply.kind() == Kind.BUSY && mayHaveApplied)) {
           mayHaveApplied = true;
@@ -80,7 +80,7 @@ final class LeaderForwarder {
         } else {
           lastLeader.put(partition, node);
           leaderless.remove(partition);
-          return reply.from(node);
+          return reply.withLeader(node);
         }
       }
       leaderless.add(partition);
@@ -102,7 +102,7 @@ final class LeaderForwarder {
       return submitHere(command, deadline);
     }
     if (topology.map().member(node).isEmpty()) {
-      return PartitionReply.of(Kind.ELSEWHERE, "");
+      return PartitionReply.of(Kind.NOT_LEADER, "");
     }
     // A batch may be large, so a node that probably does not lead is first asked whether it does.
     Optional<LeaderHints.Hint> elsewhere =
@@ -110,7 +110,7 @@ final class LeaderForwarder {
             ? hints.from(node, partition).filter(hint -> !hint.names(node))
             : Optional.empty();
     return elsewhere.isPresent()
-        ? PartitionReply.of(Kind.ELSEWHERE, elsewhere.get().leader().orElse(""))
+        ? PartitionReply.of(Kind.NOT_LEADER, elsewhere.get().leader().orElse(""))
         : forward(partition, node, command, deadline);
   }
 
@@ -123,7 +123,7 @@ final class LeaderForwarder {
     PartitionCommand command = PartitionCommand.decode(encoded);
     Optional<HostedPartition> here = local.apply(command.partition());
     return here.isEmpty() || aboveFormatLevel(command)
-        ? PartitionReply.of(Kind.ELSEWHERE, "")
+        ? PartitionReply.of(Kind.NOT_LEADER, "")
         : here.get().submit(command, encoded, deadline.timeLeft());
   }
 

@@ -10,18 +10,18 @@ import java.util.function.Function;
 public interface PartitionAccess {
   /// The partition's version, confirmed through its log, so it includes every batch acknowledged
   /// before this call. Every replica then keeps that version readable for as long as it is in use,
-  /// and some while after. The coverage has that one entry, and the open loads that it holds a part
-  /// of.
+  /// and for a while after. The coverage has that one entry, and the open loads that it holds a
+  /// part of.
   ///
   /// Works from any node, though best on a replica: it finds the leader and outlasts a change of
   /// leader. Empty if none answered in time.
-  Optional<Coverage> pin(int partition, Duration patience);
+  Optional<Coverage> pin(int partition, Duration timeout);
 
-  /// Runs a reader over this node's own replica at exactly a version. The holding is valid only
+  /// Runs a reader over this node's own replica at exactly a version. The snapshot is valid only
   /// until the reader returns.
   ///
   /// Empty if this node cannot serve the version, and then another replica may: it holds none, is
-  /// still behind after a short wait, has let the version go, or found its copy damaged, in which
-  /// case a repair has begun.
+  /// still behind after a short wait, has compacted the version away, or found its copy damaged, in
+  /// which case a repair has begun.
   <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader);
 }

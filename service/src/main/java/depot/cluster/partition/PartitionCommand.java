@@ -59,14 +59,15 @@ sealed interface PartitionCommand {
       implements PartitionCommand {
     @Override
     public byte[] encode() {
-      byte[] place = inLoad.map(Save::encodePlace).orElseGet(() -> new byte[1]);
+      byte[] position = inLoad.map(Save::encodeLoadBatch).orElseGet(() -> new byte[1]);
       ByteBuffer bytes =
-          header(partition, 'S', BatchPart.BYTES + Long.BYTES + place.length + block.remaining());
+          header(
+              partition, 'S', BatchPart.BYTES + Long.BYTES + position.length + block.remaining());
       part.write(bytes);
-      return bytes.putLong(request).put(place).put(block.duplicate()).array();
+      return bytes.putLong(request).put(position).put(block.duplicate()).array();
     }
 
-    private static byte[] encodePlace(LoadBatch batch) {
+    private static byte[] encodeLoadBatch(LoadBatch batch) {
       byte[] id = LoadFormat.encode(batch.loadId());
       byte[] sender = LoadFormat.encode(batch.sender());
       var bytes = ByteBuffer.allocate(1 + id.length + sender.length + 2 * Integer.BYTES);
@@ -74,7 +75,7 @@ sealed interface PartitionCommand {
       return bytes.putInt(batch.index()).putInt(batch.rows()).array();
     }
 
-    private static Optional<LoadBatch> readPlace(ByteBuffer bytes) {
+    private static Optional<LoadBatch> readLoadBatch(ByteBuffer bytes) {
       byte present = bytes.get();
       if (present == 0) {
         return Optional.empty();
@@ -116,7 +117,7 @@ sealed interface PartitionCommand {
     }
   }
 
-  /// Takes in loads and receipts of the backup whose drops the load `restoreId` has saved.
+  /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved.
   record Restore(int partition, String restoreId, List<Load> loads, List<BackupReceipt> receipts)
       implements PartitionCommand {
     @Override
@@ -158,7 +159,8 @@ sealed interface PartitionCommand {
     return switch (kind) {
       case 'P' -> new Pin(partition);
       case 'S' ->
-          new Save(partition, BatchPart.read(bytes), bytes.getLong(), Save.readPlace(bytes), bytes);
+          new Save(
+              partition, BatchPart.read(bytes), bytes.getLong(), Save.readLoadBatch(bytes), bytes);
       case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
       case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
       case 'L' ->

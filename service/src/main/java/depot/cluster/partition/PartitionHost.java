@@ -38,20 +38,21 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
-/// The partitions as one node sees them: its own replicas, and the way to every leader.
+/// The partitions as one node sees them: its own replicas, and the forwarding of commands to every
+/// leader.
 public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
 
   private final Topology topology;
   private final Path scratch;
   private final InstantSource clock;
-  private final LongSupplier roomBytes;
+  private final LongSupplier freeBytes;
   private final Map<Integer, HostedPartition> hosted = new ConcurrentHashMap<>();
   private final BatchAdmission admission = new BatchAdmission();
-  private final LeaderForwarder leaders;
-  private final CompactionThrottle plans =
+  private final LeaderForwarder forwarder;
+  private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
-  private final PartitionMaintenance upkeep;
+  private final PartitionMaintenance maintenance;
 
   /// Starts with no replica.
   ///
@@ -62,16 +63,16 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   PartitionHost(
-      Topology topology, Peers peers, Path scratch, InstantSource clock, LongSupplier roomBytes) {
+      Topology topology, Peers peers, Path scratch, InstantSource clock, LongSupplier freeBytes) {
     this.topology = topology;
     this.scratch = scratch;
     this.clock = clock;
-    this.roomBytes = roomBytes;
-    this.leaders = new LeaderForwarder(topology, peers, this::find);
-    this.upkeep = new PartitionMaintenance(hosted.values(), plans);
+    this.freeBytes = freeBytes;
+    this.forwarder = new LeaderForwarder(topology, peers, this::find);
+    this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
   }
 
-  /// Takes on a replica.
+  /// Starts a replica.
   ///
   /// @param replicate hosts the partition's group over the given state machine
   public Replica host(int partition, Function<StateMachine, Replica> replicate) {
@@ -88,7 +89,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
             });
     replica.complete(replicate.apply(machine));
     hosted.put(
-        partition, new HostedPartition(machine, replica.join(), roomBytes, new WriteQueue()));
+        partition, new HostedPartition(machine, replica.join(), freeBytes, new WriteQueue()));
     return replica.join();
   }
 
@@ -113,8 +114,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .sum();
   }
 
-  /// Takes one of this node's replicas, each in its turn, through a [QueryWarmUp].
-  public void drill(int turn) throws IOException {
+  /// Runs a [QueryWarmUp] on one of this node's replicas, chosen round robin by `turn`.
+  public void warmUp(int turn) throws IOException {
     List<HostedPartition> replicas = List.copyOf(hosted.values());
     if (!replicas.isEmpty()) {
       replicas
@@ -129,37 +130,37 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
-  /// Has the partition's leader save a batch, from any node. Never answers [Kind#ELSEWHERE].
+  /// Has the partition's leader save a batch, from any node. Never answers [Kind#NOT_LEADER].
   ///
-  /// @param patience for each part of the batch
-  public PartitionReply save(int partition, Batch batch, Duration patience)
+  /// @param timeout for each part of the batch
+  public PartitionReply save(int partition, Batch batch, Duration timeout)
       throws InterruptedException {
-    return save(partition, batch, Optional.empty(), patience);
+    return save(partition, batch, Optional.empty(), timeout);
   }
 
-  /// Saves a batch of a load, under the id that its place there gives it.
-  public PartitionReply save(int partition, Batch batch, LoadBatch place, Duration timeout)
+  /// Saves a batch of a load, under the id that follows from its position in the load.
+  public PartitionReply save(int partition, Batch batch, LoadBatch position, Duration timeout)
       throws InterruptedException {
-    var key = new BatchKey(place.batchId(), batch.key().content());
+    var key = new BatchKey(position.batchId(), batch.key().content());
     return save(
-        partition, new Batch(key, batch.drops(), batch.blocks()), Optional.of(place), timeout);
+        partition, new Batch(key, batch.drops(), batch.blocks()), Optional.of(position), timeout);
   }
 
   private PartitionReply save(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
+      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
       throws InterruptedException {
     if (!admission.tryEnter(partition)) {
-      return PartitionReply.of(Kind.BUSY, "this node has too many batches under way");
+      return PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
     }
     try {
-      return saveParts(partition, batch, inLoad, patience);
+      return saveParts(partition, batch, inLoad, timeout);
     } finally {
       admission.leave(partition);
     }
   }
 
   private PartitionReply saveParts(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration patience)
+      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
       throws InterruptedException {
     long request = ThreadLocalRandom.current().nextLong();
     int count = batch.blocks().size();
@@ -169,7 +170,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       var command =
           new PartitionCommand.Save(
               partition, part, request, inLoad, ByteBuffer.wrap(batch.blocks().get(index)));
-      answer = leaders.submit(command, Timeouts.after(patience));
+      answer = forwarder.submit(command, Timeouts.after(timeout));
     }
     return answer;
   }
@@ -177,20 +178,20 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(
+    return forwarder.submit(
         new PartitionCommand.OpenLoad(partition, manifest), Timeouts.after(timeout));
   }
 
   /// Ends a load as it stands. The answer holds the load.
   public PartitionReply closeLoad(int partition, String id, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(new PartitionCommand.CloseLoad(partition, id), Timeouts.after(timeout));
+    return forwarder.submit(new PartitionCommand.CloseLoad(partition, id), Timeouts.after(timeout));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return leaders.submit(
+    return forwarder.submit(
         new PartitionCommand.ListLoads(partition, query), Timeouts.after(timeout));
   }
 
@@ -202,20 +203,20 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       List<Load> loads,
       Duration timeout)
       throws InterruptedException {
-    return leaders.submit(
+    return forwarder.submit(
         new PartitionCommand.Restore(partition, restoreId, loads, receipts),
         Timeouts.after(timeout));
   }
 
   @Override
-  public Optional<Coverage> pin(int partition, Duration patience) {
-    plans.claim();
-    Deadline deadline = Timeouts.after(patience);
+  public Optional<Coverage> pin(int partition, Duration timeout) {
+    throttle.noteQuery();
+    Deadline deadline = Timeouts.after(timeout);
     try {
-      PartitionReply answer = leaders.submit(new PartitionCommand.Pin(partition), deadline);
+      PartitionReply answer = forwarder.submit(new PartitionCommand.Pin(partition), deadline);
       while (answer.kind() == Kind.BUSY && !deadline.passed()) {
         Thread.sleep(BUSY_PAUSE);
-        answer = leaders.submit(new PartitionCommand.Pin(partition), deadline);
+        answer = forwarder.submit(new PartitionCommand.Pin(partition), deadline);
       }
       return answer.kind() == Kind.DONE
           ? Optional.of(
@@ -232,14 +233,14 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
-    plans.claim();
+    throttle.noteQuery();
     return find(partition).flatMap(here -> here.read(version, reader));
   }
 
-  /// Stops the background work. The working files go at the next start.
+  /// Stops the background work. The working files are deleted at the next start.
   @Override
   public void close() {
-    upkeep.close();
+    maintenance.close();
   }
 
   /// From this node's own replica; empty if it cannot serve the version.
@@ -247,7 +248,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return find(partition).flatMap(here -> here.receipts(version, after));
   }
 
-  /// After a read has failed: whether this node's replica is past the version, rather than unwell.
+  /// After a read has failed: whether this node's replica is past the version, rather than behind
+  /// or damaged.
   boolean hasCompacted(int partition, long version) {
     return find(partition).filter(here -> here.replica().status().phase().running()).isPresent()
         && statistics(partition).filter(held -> held.version() > version).isPresent();

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /// The background work on a node's replicas: compaction.
 final class PartitionMaintenance implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(PartitionMaintenance.class);
+  private static final Logger log = LoggerFactory.getLogger(PartitionMaintenance.class);
 
   /// Two, so that one long merge does not hold up every other partition's short ones.
   private static final int MERGE_THREADS = 2;
@@ -25,7 +25,7 @@ final class PartitionMaintenance implements AutoCloseable {
   private volatile boolean closed;
 
   /// @param replicas a live view, safe for threads
-  PartitionMaintenance(Collection<HostedPartition> replicas, CompactionThrottle plans) {
+  PartitionMaintenance(Collection<HostedPartition> replicas, CompactionThrottle throttle) {
     this.replicas = replicas;
     for (int i = 0; i < MERGE_THREADS; i++) {
       tasks.add(
@@ -33,7 +33,7 @@ final class PartitionMaintenance implements AutoCloseable {
               Threads.daemon("merge-" + i),
               Duration.ZERO,
               Timing.Disk.MERGE_DELAY,
-              () -> merge(plans)));
+              () -> merge(throttle)));
     }
   }
 
@@ -44,31 +44,32 @@ final class PartitionMaintenance implements AutoCloseable {
   }
 
   /// Goes on until no replica has a merge due.
-  private void merge(CompactionThrottle plans) {
+  private void merge(CompactionThrottle throttle) {
     boolean worked = true;
     while (worked && !closed) {
       worked = false;
       for (HostedPartition hosted : replicas) {
-        worked |= attempt(hosted, plans);
+        worked |= attempt(hosted, throttle);
       }
     }
   }
 
-  private boolean attempt(HostedPartition hosted, CompactionThrottle plans) {
+  private boolean attempt(HostedPartition hosted, CompactionThrottle throttle) {
     try {
       return hosted.replica().status().phase().running()
-          && hosted.machine().use(store -> compact(hosted, store, plans)).orElse(false);
+          && hosted.machine().use(store -> compact(hosted, store, throttle)).orElse(false);
     } catch (IOException | RuntimeException failure) {
       if (!closed) {
-        LOG.warn("a merge failed, and will be tried again", failure);
+        log.warn("A merge failed, and will be tried again", failure);
       }
       return false;
     }
   }
 
   private static Optional<Boolean> compact(
-      HostedPartition hosted, PartitionStore store, CompactionThrottle plans) throws IOException {
-    boolean merged = store.compact(hosted.roomBytes(), plans.giveWay());
+      HostedPartition hosted, PartitionStore store, CompactionThrottle throttle)
+      throws IOException {
+    boolean merged = store.compact(hosted.freeBytes(), throttle.yieldPoint());
     if (!merged && store.wantsCheckpoint()) {
       hosted.replica().requestCheckpoint();
     }

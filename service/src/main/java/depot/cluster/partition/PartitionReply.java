@@ -9,12 +9,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
-/// How a command to a partition ended.
+/// The outcome of a command to a partition.
 ///
 /// @param drops those of the batch that was saved, or of the whole partition for a pin
 /// @param digest of the version, for a pin
 /// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
-///   [Kind#ELSEWHERE], and otherwise the reason; empty if unknown
+///   [Kind#NOT_LEADER], and otherwise the reason; empty if unknown
 /// @param replayed whether an earlier request saved the batch
 /// @param loads those that the command asked for
 public record PartitionReply(
@@ -35,13 +35,13 @@ public record PartitionReply(
     /// The batch still lacks some of its parts.
     INCOMPLETE,
     /// The node that was asked does not lead the partition, and did nothing.
-    ELSEWHERE,
+    NOT_LEADER,
     /// The leader has too much to do, and did nothing.
     BUSY,
     /// The leader takes no such command: its disk is nearly full, the partition is being restored,
     /// or the command is malformed.
     REFUSED,
-    /// Nothing is known. The command may yet take effect.
+    /// The outcome is unknown. The command may yet take effect.
     UNKNOWN,
     /// The partition's loads do not allow the command, and sending it again will not help.
     REJECTED
@@ -62,7 +62,8 @@ public record PartitionReply(
   static PartitionReply decode(byte[] answer) {
     var bytes = ByteBuffer.wrap(answer);
     if (answer.length < FIXED_BYTES || Byte.toUnsignedInt(answer[0]) >= Kind.values().length) {
-      throw new IllegalArgumentException("%s bytes that are no answer".formatted(answer.length));
+      throw new IllegalArgumentException(
+          "%s bytes that are not a partition's reply".formatted(answer.length));
     }
     try {
       Kind kind = Kind.values()[bytes.get()];
@@ -83,7 +84,7 @@ public record PartitionReply(
     return Optional.of(text).filter(id -> !id.isEmpty());
   }
 
-  PartitionReply from(String leader) {
+  PartitionReply withLeader(String leader) {
     return text.isEmpty()
         ? new PartitionReply(kind, version, drops, digest, leader, replayed, loads)
         : this;
@@ -91,8 +92,8 @@ public record PartitionReply(
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
-    byte[] words = text.getBytes(UTF_8);
-    var bytes = ByteBuffer.allocate(FIXED_BYTES + encodedLoads.length + words.length);
+    byte[] utf8 = text.getBytes(UTF_8);
+    var bytes = ByteBuffer.allocate(FIXED_BYTES + encodedLoads.length + utf8.length);
     return bytes
         .put((byte) kind.ordinal())
         .putLong(version)
@@ -100,7 +101,7 @@ public record PartitionReply(
         .putLong(digest)
         .put((byte) (replayed ? 1 : 0))
         .put(encodedLoads)
-        .put(words)
+        .put(utf8)
         .array();
   }
 }

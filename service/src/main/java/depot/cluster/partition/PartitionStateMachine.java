@@ -29,19 +29,19 @@ import org.jspecify.annotations.Nullable;
 /// A partition's replicated state: its log, applied to a [PartitionStore].
 final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// Work on a store, which may find it damaged.
-  interface Use<R> {
-    Optional<R> of(PartitionStore store) throws IOException, InterruptedException;
+  interface StoreAction<R> {
+    Optional<R> run(PartitionStore store) throws IOException, InterruptedException;
   }
 
   private final int partition;
   private final Space space;
   private final Path scratch;
-  private final StoreSettings tuning;
+  private final StoreSettings settings;
   private final InstantSource clock;
   private final Consumer<String> onDamage;
 
-  /// The request that made each recent version. It is no part of the state: if it is lost, a node's
-  /// own retry is reported as a replay.
+  /// The request that made each recent version. It is not part of the state: if it is lost, a
+  /// node's own retry is reported as a replay.
   private final long[] recentRequests = new long[1024];
 
   private volatile @Nullable PartitionStore store;
@@ -59,13 +59,13 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       int partition,
       Space space,
       Path scratch,
-      StoreSettings tuning,
+      StoreSettings settings,
       InstantSource clock,
       Consumer<String> onDamage) {
     this.partition = partition;
     this.space = space;
     this.scratch = scratch;
-    this.tuning = tuning;
+    this.settings = settings;
     this.clock = clock;
     this.onDamage = onDamage;
   }
@@ -76,7 +76,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     try {
       damaged = false;
       checkpointed = names(checkpoint);
-      store = new PartitionStore(partition, space, checkpoint, scratch, tuning, clock);
+      store = new PartitionStore(partition, space, checkpoint, scratch, settings, clock);
     } catch (UnknownFormatException unknown) {
       throw unknown;
     } catch (DamagedSegmentException | IllegalArgumentException damage) {
@@ -95,7 +95,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   @Override
   public byte[] apply(byte[] command) throws IOException {
-    Use<PartitionReply> step;
+    StoreAction<PartitionReply> step;
     try {
       step = parse(command);
     } catch (IllegalArgumentException unknown) {
@@ -140,10 +140,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   /// Empty if there is no store just now, if it proves damaged, or if the thread is interrupted.
-  <R> Optional<R> use(Use<R> use) throws IOException {
+  <R> Optional<R> use(StoreAction<R> action) throws IOException {
     PartitionStore current = store;
     try {
-      return current == null || damaged ? Optional.empty() : use.of(current);
+      return current == null || damaged ? Optional.empty() : action.run(current);
     } catch (DamagedSegmentException | InternalError damage) {
       // The error is how the JVM reports a mapped file that is cut short or cannot be read.
       if (current == store) {
@@ -172,7 +172,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     }
   }
 
-  private Use<PartitionReply> parse(byte[] bytes) {
+  private StoreAction<PartitionReply> parse(byte[] bytes) {
     PartitionCommand command = PartitionCommand.decode(bytes);
     if (command.partition() != partition) {
       throw new IllegalArgumentException(
@@ -221,7 +221,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case SaveResult.Conflict(long version) ->
           new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
       case SaveResult.Incomplete() ->
-          PartitionReply.of(Kind.INCOMPLETE, "some of its parts were crowded out");
+          PartitionReply.of(
+              Kind.INCOMPLETE,
+              "some of its parts were evicted from memory before the rest arrived");
     };
   }
 

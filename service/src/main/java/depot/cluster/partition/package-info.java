@@ -1,2 +1,3 @@
-/// A partition as a replicated state, and the way to its leader; start at [PartitionHost].
+/// A partition as a replicated state machine, and forwarding to its leader; start at
+/// [PartitionHost].
 package depot.cluster.partition;

@@ -12,7 +12,7 @@ public record RpcEndpoint(String node, String host, int port) {
     }
   }
 
-  /// As a URL has it.
+  /// `host:port`, in the form used in a URL.
   public String address() {
     return "%s:%s".formatted(host.contains(":") ? "[" + host + "]" : host, port);
   }

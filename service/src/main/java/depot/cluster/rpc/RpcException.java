@@ -4,16 +4,16 @@ import java.io.IOException;
 
 /// A call that brought no reply.
 public final class RpcException extends IOException {
-  /// Why not.
+  /// Why there was no reply.
   public enum Kind {
     /// Nothing listens there, or not the node and method that were meant, or the request arrived
     /// damaged. The handler did not run.
     UNREACHABLE,
-    /// The node has no room for the request now. The handler did not run.
+    /// The node is too busy to accept the request. The handler did not run.
     OVERLOADED,
     /// Time ran out, the connection broke or the caller was interrupted. The handler may have run.
     NO_REPLY,
-    /// The handler threw, or the node refused the caller's credentials.
+    /// The handler threw, a message was malformed, or the node refused the caller's credentials.
     FAILED
   }
 

@@ -1,13 +1,14 @@
 package depot.cluster.tree;
 
-/// Judges how long a call to a live node may take before it is hedged, by how the others fared.
+/// Decides how long a call to a live node may take before it is hedged, from how long the other
+/// calls of the operation took.
 ///
-/// While none has ended, none lags: the errand is heavy or the cluster is overloaded, and to repeat
-/// the work would make either worse.
+/// No call is hedged until one has ended: the operation is heavy or the cluster is overloaded, and
+/// to repeat the work would make either worse.
 final class HedgePolicy {
   private static final double FIRST_CALL_SLACK_SECONDS = 0.5;
   private static final double LATER_CALL_SLACK_SECONDS = 3;
-  private static final double FACTOR = 3;
+  private static final double TYPICAL_TIME_FACTOR = 3;
 
   private double anyDoneSeconds = Double.POSITIVE_INFINITY;
   private double halfDoneSeconds = Double.POSITIVE_INFINITY;
@@ -26,8 +27,8 @@ final class HedgePolicy {
   /// inner node gets twice a leaf's time, in which to hedge for itself.
   double hedgeAfterSeconds(TreeBranch branch, boolean firstCall) {
     double typical = Double.isFinite(halfDoneSeconds) ? halfDoneSeconds : 2 * anyDoneSeconds;
-    boolean prompt = firstCall && Double.isFinite(halfDoneSeconds);
-    double slack = prompt ? FIRST_CALL_SLACK_SECONDS : LATER_CALL_SLACK_SECONDS;
-    return (branch.leaf() ? 1 : 2) * (slack + FACTOR * typical);
+    boolean comparable = firstCall && Double.isFinite(halfDoneSeconds);
+    double slack = comparable ? FIRST_CALL_SLACK_SECONDS : LATER_CALL_SLACK_SECONDS;
+    return (branch.leaf() ? 1 : 2) * (slack + TYPICAL_TIME_FACTOR * typical);
   }
 }

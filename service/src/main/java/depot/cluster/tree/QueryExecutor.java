@@ -19,24 +19,24 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// Runs this node's surveys in a fixed number of slots, by weighted fair queueing between their
+/// Runs this node's queries in a fixed number of slots, by weighted fair queueing between their
 /// owners: a free slot goes to the owner that has had the least time.
 ///
-/// Scheduling is cooperative. A survey calls its yield point as it reads, and there it gives up its
+/// Scheduling is cooperative. A query calls its yield point as it reads, and there it gives up its
 /// slot at the end of a time slice, or stops if it has been cancelled. An interrupt would not do,
 /// since it closes any file that its thread is using.
 ///
-/// This also tells a survey that is slow from one that hangs. However heavy the survey, slow the
-/// disk or busy the machine, a thread that gets anywhere uses some processor time.
+/// This also tells a query that is slow from one that hangs. However heavy the query, slow the disk
+/// or busy the machine, a thread that makes progress uses some processor time.
 final class QueryExecutor {
-  private static final int MAX_WAITING_SURVEYS = 1_024;
+  private static final int MAX_WAITING_QUERIES = 1_024;
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long HUNG_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long HUNG_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /// Most surveys end before anybody needs to look.
-  private static final long LOOK_GAP_NANOS = Duration.ofMillis(250).toNanos();
+  /// How often a query's progress is sampled. Most queries end before the first sample.
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
-  /// An owner's unfinished surveys. Paused ones wait ahead of new ones, so an owner never has more
+  /// An owner's unfinished queries. Paused ones wait ahead of new ones, so an owner never has more
   /// threads than there are slots.
   private static final class OwnerQueue {
     final QueryOwner owner;
@@ -63,40 +63,41 @@ final class QueryExecutor {
   /// Whether owners compete for slots. While they do not, a yield point reads no clock.
   private volatile boolean contended;
 
-  /// @param threads as many platform threads as are asked for: a survey on a virtual one would keep
-  ///   pings from their answer
+  /// @param threads as many platform threads as are asked for: a query on a virtual one would delay
+  ///   the replies to pings
   QueryExecutor(Executor threads, int slots, LongSupplier nanoClock) {
     this.threads = threads;
     this.slots = slots;
     this.nanoClock = nanoClock;
   }
 
-  /// @param survey is given its yield point, which may throw [CancellationException]
+  /// @param query is given its yield point, which may throw [CancellationException]
   /// @throws RejectedExecutionException if too many are waiting
-  synchronized Job start(QueryOwner owner, Consumer<Runnable> survey) {
+  synchronized Job start(QueryOwner owner, Consumer<Runnable> query) {
     if (queues.values().stream().mapToInt(queue -> queue.waiting.size()).sum()
-        >= MAX_WAITING_SURVEYS) {
-      throw new RejectedExecutionException(MAX_WAITING_SURVEYS + " surveys are waiting");
+        >= MAX_WAITING_QUERIES) {
+      throw new RejectedExecutionException(MAX_WAITING_QUERIES + " queries are waiting");
     }
     chargeRunning();
     long virtualNanos = virtualTime();
     var job =
-        new Job(queues.computeIfAbsent(owner, _ -> new OwnerQueue(owner, virtualNanos)), survey);
+        new Job(queues.computeIfAbsent(owner, _ -> new OwnerQueue(owner, virtualNanos)), query);
     job.queue.unfinished++;
     job.queue.waiting.addLast(job);
     fillSlots();
     return job;
   }
 
-  /// Where a new owner starts: level with the next in line, so that neither has credit to spend.
+  /// Where a new owner starts: level with the next owner to run, so that neither starts with an
+  /// advantage.
   private long virtualTime() {
-    return nextInLine()
+    return nextOwner()
         .map(queue -> queue.virtualNanos)
         .orElseGet(
             () -> queues.values().stream().mapToLong(queue -> queue.virtualNanos).max().orElse(0));
   }
 
-  private Optional<OwnerQueue> nextInLine() {
+  private Optional<OwnerQueue> nextOwner() {
     return queues.values().stream()
         .filter(queue -> !queue.waiting.isEmpty())
         .min(Comparator.comparingLong(queue -> queue.virtualNanos));
@@ -111,8 +112,8 @@ final class QueryExecutor {
   }
 
   private void fillSlots() {
-    Optional<OwnerQueue> next = nextInLine();
-    for (; next.isPresent() && running.size() < slots; next = nextInLine()) {
+    Optional<OwnerQueue> next = nextOwner();
+    for (; next.isPresent() && running.size() < slots; next = nextOwner()) {
       Job job = next.get().waiting.removeFirst();
       running.add(job);
       slicesBegun.incrementAndGet();
@@ -133,7 +134,7 @@ final class QueryExecutor {
     fillSlots();
   }
 
-  /// A paused survey is woken without a slot, since all that it does is to stop.
+  /// A paused query is woken without a slot, since all that it does is to stop.
   private synchronized void withdraw(Job job) {
     job.cancelled = true;
     if (job.queue.waiting.remove(job)) {
@@ -154,40 +155,41 @@ final class QueryExecutor {
     fillSlots();
   }
 
-  /// One survey of one partition.
+  /// One query of one partition.
   final class Job {
     private final OwnerQueue queue;
-    private final Consumer<Runnable> survey;
+    private final Consumer<Runnable> query;
     private final Semaphore resumed = new Semaphore(0);
     private boolean begun;
     private volatile long sliceEndNanos;
     private volatile boolean cancelled;
     private volatile @Nullable Thread thread;
-    private long lookedNanos = nanoClock.getAsLong();
+    private long sampledNanos = nanoClock.getAsLong();
     private long progress;
-    private long stillNanos;
+    private long stalledNanos;
 
-    private Job(OwnerQueue queue, Consumer<Runnable> survey) {
+    private Job(OwnerQueue queue, Consumer<Runnable> query) {
       this.queue = queue;
-      this.survey = survey;
+      this.query = query;
     }
 
-    /// The survey stops at its next yield point, or never begins.
+    /// The query stops at its next yield point, or never begins.
     void cancel() {
       withdraw(this);
     }
 
-    /// For one thread that keeps asking. A long gap between looks counts little: the whole process
-    /// may have been paused.
+    /// Whether the query has made no progress for too long. One thread calls this repeatedly. A
+    /// long interval between samples counts little: the whole process may have been paused.
     boolean hangs() {
-      long gapNanos = nanoClock.getAsLong() - lookedNanos;
-      if (gapNanos >= LOOK_GAP_NANOS) {
+      long gapNanos = nanoClock.getAsLong() - sampledNanos;
+      if (gapNanos >= SAMPLE_INTERVAL_NANOS) {
         long before = progress;
-        lookedNanos += gapNanos;
+        sampledNanos += gapNanos;
         progress = progress();
-        stillNanos = progress == before ? stillNanos + Math.min(gapNanos, 2 * LOOK_GAP_NANOS) : 0;
+        stalledNanos =
+            progress == before ? stalledNanos + Math.min(gapNanos, 2 * SAMPLE_INTERVAL_NANOS) : 0;
       }
-      return stillNanos >= HUNG_NANOS;
+      return stalledNanos >= HUNG_AFTER_NANOS;
     }
 
     private void resume() {
@@ -202,7 +204,7 @@ final class QueryExecutor {
     private void run() {
       thread = Thread.currentThread();
       try {
-        survey.accept(this::yieldPoint);
+        query.accept(this::yieldPoint);
       } finally {
         finish(this);
       }
@@ -214,11 +216,12 @@ final class QueryExecutor {
         resumed.acquireUninterruptibly();
       }
       if (cancelled) {
-        throw new CancellationException("the survey was cancelled");
+        throw new CancellationException("the query was cancelled");
       }
     }
 
-    /// A job in the queue gets on as long as those ahead of it do.
+    /// A counter that grows while the job makes progress. A queued job makes progress as long as
+    /// those ahead of it do.
     private long progress() {
       return running.contains(this)
           ? processorNanos()

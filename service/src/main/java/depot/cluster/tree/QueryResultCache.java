@@ -16,37 +16,37 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
-/// Remembers what a slow survey found in a partition's large segments, so that putting it to a
-/// later version costs only the rest. Without this, a plan whose tally takes over five seconds
-/// could never be published while drops arrive.
+/// Caches the result of a slow query on a partition's large segments, so that running it on a later
+/// version costs only the other segments. Without this, a plan whose final audit takes over five
+/// seconds could never be published while drops arrive.
 ///
 /// Segments never change, so a result is right for as long as the very same ones are in the
-/// holding.
+/// snapshot.
 final class QueryResultCache {
-  private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_CACHED_QUERY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_BYTES = 32 << 20;
-  private static final int MAX_SURVEYS = 64;
+  private static final int MAX_QUERIES = 64;
 
-  /// A segment with a smaller part of the drops is quick to read, and likely to be merged soon.
-  private static final int SMALL_PART = 64;
+  /// A segment with less than 1/N of the drops is not cached: it is quick to read, and likely to be
+  /// merged soon.
+  private static final int SMALL_SEGMENT_DIVISOR = 64;
 
   /// @param segments only compared, since their files may have been unmapped
-  private record Memo(List<Segment> segments, byte[] result) {}
+  private record CachedResult(List<Segment> segments, byte[] result) {}
 
-  /// What this node has done for one survey.
-  private static final class SurveyMemos {
-    final Map<Integer, Memo> byPartition = new HashMap<>();
+  /// The cached results of one query, and the time that this node has spent on it.
+  private static final class QueryEntry {
+    final Map<Integer, CachedResult> byPartition = new HashMap<>();
     long spentNanos;
 
-    /// Of the results.
+    /// The total size of the results.
     long bytes;
   }
 
   private final LongSupplier nanoClock;
 
-  /// By the encoded survey, the one that was used longest ago first.
-  private final SequencedMap<ByteBuffer, SurveyMemos> surveys =
-      new LinkedHashMap<>(16, 0.75f, true);
+  /// By the encoded query, the one that was used longest ago first.
+  private final SequencedMap<ByteBuffer, QueryEntry> queries = new LinkedHashMap<>(16, 0.75f, true);
 
   QueryResultCache(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -54,90 +54,94 @@ final class QueryResultCache {
 
   /// The same as [PartitionQuery#run], with a yield point in every segment.
   <R> CoveredResult<R> run(
-      PartitionQuery<R> survey, byte[] encoded, PartitionSnapshot holding, Runnable yieldPoint) {
-    if (!survey.mayRepeat()) {
-      return survey.run(yielding(holding, yieldPoint));
+      PartitionQuery<R> query, byte[] encoded, PartitionSnapshot snapshot, Runnable yieldPoint) {
+    if (!query.mayRepeat()) {
+      return query.run(yielding(snapshot, yieldPoint));
     }
-    SurveyMemos memos = memosOf(encoded);
-    Optional<Memo> memo = find(memos, holding);
-    List<Segment> bulk = memo.map(Memo::segments).orElseGet(() -> largeSegments(holding));
-    R ofBulk =
-        memo.isPresent()
-            ? survey.decodeResult(ByteBuffer.wrap(memo.get().result()))
-            : answerAndKeep(survey, memos, partOf(holding, bulk), yieldPoint);
-    var rest = new ArrayList<>(holding.segments());
-    bulk.forEach(rest::remove);
-    // Even with no segments the rest is asked after a memo, which may name another version.
+    QueryEntry entry = entryOf(encoded);
+    Optional<CachedResult> cached = find(entry, snapshot);
+    List<Segment> large =
+        cached.map(CachedResult::segments).orElseGet(() -> largeSegments(snapshot));
+    R ofLarge =
+        cached.isPresent()
+            ? query.decodeResult(ByteBuffer.wrap(cached.get().result()))
+            : answerAndKeep(query, entry, partOf(snapshot, large), yieldPoint);
+    var rest = new ArrayList<>(snapshot.segments());
+    large.forEach(rest::remove);
+    // After a cache hit the query runs on the rest even if that is empty, because the cached result
+    // may name another version.
     R result =
-        rest.isEmpty() && memo.isEmpty()
-            ? ofBulk
-            : survey.combine(ofBulk, survey.answer(yielding(partOf(holding, rest), yieldPoint)));
-    return new CoveredResult<>(Coverage.of(holding.entry()), result);
+        rest.isEmpty() && cached.isEmpty()
+            ? ofLarge
+            : query.combine(ofLarge, query.answer(yielding(partOf(snapshot, rest), yieldPoint)));
+    return new CoveredResult<>(Coverage.of(snapshot.entry()), result);
   }
 
   private <R> R answerAndKeep(
-      PartitionQuery<R> survey, SurveyMemos memos, PartitionSnapshot bulk, Runnable yieldPoint) {
+      PartitionQuery<R> query, QueryEntry entry, PartitionSnapshot large, Runnable yieldPoint) {
     long startNanos = nanoClock.getAsLong();
-    R result = survey.answer(yielding(bulk, yieldPoint));
-    if (isSlowAfter(memos, nanoClock.getAsLong() - startNanos)) {
-      keep(memos, bulk.partition(), new Memo(bulk.segments(), survey.encodeResult(result)));
+    R result = query.answer(yielding(large, yieldPoint));
+    if (isSlowAfter(entry, nanoClock.getAsLong() - startNanos)) {
+      keep(
+          entry, large.partition(), new CachedResult(large.segments(), query.encodeResult(result)));
     }
     return result;
   }
 
-  private synchronized SurveyMemos memosOf(byte[] encoded) {
-    SurveyMemos memos = surveys.computeIfAbsent(ByteBuffer.wrap(encoded), _ -> new SurveyMemos());
+  private synchronized QueryEntry entryOf(byte[] encoded) {
+    QueryEntry entry = queries.computeIfAbsent(ByteBuffer.wrap(encoded), _ -> new QueryEntry());
     evict();
-    return memos;
+    return entry;
   }
 
-  private synchronized Optional<Memo> find(SurveyMemos memos, PartitionSnapshot holding) {
-    return Optional.ofNullable(memos.byPartition.get(holding.partition()))
-        .filter(memo -> holding.segments().containsAll(memo.segments()));
+  private synchronized Optional<CachedResult> find(QueryEntry entry, PartitionSnapshot snapshot) {
+    return Optional.ofNullable(entry.byPartition.get(snapshot.partition()))
+        .filter(cached -> snapshot.segments().containsAll(cached.segments()));
   }
 
   /// The time counts over all partitions, since a node may hold many that are each quick.
-  private synchronized boolean isSlowAfter(SurveyMemos memos, long nanos) {
-    memos.spentNanos += nanos;
-    return memos.spentNanos >= SLOW_NANOS;
+  private synchronized boolean isSlowAfter(QueryEntry entry, long nanos) {
+    entry.spentNanos += nanos;
+    return entry.spentNanos >= MIN_CACHED_QUERY_NANOS;
   }
 
-  /// A survey whose results do not all fit keeps the first ones.
-  private synchronized void keep(SurveyMemos memos, int partition, Memo memo) {
-    Memo replaced = memos.byPartition.remove(partition);
-    memos.bytes -= replaced == null ? 0 : replaced.result().length;
-    if (memos.bytes + memo.result().length <= MAX_BYTES) {
-      memos.byPartition.put(partition, memo);
-      memos.bytes += memo.result().length;
+  /// A query whose results do not all fit keeps the first ones.
+  private synchronized void keep(QueryEntry entry, int partition, CachedResult cached) {
+    CachedResult replaced = entry.byPartition.remove(partition);
+    entry.bytes -= replaced == null ? 0 : replaced.result().length;
+    if (entry.bytes + cached.result().length <= MAX_BYTES) {
+      entry.byPartition.put(partition, cached);
+      entry.bytes += cached.result().length;
       evict();
     }
   }
 
-  /// The newest survey always stays.
+  /// The newest query always stays.
   private void evict() {
-    while (surveys.size() > 1 && (surveys.size() > MAX_SURVEYS || bytesHeld() > MAX_BYTES)) {
-      surveys.pollFirstEntry();
+    while (queries.size() > 1 && (queries.size() > MAX_QUERIES || bytesHeld() > MAX_BYTES)) {
+      queries.pollFirstEntry();
     }
   }
 
   private long bytesHeld() {
-    return surveys.entrySet().stream()
-        .mapToLong(entry -> entry.getKey().capacity() + entry.getValue().bytes)
+    return queries.entrySet().stream()
+        .mapToLong(query -> query.getKey().capacity() + query.getValue().bytes)
         .sum();
   }
 
-  private static List<Segment> largeSegments(PartitionSnapshot holding) {
-    long least = holding.entry().drops() / SMALL_PART;
-    return holding.segments().stream().filter(segment -> segment.drops() >= least).toList();
+  private static List<Segment> largeSegments(PartitionSnapshot snapshot) {
+    long least = snapshot.entry().drops() / SMALL_SEGMENT_DIVISOR;
+    return snapshot.segments().stream().filter(segment -> segment.drops() >= least).toList();
   }
 
-  private static PartitionSnapshot yielding(PartitionSnapshot holding, Runnable yieldPoint) {
-    return holding.mapSegments(segment -> segment.withYieldPoint(yieldPoint));
+  private static PartitionSnapshot yielding(PartitionSnapshot snapshot, Runnable yieldPoint) {
+    return snapshot.mapSegments(segment -> segment.withYieldPoint(yieldPoint));
   }
 
-  private static PartitionSnapshot partOf(PartitionSnapshot holding, List<Segment> segments) {
+  private static PartitionSnapshot partOf(PartitionSnapshot snapshot, List<Segment> segments) {
     List<PartitionSnapshot.Layer> layers =
-        holding.layers().stream().filter(layer -> segments.contains(layer.segment())).toList();
-    return new PartitionSnapshot(holding.partition(), holding.version(), layers, holding.digests());
+        snapshot.layers().stream().filter(layer -> segments.contains(layer.segment())).toList();
+    return new PartitionSnapshot(
+        snapshot.partition(), snapshot.version(), layers, snapshot.digests());
   }
 }

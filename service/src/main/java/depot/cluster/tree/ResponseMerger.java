@@ -9,24 +9,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/// Adds up reports so that no partition counts twice, although hedged calls overlap.
+/// Merges responses so that no partition counts twice, although hedged calls overlap.
 ///
-/// A merged result cannot be taken apart, so a report is taken whole or not at all. One that has a
-/// rival still under way is held unmerged: if the rival turns out to cover all of it, the rival
-/// takes its place. Otherwise a hedge's quick parts would spoil the slow call that it was to help.
+/// A merged result cannot be taken apart, so a response is taken whole or not at all. One that
+/// overlaps a call still in flight is held unmerged: if that call's response covers all of it, it
+/// takes its place. Otherwise the quick parts of a hedge would make the slow call's response
+/// unusable.
 final class ResponseMerger<R> {
-  private final TreeOperation<R> errand;
+  private final TreeOperation<R> operation;
   private final List<TreeResponse<R>> held = new ArrayList<>();
   private final Set<Integer> covered = new HashSet<>();
   private final Map<Integer, String> servedBy = new HashMap<>();
 
-  /// Merged results, each covering at least twice the partitions of the next. Like is merged with
-  /// like, as in a binary counter: folding regional nets one by one into their sum would take
-  /// quadratic time.
+  /// Merged results, each covering at least twice the partitions of the next. Results of similar
+  /// size are merged, as in a binary counter: folding regional nets one by one into their sum would
+  /// take quadratic time.
   private final List<CoveredResult<R>> sums = new ArrayList<>();
 
-  ResponseMerger(TreeOperation<R> errand) {
-    this.errand = errand;
+  ResponseMerger(TreeOperation<R> operation) {
+    this.operation = operation;
   }
 
   boolean covers(int partition) {
@@ -37,46 +38,47 @@ final class ResponseMerger<R> {
     return covered.size();
   }
 
-  void offer(TreeResponse<R> report) {
-    Set<Integer> offered = report.partitions();
-    List<TreeResponse<R>> rivals =
+  void offer(TreeResponse<R> response) {
+    Set<Integer> offered = response.partitions();
+    List<TreeResponse<R>> overlapping =
         held.stream().filter(other -> !Collections.disjoint(offered, other.partitions())).toList();
     if (!offered.isEmpty()
         && Collections.disjoint(servedBy.keySet(), offered)
-        && rivals.stream().allMatch(rival -> offered.containsAll(rival.partitions()))) {
+        && overlapping.stream().allMatch(overlap -> offered.containsAll(overlap.partitions()))) {
       held.removeIf(other -> !Collections.disjoint(offered, other.partitions()));
-      held.add(report);
+      held.add(response);
       covered.addAll(offered);
     }
   }
 
-  /// Merges, and so frees, the reports that touch none of the partitions still under way.
-  void mergeAllBut(Set<Integer> underWay) {
-    for (var reports = held.iterator(); reports.hasNext(); ) {
-      TreeResponse<R> report = reports.next();
-      if (Collections.disjoint(underWay, report.partitions())) {
-        reports.remove();
-        add(report.covered());
-        servedBy.putAll(report.servedBy());
+  /// Merges, and so frees, the responses that touch none of the partitions still in flight.
+  void mergeAllBut(Set<Integer> inFlight) {
+    for (var responses = held.iterator(); responses.hasNext(); ) {
+      TreeResponse<R> response = responses.next();
+      if (Collections.disjoint(inFlight, response.partitions())) {
+        responses.remove();
+        add(response.covered());
+        servedBy.putAll(response.servedBy());
       }
     }
   }
 
   TreeResponse<R> total(long bytesMoved) {
     mergeAllBut(Set.of());
-    CoveredResult<R> total = sums.reversed().stream().reduce(errand::merge).orElseGet(errand::none);
+    CoveredResult<R> total =
+        sums.reversed().stream().reduce(operation::merge).orElseGet(operation::none);
     return new TreeResponse<>(total, servedBy, bytesMoved);
   }
 
   private void add(CoveredResult<R> result) {
     CoveredResult<R> sum = result;
-    while (!sums.isEmpty() && breadth(sums.getLast()) < 2 * breadth(sum)) {
-      sum = errand.merge(sums.removeLast(), sum);
+    while (!sums.isEmpty() && partitionCount(sums.getLast()) < 2 * partitionCount(sum)) {
+      sum = operation.merge(sums.removeLast(), sum);
     }
     sums.add(sum);
   }
 
-  private static int breadth(CoveredResult<?> result) {
+  private static int partitionCount(CoveredResult<?> result) {
     return result.coverage().entries().size();
   }
 }

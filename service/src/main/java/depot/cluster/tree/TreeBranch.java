@@ -11,7 +11,8 @@ record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
   /// Gives each task to its first node, and groups the nodes under at most `fanIn` children.
   ///
   /// A node's group follows from its name and the depth alone. So the same pairs of nodes talk in
-  /// plan after plan, over links that are awake, and a lost node disturbs only its own group.
+  /// plan after plan, over connections that are already open, and a lost node disturbs only its own
+  /// group.
   static List<TreeBranch> split(Collection<PartitionTask> tasks, int fanIn, int depth) {
     SortedMap<String, List<PartitionTask>> byNode = new TreeMap<>();
     for (PartitionTask task : tasks) {
@@ -37,7 +38,7 @@ record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
     return alone ? leaf(head, tasks) : new TreeBranch(head, tasks, false);
   }
 
-  /// Names differ in a digit or two, so the hash is stirred as in SplitMix64.
+  /// Names differ in a digit or two, so the hash is mixed as in SplitMix64.
   private static int groupOf(String node, int fanIn, int depth) {
     long bits = node.hashCode() + (depth + 1) * 0x9E3779B97F4A7C15L;
     bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;

@@ -197,7 +197,7 @@ public final class LoadRoutes {
     return switch (answer.kind()) {
       case DONE -> answer.loads();
       case REJECTED, CONFLICT -> throw new ProblemException(409, answer.text());
-      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, ELSEWHERE ->
+      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
           throw new ProblemException(
               answer.kind() == PartitionReply.Kind.BUSY ? 429 : 503,
               "partition %s is unavailable: %s. It is safe to ask again"

@@ -101,7 +101,7 @@ public final class PartitionRoutes {
               .with("version", outcome.version());
       case REJECTED -> throw new ProblemException(409, outcome.text());
       case BUSY, INCOMPLETE -> throw tryAgain(429, partition, outcome);
-      case REFUSED, UNKNOWN, ELSEWHERE -> throw tryAgain(503, partition, outcome);
+      case REFUSED, UNKNOWN, NOT_LEADER -> throw tryAgain(503, partition, outcome);
     };
   }
 

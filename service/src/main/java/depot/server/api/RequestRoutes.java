@@ -129,7 +129,7 @@ public record RequestRoutes(
     try {
       Question question =
           PARSING.parse(
-              call.body(PlanRequests.LARGEST_QUESTION_BYTES),
+              call.body(PlanRequests.MAX_QUESTION_BYTES),
               json -> QuestionJson.read(json, drops.space(), new PolygonValidator()));
       question.requireCompatible(drops.space(), drops.partitions());
       if (question.seconds() > maxSeconds) {

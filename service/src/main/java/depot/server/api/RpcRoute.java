@@ -20,16 +20,16 @@ public final class RpcRoute {
 
   private RpcRoute() {}
 
-  public static void addTo(Router router, HttpRpcTransport wire) {
-    router.post(HttpRpcTransport.PATH, call -> answer(wire, call));
+  public static void addTo(Router router, HttpRpcTransport transport) {
+    router.post(HttpRpcTransport.PATH, call -> answer(transport, call));
   }
 
-  private static HttpReply answer(HttpRpcTransport wire, HttpCall call) {
+  private static HttpReply answer(HttpRpcTransport transport, HttpCall call) {
     String node = call.path("node");
     String method = call.path("method");
     RpcTransport.Handler<byte[], byte[]> handler;
     try {
-      handler = wire.handler(node, call.header(HttpRpcTransport.CLUSTER_HEADER), method);
+      handler = transport.handler(node, call.header(HttpRpcTransport.CLUSTER_HEADER), method);
     } catch (RpcException refused) {
       int status =
           refused.kind() == RpcException.Kind.UNREACHABLE ? HttpRpcTransport.MISDIRECTED : 403;

@@ -106,7 +106,7 @@ class MapCacheTest {
   }
 
   private MapCache cache(Member self) {
-    var wire =
+    var transport =
         new RpcTransport() {
           @Override
           public byte[] send(RpcEndpoint node, String method, byte[] request, Duration timeout)
@@ -131,6 +131,6 @@ class MapCacheTest {
             handlers.put(self.id(), handler);
           }
         };
-    return new MapCache(self, wire, directory.resolve(self.id()));
+    return new MapCache(self, transport, directory.resolve(self.id()));
   }
 }

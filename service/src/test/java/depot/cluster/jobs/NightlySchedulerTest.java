@@ -120,7 +120,7 @@ class NightlySchedulerTest {
   private void run(Duration span, NightlyScheduler... nodes) throws InterruptedException {
     for (Instant end = now.plus(span); now.isBefore(end); now = now.plusSeconds(60)) {
       for (NightlyScheduler node : nodes) {
-        node.look();
+        node.runIfDue();
       }
     }
   }

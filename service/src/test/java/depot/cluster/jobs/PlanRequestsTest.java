@@ -51,7 +51,7 @@ class PlanRequestsTest {
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 1);
   private final List<PlanArchive> archives = new ArrayList<>();
-  private final List<PlanJobServer> desks = new ArrayList<>();
+  private final List<PlanJobServer> servers = new ArrayList<>();
   private final List<PlanRequests> nodes = new ArrayList<>();
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
   private volatile boolean ended;
@@ -75,13 +75,13 @@ class PlanRequestsTest {
               () -> System.nanoTime() + skippedNanos,
               InstantSource.system()));
       if (member.has(NodeRole.PLANNER)) {
-        desks.add(
+        servers.add(
             new PlanJobServer(
                 member.id(),
                 new PlannerCapacity(16, 0),
                 workOn(member.id()),
                 () -> System.nanoTime() + skippedNanosOnPlanners));
-        desks.getLast().serve(peers);
+        servers.getLast().serve(peers);
       }
     }
   }
@@ -111,7 +111,7 @@ class PlanRequestsTest {
   void aPlannerThatShutsDownIsReplacedThoughItsPlanFails() throws Exception {
     start(3, "a", LONG);
     Job doomed = job("a on n0");
-    desks.getFirst().close();
+    servers.getFirst().close();
     doomed.outcome().complete(new RequestState.Failed("its pools are gone"));
 
     awaitState(3, new RequestState.Working("n1", PROGRESS));

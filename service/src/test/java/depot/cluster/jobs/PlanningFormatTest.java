@@ -10,10 +10,10 @@ class PlanningFormatTest {
   void everySampleIsReadAndWrittenBackUnchanged() throws IOException {
     FormatSamples.checkJson("request state", RequestState.class);
     FormatSamples.checkJson("request note", PlanRequests.Note.class);
-    FormatSamples.checkCodec("request to a planner", PlanJobServer.Enquiry.class);
-    FormatSamples.checkCodec("reply of a planner", PlanJobServer.EnquiryReply.class);
+    FormatSamples.checkCodec("request to a planner", PlanJobServer.Poll.class);
+    FormatSamples.checkCodec("reply of a planner", PlanJobServer.PollReply.class);
     FormatSamples.checkCodec("open request", OpenRequest.class);
     FormatSamples.checkJson("requesters", Requester[].class);
-    FormatSamples.checkJson("planner actions", PlanJobServer.Wish[].class);
+    FormatSamples.checkJson("planner actions", PlanJobServer.Action[].class);
   }
 }

@@ -41,7 +41,7 @@ class ReplicaReconcilerTest {
     var network = new FakeNetwork(4, 1);
     List<Member> founders = network.members().subList(0, 3);
     List<RaftMember> members = founders.stream().map(LocalReplicas::peer).toList();
-    var rpc = network.wireOf("n3");
+    var rpc = network.transportOf("n3");
     var cache = new MapCache(network.members().getLast(), rpc, directory.resolve("map"));
     var state = new CatalogState(Map.of(), cache::adopt);
     var config = new ClusterConfig(Space.GEO, 1, 3, 3);

@@ -30,7 +30,7 @@ class StatusCollectorTest {
 
   private StatusCollector collectorOn(Member node) {
     return new StatusCollector(
-        network.wireOf(node.id()),
+        network.transportOf(node.id()),
         () -> new NodeReport(node.machine(), Optional.of(node.id()), 0, 0, List.of()));
   }
 }

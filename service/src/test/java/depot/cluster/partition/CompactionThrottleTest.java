@@ -14,17 +14,17 @@ class CompactionThrottleTest {
   @Test
   void aMergeRunsFreelyUnlessPlansComeAndThenAtATenthOfItsPace() {
     assertThat(millisToMerge(() -> {})).isEqualTo(2_000);
-    assertThat(millisToMerge(plans::claim)).isEqualTo(20_000);
+    assertThat(millisToMerge(plans::noteQuery)).isEqualTo(20_000);
     assertThat(millisToMerge(() -> {})).isBetween(2_800L, 3_000L);
   }
 
   private long millisToMerge(Runnable meanwhile) {
     long start = nanos;
-    Runnable giveWay = plans.giveWay();
+    Runnable yieldPoint = plans.yieldPoint();
     for (int piece = 0; piece < 1_000; piece++) {
       nanos += 2 * MILLISECOND;
       meanwhile.run();
-      giveWay.run();
+      yieldPoint.run();
     }
     return (nanos - start) / MILLISECOND;
   }

@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 /// A group that applies each command to all its machines at once, and whose leader the test picks.
 final class FakeGroup {
   /// Each is given in place of the true reply to the next command, which is applied all the same.
-  final Queue<RaftReply> mishaps = new ConcurrentLinkedQueue<>();
+  final Queue<RaftReply> injectedReplies = new ConcurrentLinkedQueue<>();
 
   final Set<String> damaged = ConcurrentHashMap.newKeySet();
   volatile String leader = "n0";
@@ -49,7 +49,7 @@ final class FakeGroup {
         throw new UncheckedIOException(e);
       }
     }
-    return mishaps.isEmpty() ? new RaftReply.Done(value) : mishaps.remove();
+    return injectedReplies.isEmpty() ? new RaftReply.Done(value) : injectedReplies.remove();
   }
 
   private Optional<RaftMember> leaderPeer() {

@@ -41,9 +41,9 @@ class PartitionHostTest {
 
   private final FakeNetwork network = new FakeNetwork(4, 1);
   private final FakeGroup group = new FakeGroup();
-  private final AtomicLong roomBytes = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
   private final List<PartitionHost> hosts = new ArrayList<>();
-  private final List<DropExporter> exports = new ArrayList<>();
+  private final List<DropExporter> exporters = new ArrayList<>();
   @TempDir Path root;
 
   @BeforeEach
@@ -54,9 +54,9 @@ class PartitionHostTest {
       var peers = network.peersOf(node);
       var host =
           new PartitionHost(
-              topology, peers, root.resolve(node), InstantSource.system(), roomBytes::get);
+              topology, peers, root.resolve(node), InstantSource.system(), freeBytes::get);
       hosts.add(host);
-      exports.add(new DropExporter(topology, peers, host));
+      exporters.add(new DropExporter(topology, peers, host));
       if (!node.equals("n3")) {
         host.host(0, machine -> group.join(node, machine, empty));
       }
@@ -75,7 +75,7 @@ class PartitionHostTest {
   void aBatchFindsTheLeaderAndCountsOnceThoughRepliesAreLost() throws Exception {
     network.dead.add("n0");
     group.leader = "n2";
-    group.mishaps.addAll(
+    group.injectedReplies.addAll(
         List.of(new RaftReply.Unavailable("lost"), new RaftReply.Unavailable("lost")));
     assertThat(save("a", 5)).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n2"));
     assertThat(save("a", 6)).isEqualTo(new PartitionReply(Kind.CONFLICT, 1, 0, 0, "n2"));
@@ -99,7 +99,7 @@ class PartitionHostTest {
   void aPausedNodeThatAnotherCallHasMetIsNotWaitedFor() throws Exception {
     network.paused.add("n0");
     group.leader = "n1";
-    assertThat(exports.get(3).digest(0, 0, 0)).isPresent();
+    assertThat(exporters.get(3).digest(0, 0, 0)).isPresent();
     assertThat(save("a", 5).version()).isEqualTo(1);
     assertThat(network.sent)
         .doesNotContain(new FakeNetwork.Sent("n3", "n0", LeaderForwarder.SUBMIT.name()));
@@ -115,23 +115,23 @@ class PartitionHostTest {
 
   @Test
   void aNearlyFullDiskRefusesBatchesButNotPins() throws Exception {
-    roomBytes.set(-1);
+    freeBytes.set(-1);
     assertThat(save("a", 5).text()).contains("nearly full");
     assertThat(outsider().pin(0, TIMEOUT)).contains(Coverage.of(new Coverage.Entry(0, 0, 0)));
-    roomBytes.set(1);
+    freeBytes.set(1);
     assertThat(save("a", 5).kind()).isEqualTo(Kind.DONE);
   }
 
   @Test
   void pressureGoesBackToTheSenderOfABatchButAPinWaits() throws Exception {
-    group.mishaps.addAll(List.of(new RaftReply.Overloaded(), new RaftReply.Overloaded()));
+    group.injectedReplies.addAll(List.of(new RaftReply.Overloaded(), new RaftReply.Overloaded()));
     assertThat(save("a", 5).kind()).isEqualTo(Kind.BUSY);
     assertThat(outsider().pin(0, TIMEOUT)).isPresent();
   }
 
   @Test
   void aBatchThatMayHaveBeenSavedIsNeverCalledRefused() throws Exception {
-    group.mishaps.addAll(
+    group.injectedReplies.addAll(
         List.of(new RaftReply.NotLeader(Optional.empty()), new RaftReply.Overloaded()));
     assertThat(save("a", 5)).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n0"));
   }
@@ -157,7 +157,7 @@ class PartitionHostTest {
         new PartitionCommand.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
     var leader = network.replicas(0).getFirst().endpoint();
     PartitionReply reply =
-        network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
+        network.transportOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
     assertThat(reply.kind()).isEqualTo(Kind.REFUSED);
     assertThat(save("a", 5).version()).isEqualTo(1);
   }
@@ -168,8 +168,9 @@ class PartitionHostTest {
     assertThat(save("a", 5).text()).contains("needs format level 1");
     var leader = network.replicas(0).getFirst().endpoint();
     byte[] pin = new PartitionCommand.Pin(0).encode();
-    PartitionReply reply = network.wireOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);
-    assertThat(reply.kind()).isEqualTo(Kind.ELSEWHERE);
+    PartitionReply reply =
+        network.transportOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);
+    assertThat(reply.kind()).isEqualTo(Kind.NOT_LEADER);
 
     network.setFormatLevel(FormatLevels.FIRST);
     assertThat(save("b", 5).version()).isEqualTo(1);
@@ -196,7 +197,7 @@ class PartitionHostTest {
       run.seek(1000);
       run.writeLong(0);
     }
-    var page = (DropExporter.Outcome.Page) exports.get(3).page(0, 1, new double[0]);
+    var page = (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, new double[0]);
     assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
     assertThat(group.damaged).containsExactly("n0");
     assertThat(hosts.getFirst().read(0, 1, PartitionSnapshot::entry)).isEmpty();
@@ -206,9 +207,10 @@ class PartitionHostTest {
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
-    assertThat(exports.get(3).page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Gone());
+    assertThat(exporters.get(3).page(0, 1, new double[0]))
+        .isEqualTo(new DropExporter.Outcome.Gone());
     network.dead.add("n1");
-    assertThat(exports.get(3).page(0, 1, new double[0]))
+    assertThat(exporters.get(3).page(0, 1, new double[0]))
         .isEqualTo(new DropExporter.Outcome.Unavailable());
   }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class WriteQueueTest {
   private static final PartitionReply SAVED = PartitionReply.of(PartitionReply.Kind.DONE, "");
 
-  private final WriteQueue door = new WriteQueue();
+  private final WriteQueue queue = new WriteQueue();
   private int inLog;
 
   /// Each batch that gets in sends the next before it leaves.
@@ -20,7 +20,7 @@ class WriteQueueTest {
   }
 
   private Optional<PartitionReply> pass(int bytes) throws InterruptedException {
-    return door.pass(
+    return queue.submit(
         bytes,
         Duration.ZERO,
         () -> {

@@ -203,7 +203,7 @@ class NodeTlsTest {
         var caller =
             new HttpRpcTransport(
                 "cluster", "caller", Optional.empty(), Optional.of(tls.context()))) {
-      AbandonedCall.check(ports.wire, caller, new RpcEndpoint("node", HOST, ports.api.port()));
+      AbandonedCall.check(ports.transport, caller, new RpcEndpoint("node", HOST, ports.api.port()));
     }
   }
 
@@ -213,7 +213,7 @@ class NodeTlsTest {
 
   /// A node's two ports, with no secret, so that TLS alone decides.
   private static final class Ports implements AutoCloseable {
-    private final HttpRpcTransport wire =
+    private final HttpRpcTransport transport =
         new HttpRpcTransport("cluster", "node", Optional.empty(), Optional.empty());
     private final HttpServer api;
     private final RaftMember peer;
@@ -221,8 +221,8 @@ class NodeTlsTest {
 
     Ports(SSLContext context, Path directory) throws IOException {
       var router = new Router();
-      RpcRoute.addTo(router, wire);
-      wire.handle("echo", (request, _) -> request);
+      RpcRoute.addTo(router, transport);
+      transport.handle("echo", (request, _) -> request);
       var open = new Credentials(Optional.empty(), Map.of());
       Optional<SSLContext> tls = Optional.of(context);
       api =
@@ -240,23 +240,23 @@ class NodeTlsTest {
     }
 
     void admit(SSLContext caller) throws IOException {
-      callWire(caller);
+      callRpc(caller);
       callReplication(caller);
     }
 
     void refuse(SSLContext caller) {
-      assertThatThrownBy(() -> callWire(caller)).hasMessageContaining("need a certificate");
+      assertThatThrownBy(() -> callRpc(caller)).hasMessageContaining("need a certificate");
       assertThatThrownBy(() -> callReplication(caller)).hasMessageContaining("UNAVAILABLE");
     }
 
     void areRefusedBy(SSLContext caller, String trouble) {
-      assertThatThrownBy(() -> callWire(caller)).hasMessageContaining("SSLHandshakeException");
+      assertThatThrownBy(() -> callRpc(caller)).hasMessageContaining("SSLHandshakeException");
       assertThatThrownBy(() -> callReplication(caller))
           .satisfies(failure ->
               assertThat(TlsErrorMessages.explain(failure).orElseThrow()).contains(trouble));
     }
 
-    private void callWire(SSLContext tls) throws IOException {
+    private void callRpc(SSLContext tls) throws IOException {
       try (var caller =
           new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.of(tls))) {
         caller.send(
@@ -272,7 +272,7 @@ class NodeTlsTest {
     public void close() throws IOException {
       replication.close();
       api.close();
-      wire.close();
+      transport.close();
     }
   }
 }

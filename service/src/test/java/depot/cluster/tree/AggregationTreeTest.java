@@ -38,18 +38,18 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Sixty nodes under a fan-in of four, which makes a tree three or four deep. The survey counts the
+/// Sixty nodes under a fan-in of four, which makes a tree three or four deep. The query counts the
 /// drops of each site, so a partition that is lost or doubled changes its result.
 class AggregationTreeTest {
   private static final int NODES = 60;
   private static final int PARTITIONS = 150;
   private static final int FAN_IN = 4;
-  private static final AuditQuery SURVEY =
+  private static final AuditQuery QUERY =
       new AuditQuery(AuditRequest.tally(Points.of(Space.EUCLIDEAN_2, 0.2, 0.2, 0.7, 0.9)));
-  private static final List<PartitionSnapshot> HOLDINGS =
-      IntStream.range(0, PARTITIONS).mapToObj(AggregationTreeTest::holding).toList();
+  private static final List<PartitionSnapshot> SNAPSHOTS =
+      IntStream.range(0, PARTITIONS).mapToObj(AggregationTreeTest::snapshot).toList();
   private static final Coverage CUT =
-      new Coverage(HOLDINGS.stream().map(PartitionSnapshot::entry).toList());
+      new Coverage(SNAPSHOTS.stream().map(PartitionSnapshot::entry).toList());
 
   private final FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
   private final Set<String> stuck = ConcurrentHashMap.newKeySet();
@@ -68,8 +68,8 @@ class AggregationTreeTest {
   }
 
   @Test
-  void pinsAndSurveysCoverEveryPartitionOnce() {
-    assertThat(drops.pin(patience(60))).isEqualTo(CUT);
+  void pinsAndQueriesCoverEveryPartitionOnce() {
+    assertThat(drops.pin(deadline(60))).isEqualTo(CUT);
     assertWhole(ask(60));
     assertThat(drops.bytesMoved()).isGreaterThan(2L * PARTITIONS * 20);
   }
@@ -99,15 +99,15 @@ class AggregationTreeTest {
       entries.set(lost, new Coverage.Entry(lost, now.version(), now.drops(), now.digest() + 1));
       earlier.add(new Coverage(entries));
     }
-    var survey = new AncestryQuery(Space.EUCLIDEAN_2, earlier);
+    var query = new AncestryQuery(Space.EUCLIDEAN_2, earlier);
 
-    assertThat(drops.ask(CUT, survey, patience(60)).result().stream())
+    assertThat(drops.ask(CUT, query, deadline(60)).result().stream())
         .containsExactly(1, 2, 3, 4, 5);
-    assertThat(drops.bytesMoved()).isLessThan((long) survey.encode().length * NODES / 10);
+    assertThat(drops.bytesMoved()).isLessThan((long) query.encode().length * NODES / 10);
   }
 
   @Test
-  void wakingReachesEveryLeader() {
+  void aKeepAliveReachesEveryLeader() {
 
     trees.getFirst().keepAlive();
 
@@ -123,7 +123,7 @@ class AggregationTreeTest {
   void aDeadInnerNodeIsReplaced() {
     network.dead.add(innerNode());
 
-    assertThat(drops.pin(patience(60))).isEqualTo(CUT);
+    assertThat(drops.pin(deadline(60))).isEqualTo(CUT);
     assertWhole(ask(60));
   }
 
@@ -134,14 +134,14 @@ class AggregationTreeTest {
     assertWhole(ask(60));
 
     network.sent.clear();
-    assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
-    assertThat(ordersTo(inner)).isZero();
+    assertWhole(trees.getFirst().drops().ask(CUT, QUERY, deadline(60)));
+    assertThat(requestsTo(inner)).isZero();
 
     network.paused.clear();
     await()
         .until(() -> {
-          assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
-          return ordersTo(inner) > 0;
+          assertWhole(trees.getFirst().drops().ask(CUT, QUERY, deadline(60)));
+          return requestsTo(inner) > 0;
         });
   }
 
@@ -152,7 +152,7 @@ class AggregationTreeTest {
   }
 
   @Test
-  void aSurveyThatIsSlowEverywhereIsNotAbandoned() throws InterruptedException {
+  void aQueryThatIsSlowEverywhereIsNotAbandoned() throws InterruptedException {
     network.members().forEach(member -> stuck.add(member.id()));
     var answer = CompletableFuture.supplyAsync(() -> ask(0.1));
     Thread.sleep(1_000);
@@ -170,12 +170,12 @@ class AggregationTreeTest {
 
   @Test
   void noCallLagsUntilAnotherHasEnded() {
-    var pace = new HedgePolicy();
+    var policy = new HedgePolicy();
     TreeBranch leaf = TreeBranch.leaf("n1", List.of());
-    pace.note(30, 0, 10, false);
-    assertThat(pace.hedgeAfterSeconds(leaf, true)).isInfinite();
-    pace.note(40, 5, 10, false);
-    assertThat(pace.hedgeAfterSeconds(leaf, true)).isBetween(80.0, 160.0);
+    policy.note(30, 0, 10, false);
+    assertThat(policy.hedgeAfterSeconds(leaf, true)).isInfinite();
+    policy.note(40, 5, 10, false);
+    assertThat(policy.hedgeAfterSeconds(leaf, true)).isBetween(80.0, 160.0);
   }
 
   @Test
@@ -188,8 +188,8 @@ class AggregationTreeTest {
   @Test
   void aPartitionWithNoReplicaIsLeftOutAndAskedAgainUntilOneReturns() {
     network.dead.addAll(List.of("n31", "n32", "n33"));
-    var lacking = new ArrayList<>(HOLDINGS);
-    lacking.removeIf(holding -> holding.partition() % NODES == 31);
+    var lacking = new ArrayList<>(SNAPSHOTS);
+    lacking.removeIf(snapshot -> snapshot.partition() % NODES == 31);
     await().until(() -> ask(1).coverage().entries().size() == lacking.size());
     assertThat(summary(ask(1))).isEqualTo(summary(plainly(lacking)));
 
@@ -200,7 +200,7 @@ class AggregationTreeTest {
     assertWhole(answer.join());
   }
 
-  /// Nodes wake while their hedges are under way, so that rival reports overlap.
+  /// Nodes wake while their hedges are under way, so that responses overlap.
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void nodesThatPauseAndWakeAtRandomNeverDoubleAPartition(int seed) throws InterruptedException {
@@ -217,7 +217,7 @@ class AggregationTreeTest {
 
   /// A child of the root that has children.
   private String innerNode() {
-    assertWhole(trees.getFirst().drops().ask(CUT, SURVEY, patience(60)));
+    assertWhole(trees.getFirst().drops().ask(CUT, QUERY, deadline(60)));
     var children =
         network.sent.stream()
             .filter(sent -> sent.method().equals(BranchCaller.GATHER.name()))
@@ -229,33 +229,33 @@ class AggregationTreeTest {
         .to();
   }
 
-  private long ordersTo(String node) {
+  private long requestsTo(String node) {
     return network.sent.stream()
         .filter(new FakeNetwork.Sent("n0", node, BranchCaller.GATHER.name())::equals)
         .count();
   }
 
   private CoveredResult<AuditResult> ask(double seconds) {
-    return drops.ask(CUT, SURVEY, patience(seconds), patience(seconds + 120));
+    return drops.ask(CUT, QUERY, deadline(seconds), deadline(seconds + 120));
   }
 
   private static void assertWhole(CoveredResult<AuditResult> answer) {
-    assertThat(summary(answer)).isEqualTo(summary(plainly(HOLDINGS)));
+    assertThat(summary(answer)).isEqualTo(summary(plainly(SNAPSHOTS)));
   }
 
-  private static CoveredResult<AuditResult> plainly(List<PartitionSnapshot> holdings) {
-    return holdings.stream().map(SURVEY::run).reduce(SURVEY.emptyCoveredResult(), SURVEY::merge);
+  private static CoveredResult<AuditResult> plainly(List<PartitionSnapshot> snapshots) {
+    return snapshots.stream().map(QUERY::run).reduce(QUERY.emptyCoveredResult(), QUERY::merge);
   }
 
   private static List<Object> summary(CoveredResult<AuditResult> answer) {
-    return List.of(answer.coverage(), ByteBuffer.wrap(SURVEY.encodeResult(answer.result())));
+    return List.of(answer.coverage(), ByteBuffer.wrap(QUERY.encodeResult(answer.result())));
   }
 
-  private static Deadline patience(double seconds) {
+  private static Deadline deadline(double seconds) {
     return Deadline.after(seconds, System::nanoTime);
   }
 
-  private static PartitionSnapshot holding(int partition) {
+  private static PartitionSnapshot snapshot(int partition) {
     double[] coordinates = new Random(partition).doubles(2L * (partition + 1)).toArray();
     return PartitionSnapshot.of(
         partition, partition + 1, List.of(Segment.of(Points.of(Space.EUCLIDEAN_2, coordinates))));
@@ -282,8 +282,8 @@ class AggregationTreeTest {
     }
 
     @Override
-    public Optional<Coverage> pin(int partition, Duration patience) {
-      return Optional.of(Coverage.of(HOLDINGS.get(partition).entry()));
+    public Optional<Coverage> pin(int partition, Duration deadline) {
+      return Optional.of(Coverage.of(SNAPSHOTS.get(partition).entry()));
     }
 
     @Override
@@ -293,11 +293,11 @@ class AggregationTreeTest {
       if (behind.contains(node) || (stuck.contains(node) && finished.join())) {
         return Optional.empty();
       }
-      PartitionSnapshot holding =
+      PartitionSnapshot snapshot =
           mistaken.contains(node)
               ? PartitionSnapshot.of(partition, version - 1, List.of())
-              : HOLDINGS.get(partition);
-      return Optional.of(reader.apply(holding));
+              : SNAPSHOTS.get(partition);
+      return Optional.of(reader.apply(snapshot));
     }
   }
 }

@@ -34,7 +34,7 @@ class QueryExecutorTest {
   }
 
   @Test
-  void aBlockedSurveyHangsAndSoDoesOneBehindIt() {
+  void aBlockedQueryHangsAndSoDoesOneBehindIt() {
     QueryExecutor.Job blocked = surveyors.start(WHAT_IF, _ -> ended.join());
     QueryExecutor.Job behind = surveyors.start(WHAT_IF, _ -> {});
     await().until(blocked::hangs);
@@ -42,7 +42,7 @@ class QueryExecutorTest {
   }
 
   @Test
-  void aBusySurveyNeverHangsAndNorDoesOneBehindIt() {
+  void aBusyQueryNeverHangsAndNorDoesOneBehindIt() {
     var steps = new AtomicLong();
     QueryExecutor.Job busy =
         surveyors.start(
@@ -62,7 +62,7 @@ class QueryExecutorTest {
   }
 
   @Test
-  void ownersShareTimeByWeightHoweverManySurveysEachHas() {
+  void ownersShareTimeByWeightHoweverManyQueriesEachHas() {
     var clock = new AtomicLong();
     var fair = new QueryExecutor(thread, 1, clock::get);
     var begin = new CompletableFuture<Boolean>();
@@ -86,7 +86,7 @@ class QueryExecutorTest {
   }
 
   @Test
-  void aCancelledSurveyStopsWhetherItRunsIsPausedOrHasNotBegun() {
+  void aCancelledQueryStopsWhetherItRunsIsPausedOrHasNotBegun() {
     var stopped = new AtomicLong();
     Consumer<Runnable> endless =
         yieldPoint -> {

@@ -23,14 +23,14 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/// On a clock by which every survey is slow.
+/// On a clock by which every query is slow.
 class QueryResultCacheTest {
   private final Random random = new Random(1);
   private long nanos;
   private final QueryResultCache recall = new QueryResultCache(() -> nanos += 1_000_000_000);
 
   @Test
-  void everyTallyEqualsAPlainOneWhileSegmentsComeMergeAndAreReadAtOlderVersions() {
+  void everyAuditEqualsAPlainOneWhileSegmentsComeMergeAndAreReadAtOlderVersions() {
     List<AuditQuery> tallies = List.of(tally(), tally());
     var segments = new ArrayList<>(List.of(segment(3_000)));
     for (int step = 0; step < 300; step++) {
@@ -42,26 +42,25 @@ class QueryResultCacheTest {
         segments.add(merged);
       }
       int older = random.nextInt(4) == 0 ? random.nextInt(segments.size() + 1) : 0;
-      var holding =
+      var snapshot =
           PartitionSnapshot.of(step / 100, step + 1, segments.subList(0, segments.size() - older));
-      AuditQuery survey = tallies.get(random.nextInt(8) / 7);
-      assertSame(
-          survey, recall.run(survey, survey.encode(), holding, () -> {}), survey.run(holding));
+      AuditQuery query = tallies.get(random.nextInt(8) / 7);
+      assertSame(query, recall.run(query, query.encode(), snapshot, () -> {}), query.run(snapshot));
     }
   }
 
   @Test
   void theLargeSegmentsAreNotReadAgain() {
-    AuditQuery survey = tally();
+    AuditQuery query = tally();
     Segment large = segment(3_000);
     var later = PartitionSnapshot.of(0, 3, List.of(large, segment(9)));
-    CoveredResult<AuditResult> expected = survey.run(later);
+    CoveredResult<AuditResult> expected = query.run(later);
     recall.run(
-        survey, survey.encode(), PartitionSnapshot.of(0, 2, List.of(large, segment(5))), () -> {});
+        query, query.encode(), PartitionSnapshot.of(0, 2, List.of(large, segment(5))), () -> {});
 
     large.bytes().fill((byte) 0);
-    assertThatThrownBy(() -> survey.run(later)).isInstanceOf(DamagedSegmentException.class);
-    assertSame(survey, recall.run(survey, survey.encode(), later, () -> {}), expected);
+    assertThatThrownBy(() -> query.run(later)).isInstanceOf(DamagedSegmentException.class);
+    assertSame(query, recall.run(query, query.encode(), later, () -> {}), expected);
   }
 
   /// No partition is slow by itself, but the node is slow over all of them. A second plan's tally
@@ -70,22 +69,22 @@ class QueryResultCacheTest {
   void manyQuickPartitionsAreNotReadAgainEither() {
     var quick = new QueryResultCache(() -> nanos += 30_000_000);
     List<AuditQuery> tallies = List.of(tally(), tally());
-    List<PartitionSnapshot> holdings =
+    List<PartitionSnapshot> snapshots =
         IntStream.range(0, 20)
             .mapToObj(p -> PartitionSnapshot.of(p, 1, List.of(segment(300))))
             .toList();
-    CoveredResult<AuditResult> expected = tallies.getFirst().run(holdings.get(10));
-    for (AuditQuery survey : tallies) {
-      holdings.forEach(holding -> quick.run(survey, survey.encode(), holding, () -> {}));
+    CoveredResult<AuditResult> expected = tallies.getFirst().run(snapshots.get(10));
+    for (AuditQuery query : tallies) {
+      snapshots.forEach(snapshot -> quick.run(query, query.encode(), snapshot, () -> {}));
     }
 
-    holdings.get(10).segments().getFirst().bytes().fill((byte) 0);
+    snapshots.get(10).segments().getFirst().bytes().fill((byte) 0);
     AuditQuery first = tallies.getFirst();
-    assertSame(first, quick.run(first, first.encode(), holdings.get(10), () -> {}), expected);
+    assertSame(first, quick.run(first, first.encode(), snapshots.get(10), () -> {}), expected);
   }
 
   @Test
-  void aCensusOfAnAreaIsNotRepeatedAndNamesTheVersionThatWasAskedFor() {
+  void aCountOfAnAreaIsNotRepeatedAndNamesTheVersionThatWasAskedFor() {
     var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 0, 1, 0, 0)));
     var census =
         new AreaQuery<>(
@@ -108,9 +107,9 @@ class QueryResultCacheTest {
   }
 
   private static void assertSame(
-      AuditQuery survey, CoveredResult<AuditResult> found, CoveredResult<AuditResult> plain) {
+      AuditQuery query, CoveredResult<AuditResult> found, CoveredResult<AuditResult> plain) {
     assertThat(found.coverage()).isEqualTo(plain.coverage());
-    assertThat(survey.encodeResult(found.result())).isEqualTo(survey.encodeResult(plain.result()));
+    assertThat(query.encodeResult(found.result())).isEqualTo(query.encodeResult(plain.result()));
   }
 
   private AuditQuery tally() {

@@ -17,32 +17,32 @@ class ResponseMergerTest {
 
   @Test
   void aSlowCallThatEndsTakesThePlaceOfItsHedgesParts() {
-    tally.offer(report("hedge", 1));
+    tally.offer(response("hedge", 1));
     tally.mergeAllBut(Set.of(1, 2));
-    tally.offer(report("slow", 1, 2));
+    tally.offer(response("slow", 1, 2));
 
     assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "slow", 2, "slow"));
   }
 
   @Test
-  void aReportThatOverlapsWhatWasMergedIsDroppedWhole() {
-    tally.offer(report("first", 1));
+  void aResponseThatOverlapsWhatWasMergedIsDroppedWhole() {
+    tally.offer(response("first", 1));
     tally.mergeAllBut(Set.of());
-    tally.offer(report("late", 1, 2));
+    tally.offer(response("late", 1, 2));
 
     assertThat(tally.covers(2)).isFalse();
     assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "first"));
   }
 
   @Test
-  void aReportThatCoversOnlyPartOfARivalIsDropped() {
-    tally.offer(report("first", 1, 2));
-    tally.offer(report("late", 2, 3));
+  void aResponseThatCoversOnlyPartOfAnEarlierOneIsDropped() {
+    tally.offer(response("first", 1, 2));
+    tally.offer(response("late", 2, 3));
 
     assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "first", 2, "first"));
   }
 
-  private TreeResponse<TreeOperation.CoverageOnly> report(String node, Integer... partitions) {
+  private TreeResponse<TreeOperation.CoverageOnly> response(String node, Integer... partitions) {
     List<Coverage.Entry> entries =
         Stream.of(partitions).map(partition -> new Coverage.Entry(partition, 1, 1)).toList();
     return new TreeResponse<>(

@@ -30,17 +30,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/// Nodes of one core each, in a tree with inner nodes, all busy with a survey that would take them
+/// Nodes of one core each, in a tree with inner nodes, all busy with a query that would take them
 /// many minutes: a count of the drops in a comb of 100,000 vertices.
 @Timeout(60)
-class HeavySurveyTest {
+class HeavyQueryTest {
   private static final int NODES = 6;
   private static final int VERTICES = 100_000;
-  private static final CountQuery CENSUS = new CountQuery(Space.EUCLIDEAN_2);
+  private static final CountQuery COUNT = new CountQuery(Space.EUCLIDEAN_2);
   private static final Segment DROPS =
       Segment.of(Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(1_000_000).toArray()));
   private static final Coverage CUT =
-      new Coverage(IntStream.range(0, NODES).mapToObj(p -> holding(p).entry()).toList());
+      new Coverage(IntStream.range(0, NODES).mapToObj(p -> snapshot(p).entry()).toList());
 
   private final FakeNetwork network = new FakeNetwork(NODES, NODES);
   private final AtomicInteger reading = new AtomicInteger();
@@ -50,7 +50,7 @@ class HeavySurveyTest {
 
   @BeforeEach
   void occupyEveryNode() {
-    var heavy = new AreaQuery<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), CENSUS);
+    var heavy = new AreaQuery<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), COUNT);
     Deadline deadline = Deadline.after(600, System::nanoTime).orWhen(withdrawn::get);
     Thread.startVirtualThread(() -> root.drops().ask(CUT, heavy, deadline));
     await().atMost(Duration.ofSeconds(30)).until(() -> reading.get() >= NODES);
@@ -69,14 +69,14 @@ class HeavySurveyTest {
 
   @Test
   void aSecondOneEndsAtItsCallersDeadline() {
-    var heavy = new AreaQuery<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), CENSUS);
+    var heavy = new AreaQuery<>(new Area(Space.EUCLIDEAN_2, List.of(comb()), List.of()), COUNT);
     assertThat(root.drops().ask(CUT, heavy, Deadline.after(1, System::nanoTime)).coverage())
         .isEqualTo(Coverage.NONE);
   }
 
   @Test
-  void anotherPlansSurveyDoesNotWaitForIt() {
-    assertThat(root.drops().ask(CUT, CENSUS, Deadline.after(30, System::nanoTime)).coverage())
+  void anotherPlansQueryDoesNotWaitForIt() {
+    assertThat(root.drops().ask(CUT, COUNT, Deadline.after(30, System::nanoTime)).coverage())
         .isEqualTo(CUT);
     assertThat(reading.get()).isGreaterThanOrEqualTo(NODES);
   }
@@ -90,7 +90,7 @@ class HeavySurveyTest {
     return new Polygon(List.of(ring.build()));
   }
 
-  private static PartitionSnapshot holding(int partition) {
+  private static PartitionSnapshot snapshot(int partition) {
     return PartitionSnapshot.of(partition, 1, List.of(DROPS));
   }
 
@@ -118,7 +118,7 @@ class HeavySurveyTest {
         int partition, long version, Function<PartitionSnapshot, R> reader) {
       reading.incrementAndGet();
       try {
-        return Optional.of(reader.apply(holding(partition)));
+        return Optional.of(reader.apply(snapshot(partition)));
       } finally {
         reading.decrementAndGet();
       }

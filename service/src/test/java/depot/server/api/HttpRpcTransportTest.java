@@ -32,7 +32,7 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class HttpWireTest {
+class HttpRpcTransportTest {
   private static final Optional<String> SECRET = Optional.of("the-secret-of-the-cluster");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -44,7 +44,7 @@ class HttpWireTest {
   private final HttpServer server;
   private final RpcEndpoint endpoint;
 
-  HttpWireTest() throws IOException {
+  HttpRpcTransportTest() throws IOException {
     var router = new Router();
     RpcRoute.addTo(router, callee);
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -122,13 +122,14 @@ class HttpWireTest {
 
   @Test
   void aFailureAndATimeoutLookTheSameInLocalAndRemoteCalls() {
-    for (RpcTransport wire : List.of(caller, callee)) {
-      RpcException failure = failure(wire, endpoint, "fail", TIMEOUT);
+    for (RpcTransport transport : List.of(caller, callee)) {
+      RpcException failure = failure(transport, endpoint, "fail", TIMEOUT);
       assertThat(failure.kind()).isEqualTo(Kind.FAILED);
       assertThat(failure).hasMessageContaining("out of luck");
-      assertThat(failure(wire, endpoint, "hang", Duration.ofMillis(50)).kind())
+      assertThat(failure(transport, endpoint, "hang", Duration.ofMillis(50)).kind())
           .isEqualTo(Kind.NO_REPLY);
-      assertThat(failure(wire, endpoint, "unknown", TIMEOUT).kind()).isEqualTo(Kind.UNREACHABLE);
+      assertThat(failure(transport, endpoint, "unknown", TIMEOUT).kind())
+          .isEqualTo(Kind.UNREACHABLE);
     }
   }
 
@@ -196,8 +197,8 @@ class HttpWireTest {
   }
 
   private static RpcException failure(
-      RpcTransport wire, RpcEndpoint node, String method, Duration timeout) {
+      RpcTransport transport, RpcEndpoint node, String method, Duration timeout) {
     return catchThrowableOfType(
-        RpcException.class, () -> wire.send(node, method, new byte[0], timeout));
+        RpcException.class, () -> transport.send(node, method, new byte[0], timeout));
   }
 }
