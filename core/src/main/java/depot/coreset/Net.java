@@ -84,6 +84,12 @@ public record Net(int level, Points points, boolean exhaustive) {
     return new Net(level, added.build(), all);
   }
 
+  /// This net with a drop for each cell of a coarser net that it does not reach into.
+  public Net including(Net coarser) {
+    Points lacking = coarser.without(this).points;
+    return lacking.isEmpty() ? this : merge(new Net(level, lacking, false), Integer.MAX_VALUE);
+  }
+
   /// For each level, how many of its cells the points occupy.
   public int[] cellsByLevel() {
     return new ZOrderMerge(points, Points.of(points.space())).cellsByLevel();

@@ -2,7 +2,9 @@ package depot.cut;
 
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
+import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
@@ -10,9 +12,11 @@ import depot.query.CountQuery;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.NearestDropsQuery;
+import depot.query.NetQuery;
 import depot.query.PartitionQuery;
 import depot.search.Auditor;
 import depot.search.Deadline;
+import depot.spatial.NestedGrid;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +28,8 @@ import java.util.SortedSet;
 /// @param clock ends at the question's [RefusalDeadline]
 public record Cut(DropSource drops, Coverage coverage, Deadline clock, double timeoutSeconds)
     implements Auditor {
+  private static final int MAX_ARRIVED_CELLS = 1 << 17;
+
   /// Some partitions did not answer in time.
   public static final class UnreachableException extends RuntimeException {
     public final List<Integer> partitions;
@@ -32,6 +38,11 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
       super("partitions %s did not answer".formatted(partitions));
       this.partitions = partitions;
     }
+  }
+
+  /// Whether the question has been withdrawn.
+  public boolean isCancelled() {
+    return clock.cancelled().getAsBoolean();
   }
 
   /// The partitions that a complete plan covers and this cut does not.
@@ -108,6 +119,17 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
   @Override
   public Points nearest(Points points, double within) {
     return ask(new NearestDropsQuery(points, within)).drops(drops.space());
+  }
+
+  /// Drops that stand for those which have arrived since an earlier cut: each of those is within
+  /// about `error` of one of these, or of a drop of the earlier cut. Only a hint.
+  public Points arrivedSince(Coverage earlier, double error) {
+    Space space = drops.space();
+    int level = NestedGrid.levelFor(space, error);
+    return earlier.entries().equals(coverage.entries())
+        ? Points.of(space)
+        : ask(new NetQuery(space, level, MAX_ARRIVED_CELLS, earlier, ZOrderRange.all(space)))
+            .points();
   }
 
   public AuditResult tally(Points sites) {

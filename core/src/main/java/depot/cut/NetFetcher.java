@@ -23,14 +23,21 @@ import java.util.function.Function;
 /// Asked only for a budget, each regional partition would fill all of it at its own far finer
 /// scale. So the level is agreed first: a tiny net shows how fast cells multiply from level to
 /// level, and each fetch goes only as deep as that predicts the budget to reach.
+///
+/// A cached net follows the data in two ways. Its coarse levels are brought up to date for every
+/// cut, which is cheap and finds every new place. Its fine levels take in the coarse cells that
+/// they lack, and are themselves brought up to date only once enough drops have arrived.
 public final class NetFetcher implements NetSource {
   private static final int FIRST_NET_CELLS = 256;
 
   /// The most that any node but the planner holds of a net at once: 4 MB on a map.
   private static final int SLICE_CELLS = 1 << 18;
 
-  /// A cached net that lacks less than this share of the drops serves as it is. The few that it
-  /// misses and that matter are found by audits.
+  /// The levels of at most this many cells are brought up to date for every cut.
+  private static final int COARSE_CELLS = 1 << 17;
+
+  /// A fine level that lacks less than this share of the drops is not brought up to date. Those
+  /// drops lie in coarse cells that it does occupy, and audits find the few that matter.
   private static final double NEGLIGIBLE_GROWTH = 1e-3;
 
   /// A search accepts a net that fills this share of its budget.
@@ -41,6 +48,7 @@ public final class NetFetcher implements NetSource {
   private final NetCache cache;
   private final int maxCells;
   private final double toleratedGrowth;
+  private final int updatedCells;
   private final NavigableMap<Integer, CachedNet> nets;
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
   private final ReentrantLock refineLock = new ReentrantLock();
@@ -48,28 +56,41 @@ public final class NetFetcher implements NetSource {
   /// With nothing cached and every partition asked, so that every sample's error holds for all of
   /// the cut.
   public NetFetcher(Cut cut) {
-    this(cut, new NetCache(), NetQuery.MAX_CELLS, 0, Map.of());
+    this(cut, new NetCache(), NetQuery.MAX_CELLS, 0, 0, Map.of());
   }
 
   /// For searches, to which a net is a hint.
   public NetFetcher(Cut cut, NetCache cache, int maxCells) {
-    this(cut, cache, maxCells, NEGLIGIBLE_GROWTH, cache.usableFor(cut));
+    this(cut, cache, maxCells, NEGLIGIBLE_GROWTH, COARSE_CELLS, cache.usableFor(cut));
   }
 
+  /// @param updatedCells the levels of at most this many cells tolerate no growth
   private NetFetcher(
-      Cut cut, NetCache cache, int maxCells, double toleratedGrowth, Map<Integer, CachedNet> nets) {
+      Cut cut,
+      NetCache cache,
+      int maxCells,
+      double toleratedGrowth,
+      int updatedCells,
+      Map<Integer, CachedNet> nets) {
     this.cut = cut;
     this.toleratedGrowth = toleratedGrowth;
+    this.updatedCells = updatedCells;
     this.space = cut.drops().space();
     this.cache = cache;
     this.maxCells = maxCells;
     this.nets = new ConcurrentSkipListMap<>(nets);
   }
 
-  /// For a search that has no time to wait: a cached net serves as it is, whatever it lacks.
-  /// Finding even a day's new cells takes a walk of every partition.
+  /// For a brief search: only the coarse levels are brought up to date. Finding even a day's new
+  /// cells at a fine level takes a long walk of every partition.
+  public static NetFetcher updatingCoarseLevels(Cut cut, NetCache cache, int maxCells) {
+    return new NetFetcher(
+        cut, cache, maxCells, Double.POSITIVE_INFINITY, COARSE_CELLS, cache.usableFor(cut));
+  }
+
+  /// For a plan that has no time to wait: a cached net serves as it is, whatever it lacks.
   public static NetFetcher fromCache(Cut cut, NetCache cache, int maxCells) {
-    return new NetFetcher(cut, cache, maxCells, Double.POSITIVE_INFINITY, cache.usableFor(cut));
+    return new NetFetcher(cut, cache, maxCells, Double.POSITIVE_INFINITY, 0, cache.usableFor(cut));
   }
 
   @Override
@@ -79,12 +100,8 @@ public final class NetFetcher implements NetSource {
     if (nets.isEmpty() || levelsToGo(wanted, cells) > 0) {
       refine(wanted, cells);
     }
-    CachedNet finest = finest();
-    int level = Math.min(wanted, finest.net().level());
-    while (finest.cellsByLevel()[level] > cells) {
-      level--;
-    }
-    Net net = served.computeIfAbsent(level, this::upToDate);
+    int level = Math.min(wanted, finestLevelWith(cells));
+    Net net = withNewPlaces(served.computeIfAbsent(level, this::upToDate));
     net = net.size() <= cells ? net : net.coarsened(level, cells);
     return new Coreset(net.points(), net.error());
   }
@@ -94,6 +111,26 @@ public final class NetFetcher implements NetSource {
     return nets.isEmpty() ? 0 : finest().net().size();
   }
 
+  private int finestLevelWith(int cells) {
+    CachedNet finest = finest();
+    int level = finest.net().level();
+    while (finest.cellsByLevel()[level] > cells) {
+      level--;
+    }
+    return level;
+  }
+
+  /// Adds the coarse cells that a fine net lacks. The result is not cached, since it holds drops
+  /// that are newer than the cached net's coverage.
+  private Net withNewPlaces(Net net) {
+    CachedNet cached = requireNonNull(nets.ceilingEntry(net.level())).getValue();
+    if (updatedCells == 0 || cached.coverage().drops() == cut.coverage().drops()) {
+      return net;
+    }
+    int coarseLevel = Math.min(net.level(), finestLevelWith(updatedCells));
+    return net.including(served.computeIfAbsent(coarseLevel, this::upToDate));
+  }
+
   private Net upToDate(int level) {
     CachedNet source = requireNonNull(nets.ceilingEntry(level)).getValue();
     Net net =
@@ -101,7 +138,8 @@ public final class NetFetcher implements NetSource {
             ? source.net()
             : source.net().coarsened(level, NetQuery.MAX_CELLS);
     Coverage coverage = source.coverage();
-    double tolerated = net.exhaustive() ? 0 : toleratedGrowth * coverage.drops();
+    double tolerated =
+        net.exhaustive() || net.size() <= updatedCells ? 0 : toleratedGrowth * coverage.drops();
     if (cut.coverage().drops() - coverage.drops() > tolerated) {
       var growth = new SlicedNetFetcher(cut, SLICE_CELLS, level, NetQuery.MAX_CELLS, coverage);
       net = net.merge(growth.fetch(net.points(), net.size()), NetQuery.MAX_CELLS);

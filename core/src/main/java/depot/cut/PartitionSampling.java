@@ -40,7 +40,7 @@ final class PartitionSampling {
     boolean representative =
         found.cellsByLevel()[guide.net().level()] >= MIN_OCCUPIED_SHARE * guide.net().size();
     return representative && isSolid(found)
-        ? Optional.of(new Net(net.level(), net.points(), false))
+        ? Optional.of(new Net(net.level(), net.points(), false).including(guide.net()))
         : Optional.empty();
   }
 

@@ -31,6 +31,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> partitions, @Nullab
   }
 
   @Override
+  public boolean acceptsWrites() {
+    return all.acceptsWrites();
+  }
+
+  @Override
   public Coverage pin(Deadline deadline) {
     return all.pin(partitions, deadline);
   }

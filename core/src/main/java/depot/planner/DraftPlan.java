@@ -41,21 +41,22 @@ record DraftPlan(
 
   /// Farthest-first on some of the cut's drops. No audit has seen the result yet.
   static DraftPlan solve(Problem problem, Points working, Cut cut) {
-    GreedySolution greedy = GreedySolution.on(working, problem);
+    GreedySolution greedy = GreedySolution.on(working, problem, cut::isCancelled);
     Points sites =
-        new Recentring(working, problem.siting()).improve(problem.fixed(), greedy.sites());
+        new Recentring(working, problem.siting(), cut::isCancelled)
+            .improve(problem.fixed(), greedy.sites());
     return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
   }
 
   /// Takes more care over sites that no search will improve. A net's points lie in a corner of
   /// their cells, so sites are centred on the cells' middles, which are half as far from any drop.
   static DraftPlan solveUnsearched(Problem problem, NetSource.Coreset net, Cut cut) {
-    GreedySolution greedy = GreedySolution.on(net.points(), problem);
+    GreedySolution greedy = GreedySolution.on(net.points(), problem, cut::isCancelled);
     Points working =
         net.error() > 0 && problem.siting() instanceof Siting.Anywhere
             ? NestedGrid.middles(net.points(), NestedGrid.levelFor(problem.space(), net.error()))
             : net.points();
-    Points sites = greedy.recentred(working, problem);
+    Points sites = greedy.recentred(working, problem, cut::isCancelled);
     return new DraftPlan(problem, sites, greedy.certificate(), cut.coverage(), false);
   }
 
@@ -88,12 +89,12 @@ record DraftPlan(
             "no drop explains a radius of %s over a bound of %s"
                 .formatted(radius, best.certificate.lowerBound()));
       }
-      GreedySolution greedy = GreedySolution.on(working.points(), problem);
+      GreedySolution greedy = GreedySolution.on(working.points(), problem, cut::isCancelled);
       best = best.with(greedy.certificate());
       int greedyFactor = Siting.greedyFactor(problem.siting());
       double gap = greedyFactor * best.certificate.lowerBound();
       // New picks would move every site, and with it every hole that the audits have found.
-      var recentring = new Recentring(working.points(), problem.siting());
+      var recentring = new Recentring(working.points(), problem.siting(), cut::isCancelled);
       latest = recentring.improve(problem.fixed(), latest);
       if (recentring.radius(problem.withFixed(latest)) > Math.sqrt(factor / greedyFactor) * gap) {
         latest = recentring.improve(problem.fixed(), greedy.sites());
@@ -136,6 +137,15 @@ record DraftPlan(
 
   DraftPlan with(Solution solution) {
     return new DraftPlan(problem, solution.sites(), certificate, source, true);
+  }
+
+  DraftPlan withSites(Points others) {
+    return new DraftPlan(problem, others, certificate, source, searched);
+  }
+
+  /// The same, but a search may move any site without penalty.
+  DraftPlan unsearched() {
+    return new DraftPlan(problem, sites, certificate, source, false);
   }
 
   /// Keeps the stronger of the two certificates.

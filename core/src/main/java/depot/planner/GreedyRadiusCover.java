@@ -46,7 +46,9 @@ final class GreedyRadiusCover {
 
   /// Sites that, with the fixed depots, reach most of some drops. No audit has seen them.
   Points covering(Points drops) {
-    return sitesFor(FarthestFirst.traverse(drops, fixed, Question.MAX_SITES + 1, coverRadius()));
+    return sitesFor(
+        FarthestFirst.traverse(
+            drops, fixed, Question.MAX_SITES + 1, coverRadius(), cut::isCancelled));
   }
 
   /// Adds sites until an audit finds every drop within reach. Each round brings at least its
@@ -71,7 +73,9 @@ final class GreedyRadiusCover {
       Points none = Points.of(sites.space());
       sites =
           sites.concat(
-              sitesFor(FarthestFirst.traverse(unreached, none, Integer.MAX_VALUE, coverRadius())));
+              sitesFor(
+                  FarthestFirst.traverse(
+                      unreached, none, Integer.MAX_VALUE, coverRadius(), cut::isCancelled)));
     }
   }
 
@@ -89,7 +93,11 @@ final class GreedyRadiusCover {
                 .filter(drop -> depots.distance(drops, drop) > radiusWithMargin())
                 .toArray());
     return FarthestFirst.traverse(
-        unserved, Points.of(drops.space()), Question.MAX_SITES, 2 * radiusWithMargin());
+        unserved,
+        Points.of(drops.space()),
+        Question.MAX_SITES,
+        2 * radiusWithMargin(),
+        cut::isCancelled);
   }
 
   private double coverRadius() {

@@ -11,6 +11,7 @@ import depot.solver.greedy.Recentring;
 import depot.spatial.NearestNeighbourIndex;
 import depot.spatial.Rounding;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /// What farthest-first gives on some drops: sites that, with the fixed depots, cover them within
@@ -21,8 +22,8 @@ record GreedySolution(Points sites, Certificate certificate) {
   /// Sites that were held back go to the worst-served 1/N of the drops.
   private static final int WORST_SERVED_DIVISOR = 8;
 
-  static GreedySolution on(Points drops, Problem problem) {
-    Points picks = FarthestFirst.traverse(drops, problem.fixed(), problem.k() + 1, 0);
+  static GreedySolution on(Points drops, Problem problem, BooleanSupplier cancelled) {
+    Points picks = FarthestFirst.traverse(drops, problem.fixed(), problem.k() + 1, 0, cancelled);
     Points first = DraftPlan.firstOf(picks, problem.k());
     Certificate witnesses = clearOf(problem.fixed(), Witnesses.of(picks, problem.k()));
     if (!(problem.siting() instanceof Siting.Among among)) {
@@ -37,8 +38,8 @@ record GreedySolution(Points sites, Certificate certificate) {
   /// Better sites for the same drops. Recentring shrinks most sites' reach by far more than the
   /// worst one's, so the last picks are held back until it has shown where they are needed. Where
   /// every pick has a cluster to itself that goes badly wrong, and they all stay.
-  Points recentred(Points drops, Problem problem) {
-    var recentring = new Recentring(drops, problem.siting());
+  Points recentred(Points drops, Problem problem, BooleanSupplier cancelled) {
+    var recentring = new Recentring(drops, problem.siting(), cancelled);
     int heldBack = sites.size() / SITES_PER_HELD_BACK_SITE;
     if (heldBack > 0 && !(problem.siting() instanceof Siting.Among)) {
       Points early =
@@ -46,7 +47,7 @@ record GreedySolution(Points sites, Certificate certificate) {
       Points taken = problem.withFixed(early);
       Points worstServed =
           recentring.worstServed(taken, drops.size() / WORST_SERVED_DIVISOR + heldBack);
-      Points all = early.concat(FarthestFirst.traverse(worstServed, taken, heldBack, 0));
+      Points all = early.concat(FarthestFirst.traverse(worstServed, taken, heldBack, 0, cancelled));
       all = recentring.improve(problem.fixed(), all);
       if (all.size() == sites.size()
           && recentring.radius(problem.withFixed(all)) < 2 * certificate.lowerBound()) {
@@ -76,8 +77,7 @@ record GreedySolution(Points sites, Certificate certificate) {
   }
 
   /// The drop that is farthest from every candidate and fixed depot is a certificate by itself.
-  private static Certificate farthestFromCandidates(
-      Points drops, Siting.Among among, Points fixed) {
+  static Certificate farthestFromCandidates(Points drops, Siting.Among among, Points fixed) {
     NearestNeighbourIndex candidates = new CandidateIndex(among).nearest();
     var depots = new NearestNeighbourIndex(fixed);
     var gaps = new double[drops.size()];

@@ -5,9 +5,11 @@ import depot.cut.Cut;
 import depot.cut.NetCache;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.Siting;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
 import depot.search.NetSource;
@@ -28,6 +30,30 @@ final class MinRadiusStrategy implements PlanStrategy {
   private static final double REPAIR_SHARE = 0.05;
   private static final double MAX_REPAIR_SECONDS = 1;
 
+  /// Where drops may arrive during the search, it leaves a few sites spare for those that fall in
+  /// new places. One site in n costs about 0.7/n of the radius on a map: see journal/new-places.md.
+  private static final int USUAL_SPARE_SITES = 4;
+
+  private static final int MIN_SITES_PER_SPARE = 300;
+  private static final int MAX_SITES_PER_SPARE = 1_000;
+
+  /// A site is not spared if that leaves a drop this far from the others. Where each site has a
+  /// cluster to itself, no search could close such a gap.
+  private static final double MAX_GAP_OF_SPARE_RADII = 1.5;
+
+  /// The error of the net of the drops that arrived during the search.
+  private static final double ARRIVAL_ERROR_RADII = 0.125;
+
+  /// How often the sites are changed again for drops that the final audit finds.
+  private static final int MAX_ABSORBING_ROUNDS = 3;
+
+  /// Once new places have taken this share of the sites, the bound can rise by enough to be worth
+  /// half of the repair's threads.
+  private static final double MIN_DISPLACED_SHARE_TO_RAISE_BOUND = 0.02;
+
+  /// Beyond this share, the old weights are for too small a radius to be a good start.
+  private static final double MIN_DISPLACED_SHARE_TO_RESTART_BOUND = 0.08;
+
   /// A warm start with less time than this would spend most of it on bringing nets up to date.
   private static final double MIN_SECONDS_TO_UPDATE_NETS = 3;
 
@@ -38,6 +64,12 @@ final class MinRadiusStrategy implements PlanStrategy {
   private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MAX_CERTIFICATE_SECONDS = 0.5;
 
+  private record AuditedDraft(DraftPlan draft, AuditResult tally) {
+    double radius() {
+      return tally.radius();
+    }
+  }
+
   private final Question question;
   private final Problem problem;
   private final Deadline deadline;
@@ -47,7 +79,17 @@ final class MinRadiusStrategy implements PlanStrategy {
   private final long seed;
   private final NetCache cache;
   private final int maxCells;
+  private final @Nullable Plan earlier;
+  private final SiteExchange exchange;
   private @Nullable DraftPlan draft;
+
+  /// The search did without this many sites. After it, they are the last of the draft's.
+  private int spareSites;
+
+  /// The sites that have been taken from the search's layout for new places, and have left gaps.
+  private int displacedSites;
+
+  private Coverage searchedCoverage = Coverage.NONE;
 
   /// What the latest search reached on its own cut.
   private double searchedRadius = Double.POSITIVE_INFINITY;
@@ -69,6 +111,8 @@ final class MinRadiusStrategy implements PlanStrategy {
     this.seed = planner.seed();
     this.cache = planner.cache();
     this.maxCells = planner.maxCells();
+    this.earlier = earlier;
+    this.exchange = new SiteExchange(problem, deadline.cancelled());
     this.draft =
         earlier == null
             ? null
@@ -84,18 +128,47 @@ final class MinRadiusStrategy implements PlanStrategy {
       return;
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
-    NetFetcher nets = brief ? NetFetcher.fromCache(cut, cache, maxCells) : nets(cut);
+    NetFetcher nets = brief ? NetFetcher.updatingCoarseLevels(cut, cache, maxCells) : nets(cut);
+    start = withRoomForNewPlaces(start, cut, nets, brief);
     // A trial of the final audit tells how much time to leave for it.
     AuditResult tally = cut.tally(start.allSites());
     double reserve = timer.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
-    var searches = new Searches(start, tally.radius(), cut, nets, question.factor(), progress);
+    var searches = searches(start, tally.radius(), cut, nets);
     try {
-      searches.run(scheduler(deadline.secondsLeft() - reserve));
+      searches.run(problem.k() - spareSites, scheduler(deadline.secondsLeft() - reserve));
     } finally {
-      draft = searches.best();
+      DraftPlan best = searches.best();
+      Points farthest = tally.drops(problem.space());
+      draft = best.withSites(exchange.extended(best.sites(), farthest, spareSites, 0));
+      displacedSites = 0;
+      searchedCoverage = cut.coverage();
       searchedRadius = searches.radius();
       timer.charge("search");
     }
+  }
+
+  /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside. A
+  /// brief search could not close the gaps that they leave, so it takes only those that leave none.
+  private DraftPlan withRoomForNewPlaces(DraftPlan start, Cut cut, NetSource nets, boolean brief) {
+    int k = problem.k();
+    int wanted =
+        cut.drops().acceptsWrites()
+            ? Math.min(
+                k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
+            : 0;
+    if (wanted == 0 && earlier == null) {
+      return start;
+    }
+    Points net = DraftPlan.coarseNet(problem, nets);
+    Points sites =
+        earlier == null
+            ? start.sites()
+            : exchange.covering(start.sites(), net, net, earlier.radius());
+    displacedSites = exchange.countMoved(start.sites(), sites);
+    sites = exchange.reduced(sites, net, k - wanted, brief ? 1 : MAX_GAP_OF_SPARE_RADII);
+    spareSites = Math.min(wanted, k - sites.size());
+    timer.charge("solve");
+    return start.withSites(sites);
   }
 
   /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one
@@ -110,27 +183,102 @@ final class MinRadiusStrategy implements PlanStrategy {
   @Override
   public SiteEvaluation evaluate(Cut cut) {
     DraftPlan last = draftOn(cut);
-    Deadline repairWindow = deadline.fromNow(MAX_REPAIR_SECONDS / 2);
-    AuditResult tally = cut.tally(last.allSites());
-    // After a slow tally no audit would end in time, and the next tally would queue behind it.
-    if (tally.radius() > MIN_GROWTH_TO_REPAIR * searchedRadius && !repairWindow.passed()) {
-      var repair = new Searches(last, tally.radius(), cut, nets(cut), question.factor(), progress);
-      repair.shrinkRadius(
-          scheduler(Math.min(MAX_REPAIR_SECONDS, REPAIR_SHARE * question.seconds())));
-      if (repair.radius() < tally.radius()) {
-        last = repair.best();
-        draft = last;
-        tally = cut.tally(last.allSites());
-      }
-      searchedRadius = tally.radius();
+    AuditResult tally;
+    if (searchedRadius == Double.POSITIVE_INFINITY) {
+      tally = cut.tally(last.allSites());
+    } else {
+      AuditedDraft changed = withLateDrops(last, cut);
+      last = changed.draft();
+      tally = changed.tally();
+      draft = last;
     }
     if (!last.meetsFactor(question.guaranteedFactor(), tally.radius())) {
       var findings = new AuditFindings(tally.radius(), tally.drops(problem.space()));
+      spareSites = 0;
       last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
       draft = last;
       tally = cut.tally(last.allSites());
     }
     return SiteEvaluation.exact(cut, last.allSites(), last.certificate(), tally);
+  }
+
+  /// Absorbs the drops that arrived during the search, by local changes to its sites.
+  private AuditedDraft withLateDrops(DraftPlan searched, Cut cut) {
+    Points late = cut.arrivedSince(searchedCoverage, ARRIVAL_ERROR_RADII * searchedRadius);
+    DraftPlan last = absorbing(late, searched, cut);
+    Deadline repairWindow = deadline.fromNow(MAX_REPAIR_SECONDS / 2);
+    var best = new AuditedDraft(last, cut.tally(last.allSites()));
+    // After a slow tally no audit would end in time, and the next tally would queue behind it.
+    boolean quickAudits = !repairWindow.passed();
+    AuditedDraft latest = best;
+    for (int round = 0; round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {
+      late = late.concat(latest.tally().drops(problem.space()));
+      last = absorbing(late, best.draft(), cut);
+      if (MIN_GROWTH_TO_REPAIR * exchange.radius(last.sites(), late) >= best.radius()) {
+        break;
+      }
+      latest = new AuditedDraft(last, cut.tally(last.allSites()));
+      best = latest.radius() < best.radius() ? latest : best;
+    }
+    return hasGrown(best) && quickAudits ? searchedAgain(best, cut) : best;
+  }
+
+  private boolean hasGrown(AuditedDraft audited) {
+    return audited.radius() > MIN_GROWTH_TO_REPAIR * searchedRadius;
+  }
+
+  /// Moves the spare sites to those of some drops that the search has not covered. If they are too
+  /// few, the sites that are missed least go too.
+  private DraftPlan absorbing(Points drops, DraftPlan last, Cut cut) {
+    Points uncovered = exchange.beyond(last.sites(), drops, searchedRadius);
+    if (uncovered.isEmpty()) {
+      return last;
+    }
+    Points sites = exchange.withLastMoved(last.sites(), spareSites, drops, searchedRadius);
+    if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
+      Points net = DraftPlan.coarseNet(problem, NetFetcher.fromCache(cut, cache, maxCells));
+      Points covering = exchange.covering(sites, uncovered, net.concat(drops), searchedRadius);
+      displacedSites += exchange.countMoved(sites, covering);
+      spareSites = 0;
+      sites = covering;
+    }
+    DraftPlan changed = last.withSites(sites);
+    return problem.siting() instanceof Siting.Among among
+        ? changed.with(GreedySolution.farthestFromCandidates(uncovered, among, problem.fixed()))
+        : changed;
+  }
+
+  /// A short search on the final cut, from the sites as they stand. The gap that a displaced site
+  /// leaves closes best if all may move, which only an earlier plan's sites should not.
+  private AuditedDraft searchedAgain(AuditedDraft start, Cut cut) {
+    DraftPlan from =
+        displacedSites > 0 && earlier == null ? start.draft().unsearched() : start.draft();
+    var repair = searches(from, start.radius(), cut, nets(cut));
+    Scheduler span = scheduler(Math.min(MAX_REPAIR_SECONDS, REPAIR_SHARE * question.seconds()));
+    if (displacedSites > MIN_DISPLACED_SHARE_TO_RAISE_BOUND * problem.k()) {
+      repair.run(problem.k(), span);
+    } else {
+      repair.shrinkRadius(problem.k(), span);
+    }
+    DraftPlan best = repair.best();
+    AuditResult tally = start.tally();
+    if (repair.radius() < start.radius()) {
+      spareSites = 0;
+      draft = best;
+      tally = cut.tally(best.allSites());
+    }
+    displacedSites = 0;
+    searchedRadius = tally.radius();
+    return new AuditedDraft(best, tally);
+  }
+
+  private Searches searches(DraftPlan start, double radius, Cut cut, NetSource nets) {
+    var searches = new Searches(start, radius, cut, nets, question.factor(), progress);
+    if (displacedSites > MIN_DISPLACED_SHARE_TO_RESTART_BOUND * problem.k()) {
+      Points net = DraftPlan.coarseNet(problem, nets);
+      searches.startBoundFrom(GreedySolution.on(net, problem, cut::isCancelled).certificate());
+    }
+    return searches;
   }
 
   private DraftPlan draftOn(Cut cut) {

@@ -25,7 +25,9 @@ record OneRoundStrategy(Question question) implements PlanStrategy {
     var nets = new NetFetcher(cut);
     Coreset net = nets.fetch(0, 4 * k + 1_024);
     while (true) {
-      Points picks = FarthestFirst.traverse(net.points(), k + 1);
+      Points picks =
+          FarthestFirst.traverse(
+              net.points(), Points.of(net.points().space()), k + 1, 0, cut::isCancelled);
       Points sites = DraftPlan.firstOf(picks, k);
       Certificate witnesses = Witnesses.of(picks, k);
       double radius = Rounding.radiusUp(gap(picks, sites) + net.error());

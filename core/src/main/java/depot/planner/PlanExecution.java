@@ -14,6 +14,7 @@ import depot.search.Problem;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class PlanExecution {
 
   /// A plan that is late because it was hard to compute still gets this many tries.
   private static final int MIN_ATTEMPTS = 3;
+
+  private static final PlanOutcome CANCELLED = unpublished("the request was cancelled");
 
   private static final PlanOutcome NO_TURN =
       unpublished(
@@ -84,7 +87,7 @@ final class PlanExecution {
   PlanOutcome run() {
     for (int attempt = 1; ; attempt++) {
       if (limit.deadline().cancelled().getAsBoolean()) {
-        return unpublished("the request was cancelled");
+        return CANCELLED;
       }
       Optional<CutStart> first =
           searches() ? Optional.empty() : beginCut(limit.allow(FIRST_CUT_CLOCK_TIMEOUT_SECONDS));
@@ -133,6 +136,9 @@ final class PlanExecution {
     } catch (RuntimeException failure) {
       // A search's threads wrap what they throw.
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof CancellationException && cut.isCancelled()) {
+          return CANCELLED;
+        }
         if (cause instanceof UnreachableException unreachable) {
           pinner.recordFailure(unreachable.partitions);
           return new PlanOutcome.Unavailable(

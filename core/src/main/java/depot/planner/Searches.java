@@ -27,6 +27,7 @@ final class Searches {
   private final double targetFactor;
   private final Deadline clock;
   private final Consumer<PlanProgress> progress;
+  private Certificate boundStart;
   private volatile DraftPlan best;
   private volatile double radius;
 
@@ -40,6 +41,7 @@ final class Searches {
       double targetFactor,
       Consumer<PlanProgress> progress) {
     this.best = start;
+    this.boundStart = start.certificate();
     this.radius = radius;
     this.cut = cut;
     this.workingSet = new WorkingSet(cut.drops().space(), nets);
@@ -57,24 +59,32 @@ final class Searches {
     return radius;
   }
 
-  void run(Scheduler scheduler) {
+  /// The search for a bound will start from this certificate. The draft's is kept until it is
+  /// beaten.
+  void startBoundFrom(Certificate certificate) {
+    boundStart = certificate;
+    best = best.with(certificate);
+  }
+
+  /// @param siteCount the search for sites places only this many
+  void run(int siteCount, Scheduler scheduler) {
     report();
     scheduler
         .until(() -> best.meetsFactor(Math.max(targetFactor, OPTIMAL_FACTOR), radius))
         .runSideBySide(
             best.problem().space().axes() == 2 ? BOUND_THREAD_SHARE_IN_2D : 0.5,
-            this::shrinkRadius,
+            share -> shrinkRadius(siteCount, share),
             this::raiseBound);
     workingSet.close();
   }
 
-  void shrinkRadius(Scheduler scheduler) {
+  void shrinkRadius(int siteCount, Scheduler scheduler) {
     DraftPlan start = best;
     if (!scheduler.isOver()
         && !start.sites().isEmpty()
         && !start.meetsFactor(OPTIMAL_FACTOR, radius)) {
       RadiusSearch.improve(
-          start.problem(),
+          start.problem().withK(siteCount),
           new Solution(start.sites(), radius),
           start.searched(),
           workingSet,
@@ -87,7 +97,7 @@ final class Searches {
   void raiseBound(Scheduler scheduler) {
     if (!scheduler.isOver()) {
       BoundSearch.improve(
-          best.problem(), best.certificate(), () -> radius, workingSet, scheduler, this::offer);
+          best.problem(), boundStart, () -> radius, workingSet, scheduler, this::offer);
     }
   }
 

@@ -93,7 +93,7 @@ final class SiteCountSearch {
       int sites = k.getAsInt();
       Searches searches =
           searches(last != null && last.problem().k() <= sites ? grown(last, sites) : fresh(sites));
-      searches.shrinkRadius(scheduler.share(round));
+      searches.shrinkRadius(sites, scheduler.share(round));
       last = searches.best();
       boolean met = cover.isMetBy(searches.radius());
       if (met || cover.isMetBy(searches.radius() / MAX_PATCHABLE_RATIO)) {
@@ -113,7 +113,8 @@ final class SiteCountSearch {
   /// gap.
   private int picks(double part) {
     double gap = question.radius() / part;
-    return FarthestFirst.traverse(cover.net(nets), question.fixedIn(space), Question.MAX_SITES, gap)
+    return FarthestFirst.traverse(
+            cover.net(nets), question.fixedIn(space), Question.MAX_SITES, gap, cut::isCancelled)
         .size();
   }
 
@@ -182,7 +183,7 @@ final class SiteCountSearch {
             : Points.of(space);
     if (!violators.isEmpty()) {
       var rest = new Problem(space, k - sites.size(), question.siting(), last.allSites());
-      sites = sites.concat(GreedySolution.on(violators, rest).sites());
+      sites = sites.concat(GreedySolution.on(violators, rest, cut::isCancelled).sites());
     }
     return new DraftPlan(
         Problem.of(question, space, k), sites, Certificate.none(space), cut.coverage(), false);

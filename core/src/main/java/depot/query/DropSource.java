@@ -17,6 +17,11 @@ public interface DropSource {
   /// Every partition that a complete plan must cover.
   SortedSet<Integer> partitions();
 
+  /// Whether a later cut may hold drops that an earlier one lacks.
+  default boolean acceptsWrites() {
+    return false;
+  }
+
   /// A cut: each partition's version, including every batch acknowledged before this call. Returns
   /// as soon as all have answered.
   Coverage pin(Deadline deadline);

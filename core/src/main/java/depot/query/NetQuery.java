@@ -14,11 +14,14 @@ import java.util.function.Predicate;
 /// Asks for the net at the finest level, up to `level`, that has at most `budget` cells in a slice.
 ///
 /// @param known versions whose net, at this level or a finer one, the asker has already. Partitions
-///   then leave out the cells that they can tell it has.
+///   then leave out most of the cells that they can tell it has.
 public record NetQuery(Space space, int level, int budget, Coverage known, ZOrderRange slice)
     implements PartitionQuery<Net> {
   /// The hard limit on any net, which only a planner holds whole: 128 MB in four dimensions.
   public static final int MAX_CELLS = 1 << 22;
+
+  /// Sending this many cells that the asker may have costs less than a walk to find out.
+  private static final int MAX_UNCHECKED_CELLS = 256;
 
   public NetQuery {
     if (level < 0 || level > NestedGrid.FINEST || budget < 1 || budget > MAX_CELLS) {
@@ -35,7 +38,7 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
     long knownVersion = known.versionOf(snapshot.partition());
     Net newer = netOf(snapshot, layer -> layer.version() > knownVersion);
     // A net that overflowed stays whole, as the guide to smaller slices.
-    return newer.size() == 0 || knownVersion == 0 || newer.level() < level
+    return newer.size() <= MAX_UNCHECKED_CELLS || knownVersion == 0 || newer.level() < level
         ? newer
         : newer.without(netOf(snapshot, layer -> layer.version() <= knownVersion));
   }

@@ -27,6 +27,11 @@ public record Problem(Space space, int k, Siting siting, Points fixed) {
     return new Problem(space, k, question.siting(), question.fixedIn(space));
   }
 
+  /// The same problem for another number of new sites.
+  public Problem withK(int sites) {
+    return new Problem(space, sites, siting, fixed);
+  }
+
   /// The fixed depots, and then some new sites.
   public Points withFixed(Points sites) {
     return fixed.isEmpty() ? sites : fixed.concat(sites);

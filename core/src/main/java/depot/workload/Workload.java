@@ -135,6 +135,17 @@ public final class Workload {
     return all.build();
   }
 
+  /// About this many points, distributed as the drops are. They are not among the drops.
+  public Points sample(int count) {
+    var sample = new Points.Builder(space(), count);
+    double share = (double) count / drops();
+    for (int partition = 0; partition < partitions; partition++) {
+      int own = (int) Math.ceil(share * drops(partition));
+      sample.addAll(extraDrops(partition, own, RandomStreams.random(seed, -4, partition)));
+    }
+    return sample.build();
+  }
+
   /// All that decides the drops, in letters, digits and dashes.
   @Override
   public String toString() {

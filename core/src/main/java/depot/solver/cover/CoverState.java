@@ -24,7 +24,7 @@ final class CoverState {
   private final BucketIndex drops;
   private final MovableSite[] sites;
   private final double[][] fixed;
-  private final BucketCounters[] counters;
+  private BucketCounters[] counters = {};
   private double radius = Double.NaN;
 
   /// Gives a weighted drop its next weight.
@@ -45,8 +45,6 @@ final class CoverState {
     this.drops = drops;
     sites = new MovableSite[siteCount];
     Arrays.setAll(sites, _ -> new MovableSite());
-    counters = new BucketCounters[drops.bucketCount()];
-    Arrays.fill(counters, new BucketCounters(new long[0]));
   }
 
   BucketIndex drops() {
@@ -91,6 +89,9 @@ final class CoverState {
     for (int site = 0; site < at.length; site++) {
       sites[site].at = at[site];
     }
+    int counted = counters.length;
+    counters = Arrays.copyOf(counters, drops.bucketCount());
+    Arrays.fill(counters, counted, counters.length, new BucketCounters(new long[0]));
     loop.countWork((same ? 1L : 30L) * drops.netSize());
     var tree = new KdTree(Vec.pack(Vec.concat(at, fixed)));
     loop.forEach(

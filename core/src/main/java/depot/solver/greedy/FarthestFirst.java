@@ -8,6 +8,8 @@ import depot.spatial.Slack;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;
 import java.util.Arrays;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 
 /// Gonzalez's farthest-first traversal: start at the first point, then always take the point
 /// farthest from those taken. If the (k+1)-th was g away, the first k cover all the points within
@@ -16,10 +18,13 @@ import java.util.Arrays;
 /// Runs of consecutive points form a tree of boxes, and a new pick skips each box that it cannot
 /// come nearer to. Any order of the points is right; Z-order is fast.
 public final class FarthestFirst {
+  static final int POINTS_PER_CANCELLATION_CHECK = 1_024;
+
   private static final int LEAF_SIZE = 32;
   private static final int MAX_TAKEN_ONE_BY_ONE = 256;
 
   private final Points points;
+  private final BooleanSupplier cancelled;
   private final Space space;
   private final Vectors vectors;
   private final int components;
@@ -35,7 +40,8 @@ public final class FarthestFirst {
   private final double[] high;
   private final int[] farthestUnder;
 
-  private FarthestFirst(Points points) {
+  private FarthestFirst(Points points, BooleanSupplier cancelled) {
+    this.cancelled = cancelled;
     this.points = points;
     space = points.space();
     vectors = Vectors.of(points);
@@ -57,10 +63,18 @@ public final class FarthestFirst {
   /// The same after some points that are taken already, and only while a pick is more than
   /// `minSeparation` from them and from the picks before it.
   public static Points traverse(Points points, Points taken, int count, double minSeparation) {
+    return traverse(points, taken, count, minSeparation, () -> false);
+  }
+
+  /// The same, for work that may be withdrawn.
+  ///
+  /// @throws CancellationException soon after `cancelled` holds
+  public static Points traverse(
+      Points points, Points taken, int count, double minSeparation, BooleanSupplier cancelled) {
     if (points.isEmpty()) {
       return points;
     }
-    var traversal = new FarthestFirst(points);
+    var traversal = new FarthestFirst(points, cancelled);
     var picks = new Points.Builder(points.space());
     traversal.initialiseDistances(taken);
     // Rounded up, so that chords which pass it are truly that far apart.
@@ -68,10 +82,17 @@ public final class FarthestFirst {
     for (int next = taken.isEmpty() ? 0 : traversal.farthestUnder[1];
         picks.size() < count && traversal.squares[next] > floor;
         next = traversal.farthestUnder[1]) {
+      stopIf(cancelled);
       picks.add(points, next);
       traversal.updateDistances(1, points, traversal.vectors, next);
     }
     return picks.build();
+  }
+
+  static void stopIf(BooleanSupplier cancelled) {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException("the question was withdrawn");
+    }
   }
 
   /// Points that are taken already may all lie close together, and then no box is ever skipped. So
@@ -80,6 +101,7 @@ public final class FarthestFirst {
     Vectors takenVectors = Vectors.of(taken);
     if (taken.size() <= MAX_TAKEN_ONE_BY_ONE) {
       for (int one = 0; one < taken.size(); one++) {
+        stopIf(cancelled);
         updateDistances(1, taken, takenVectors, one);
       }
       return;
@@ -87,6 +109,9 @@ public final class FarthestFirst {
     var tree = new KdTree(takenVectors);
     var exact = new NearestNeighbourIndex(taken, tree);
     for (int point = 0; point < squares.length; point++) {
+      if (point % POINTS_PER_CANCELLATION_CHECK == 0) {
+        stopIf(cancelled);
+      }
       int nearest = tree.nearest(vectors.values(), vectors.offset(point));
       squares[point] =
           vectors.squaredChord(point, takenVectors.values(), takenVectors.offset(nearest));

@@ -8,6 +8,7 @@ import depot.spatial.KdTree;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /// Lloyd's iteration for k-center: moves each site towards the middle of the points nearest to it.
@@ -22,8 +23,15 @@ public final class Recentring {
   private final Space space;
   private final Vectors vectors;
   private final Siting siting;
+  private final BooleanSupplier cancelled;
 
   public Recentring(Points points, Siting siting) {
+    this(points, siting, () -> false);
+  }
+
+  /// @param cancelled soon after it holds, every method throws a [CancellationException]
+  public Recentring(Points points, Siting siting, BooleanSupplier cancelled) {
+    this.cancelled = cancelled;
     this.points = points;
     this.space = points.space();
     this.vectors = Vectors.of(points);
@@ -90,7 +98,12 @@ public final class Recentring {
     var tree = new KdTree(Vectors.of(sites));
     return IntStream.range(0, points.size())
         .parallel()
-        .map(point -> tree.nearest(vectors.values(), vectors.offset(point)))
+        .map(point -> {
+          if (point % FarthestFirst.POINTS_PER_CANCELLATION_CHECK == 0) {
+            FarthestFirst.stopIf(cancelled);
+          }
+          return tree.nearest(vectors.values(), vectors.offset(point));
+        })
         .toArray();
   }
 
@@ -109,6 +122,7 @@ public final class Recentring {
   }
 
   private double[] recentre(double[] site, int[] members) {
+    FarthestFirst.stopIf(cancelled);
     double[] middle = embed(site);
     double before = squaredRadius(middle, members);
     for (int step = 1; step <= STEPS; step++) {

@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// An index of the working set in small buckets: a net, and the drops that have been added since.
 public final class BucketIndex {
@@ -25,16 +27,22 @@ public final class BucketIndex {
   /// The dimension of the drops is measured at the scale of this many cells for each site.
   private static final long DIMENSION_CELLS_PER_SITE = 64;
 
-  private final DropBucket[] buckets;
-  private final KdTree centres;
+  private DropBucket[] buckets;
+  private KdTree centres;
   private final int netSize;
   private final double dimension;
   private double maxBucketRadius;
 
+  /// A drop that is farther than this from every bucket's centre gets a bucket of its own. Every
+  /// look-up is widened by the largest bucket, so one far drop in it would slow them all.
+  private final double maxJoiningChord;
+
   /// One indexed drop.
   public record DropRef(DropBucket bucket, int index) {}
 
-  private BucketIndex(DropBucket[] buckets, KdTree centres, int netSize, double dimension) {
+  private BucketIndex(
+      DropBucket[] buckets, KdTree centres, int netSize, double dimension, double maxJoiningChord) {
+    this.maxJoiningChord = maxJoiningChord;
     this.buckets = buckets;
     this.centres = centres;
     this.netSize = netSize;
@@ -60,10 +68,17 @@ public final class BucketIndex {
                 starts.length - 1,
                 cell -> bucketOf(net, starts[cell], starts[cell + 1], levels, weightedLevel))
             .toArray(DropBucket[]::new);
-    Vectors centres =
-        Vec.pack(Arrays.stream(buckets).map(DropBucket::centre).toArray(double[][]::new));
     return new BucketIndex(
-        buckets, new KdTree(centres), net.size(), levels.dimension(DIMENSION_CELLS_PER_SITE * k));
+        buckets,
+        centresOf(buckets),
+        net.size(),
+        levels.dimension(DIMENSION_CELLS_PER_SITE * k),
+        net.space().toChord(NestedGrid.diagonal(net.space(), level)));
+  }
+
+  private static KdTree centresOf(DropBucket[] buckets) {
+    return new KdTree(
+        Vec.pack(Arrays.stream(buckets).map(DropBucket::centre).toArray(double[][]::new)));
   }
 
   private static DropBucket bucketOf(
@@ -78,7 +93,7 @@ public final class BucketIndex {
 
   /// A copy that can be added to without changing this index.
   public BucketIndex copy() {
-    return new BucketIndex(buckets.clone(), centres, netSize, dimension);
+    return new BucketIndex(buckets.clone(), centres, netSize, dimension, maxJoiningChord);
   }
 
   public Space space() {
@@ -193,12 +208,25 @@ public final class BucketIndex {
     Vectors vectors = Vectors.of(drops);
     List<Integer> targets = loop.map(drops.size(), drop -> markOrFindBucket(Vec.at(vectors, drop)));
     var additions = new HashMap<Integer, Points.Builder>();
+    var remote = new LinkedHashSet<Points>();
     for (int drop = 0; drop < drops.size(); drop++) {
-      if (targets.get(drop) >= 0) {
-        additions
-            .computeIfAbsent(targets.get(drop), _ -> new Points.Builder(space(), 1))
-            .add(drops, drop);
+      int target = targets.get(drop);
+      if (target < 0) {
+        continue;
       }
+      if (vectors.squaredChord(drop, buckets[target].centre(), 0) > Vec.square(maxJoiningChord)) {
+        remote.add(drops.select(drop));
+      } else {
+        additions.computeIfAbsent(target, _ -> new Points.Builder(space(), 1)).add(drops, drop);
+      }
+    }
+    if (!remote.isEmpty()) {
+      buckets =
+          Stream.concat(
+                  Arrays.stream(buckets),
+                  remote.stream().map(drop -> DropBucket.of(drop, new boolean[] {true})))
+              .toArray(DropBucket[]::new);
+      centres = centresOf(buckets);
     }
     additions.forEach((target, more) -> {
       buckets[target] = buckets[target].with(more.build());

@@ -54,6 +54,17 @@ class BucketIndexTest {
   }
 
   @Test
+  void aFarDropDoesNotWidenEveryLookUp() {
+    Points net = Fixtures.even(Space.EUCLIDEAN_2, 20_000, 1, new SplittableRandom(1));
+    ParallelLoop loop = Fixtures.loop(1);
+    BucketIndex index = Fixtures.known(net, 100, 0.05, loop);
+    index.add(Points.of(Space.EUCLIDEAN_2, 50, 50), loop);
+    var near = new IntList();
+    index.bucketsNear(net.at(0), 0.05, near);
+    assertThat(near.size()).isLessThan(index.bucketCount() / 10);
+  }
+
+  @Test
   void theDimensionIsThatOfTheDropsAndNotOfTheSpace() {
     Points volume = Fixtures.even(Space.EUCLIDEAN_4, 50_000, 1, new SplittableRandom(1));
     double[] flattened = volume.coordinates().clone();

@@ -11,6 +11,7 @@ import depot.cluster.membership.ClusterStatus;
 import depot.formats.QuestionJson;
 import depot.geometry.Points;
 import depot.lab.DepotProcess;
+import depot.lab.benchmark.NewPlaceTraffic.SavedBatch;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.store.DurableFiles;
@@ -37,6 +38,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /// A fresh cluster of the shipped program with new data, used only as its users could.
@@ -50,9 +52,7 @@ final class BenchmarkCluster implements AutoCloseable {
   /// @param seconds from the request to the last byte of the answer
   record Timed(Plan plan, double seconds) {}
 
-  private record Saved(int partition, long version, Points drops) {}
-
-  private final List<Saved> days = new CopyOnWriteArrayList<>();
+  private final List<SavedBatch> days = new CopyOnWriteArrayList<>();
   private final List<ClusterConnection> senders = new ArrayList<>();
   private final BenchmarkOptions options;
   private final long seed;
@@ -60,6 +60,7 @@ final class BenchmarkCluster implements AutoCloseable {
   private final Path directory;
   private final ClusterFile clusterFile;
   private final ClusterConnection connection;
+  private final NewPlaceTraffic newPlaces;
 
   BenchmarkCluster(BenchmarkOptions options, long seed) throws IOException, InterruptedException {
     this.options = options;
@@ -70,6 +71,7 @@ final class BenchmarkCluster implements AutoCloseable {
     List<URI> urls = clusterFile.nodes().stream().map(node -> URI.create(node.url())).toList();
     connection =
         new ClusterConnection(urls, Optional.empty(), ClusterConnection.DEFAULT_RETRY_TIMEOUT);
+    newPlaces = new NewPlaceTraffic(new PartitionClient(connection), workload, options.k, seed);
   }
 
   /// Runs `depot generate`, and returns the drops acknowledged for each second that it took.
@@ -88,8 +90,11 @@ final class BenchmarkCluster implements AutoCloseable {
     return dropsPerSecond;
   }
 
-  /// Saves a three-hundredth more, as one batch for each partition.
+  /// Saves a three-hundredth more, as one batch for each partition, and opens new areas.
   void ingestOneMoreDay() {
+    if (!options.calm) {
+      newPlaces.openAreas();
+    }
     var day =
         Workload.named(
             options.workload, options.drops / 300, options.partitions, seed + 1 + days.size());
@@ -101,10 +106,10 @@ final class BenchmarkCluster implements AutoCloseable {
           Points drops = day.partition(partition);
           try {
             days.add(
-                new Saved(
+                new SavedBatch(
                     partition,
                     client.save(partition, UUID.randomUUID().toString(), drops).version(),
-                    drops));
+                    drops.coordinates()));
           } catch (IOException failure) {
             throw new UncheckedIOException(failure);
           }
@@ -123,15 +128,30 @@ final class BenchmarkCluster implements AutoCloseable {
 
   /// A plan that starts from no earlier one. If the node that was asked dies, another is.
   Timed plan(double seconds) throws IOException {
-    return ask(fresh(seconds));
+    return measure(fresh(seconds));
   }
 
   /// The same through depot's own client, which also leaves a node that falls silent. The time then
   /// includes fetching the certificate.
   Timed planThroughClient(double seconds) throws IOException {
+    CompletableFuture<Void> events = newPlacesDuring(seconds);
     long startNanos = System.nanoTime();
     Plan plan = new PlanClient(connection).plan(fresh(seconds));
-    return new Timed(plan, secondsSince(startNanos));
+    var timed = new Timed(plan, secondsSince(startNanos));
+    events.join();
+    return timed;
+  }
+
+  /// Asks while drops fall in new places.
+  Timed measure(Question question) throws IOException {
+    CompletableFuture<Void> events = newPlacesDuring(question.seconds());
+    Timed timed = ask(question);
+    events.join();
+    return timed;
+  }
+
+  private CompletableFuture<Void> newPlacesDuring(double seconds) {
+    return options.calm ? CompletableFuture.allOf() : newPlaces.duringPlan(seconds);
   }
 
   Timed ask(Question question) throws IOException {
@@ -241,9 +261,10 @@ final class BenchmarkCluster implements AutoCloseable {
     traffic.finish().parallelStream()
         .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
         .forEach(write -> verifier.accept(write.partition(), traffic.batch(write).drops()));
-    days.stream()
+    Stream.concat(days.stream(), newPlaces.saved().stream())
         .filter(saved -> saved.version() <= versions.getOrDefault(saved.partition(), 0L))
-        .forEach(saved -> verifier.accept(saved.partition(), saved.drops()));
+        .forEach(saved ->
+            verifier.accept(saved.partition(), new Points(workload.space(), saved.coordinates())));
     VerificationResult verdict =
         verifier.finish(
             IntStream.range(0, workload.partitions()).boxed().collect(Collectors.toSet()),

@@ -26,6 +26,9 @@ final class BenchmarkOptions {
   @Option(names = "--traffic", description = "Drops a second, in small batches, during plans.")
   double trafficDropsPerSecond;
 
+  @Option(names = "--calm", description = "No drops fall in new places.")
+  boolean calm;
+
   @Option(names = "--seed", description = "New each time, unless given.")
   long seed = System.currentTimeMillis() / 1_000;
 
@@ -41,7 +44,7 @@ final class BenchmarkOptions {
 
   @Override
   public String toString() {
-    return "%d %s drops, %d partitions, %d nodes, k = %d, traffic of %.0f drops a second, %d cores"
+    return "%d %s drops, %d partitions, %d nodes, k = %d, traffic of %.0f drops a second%s, %d cores"
         .formatted(
             drops,
             workload,
@@ -49,6 +52,7 @@ final class BenchmarkOptions {
             nodes,
             k,
             trafficDropsPerSecond,
+            calm ? "" : " and new places",
             Runtime.getRuntime().availableProcessors());
   }
 }

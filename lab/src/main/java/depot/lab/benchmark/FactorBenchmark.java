@@ -75,7 +75,7 @@ public final class FactorBenchmark implements Callable<Integer> {
       default -> throw new IllegalArgumentException("no plan is of the kind '%s'".formatted(kind));
     }
     Siting siting = kind.equals("drops") ? Siting.AT_DROPS : Siting.ANYWHERE;
-    return bench.ask(
+    return bench.measure(
         Question.of(options.k, seconds)
             .withSiting(siting)
             .withFresh(!kind.equals("warm"))

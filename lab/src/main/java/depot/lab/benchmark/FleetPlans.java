@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,7 +42,11 @@ final class FleetPlans implements Callable<Integer> {
   /// What one run of this command sent and was told. The times of all runs must be of one clock.
   ///
   /// @param askedNanos by the id of the plan
-  record Sitting(long trafficSeed, List<LiveTraffic.Write> writes, Map<Long, Long> askedNanos) {
+  record Sitting(
+      long trafficSeed,
+      List<LiveTraffic.Write> writes,
+      List<NewPlaceTraffic.SavedBatch> newPlaces,
+      Map<Long, Long> askedNanos) {
     static final String ENDING = ".sitting";
   }
 
@@ -77,9 +83,18 @@ final class FleetPlans implements Callable<Integer> {
                 List.of(new PartitionClient(writer)),
                 new TrafficGenerator(fleet.workload(), dropsPerSecond, seed))) {
       var _ = new PartitionClient(reader).shape();
+      var newPlaces =
+          new NewPlaceTraffic(
+              new PartitionClient(writer), fleet.workload(), fleet.workload().k(), seed);
       for (String plan : plans) {
         Thread.sleep((long) (pauseSeconds * 1e3));
+        CompletableFuture<Void> events = newPlaces.duringPlan(secondsOf(plan));
         ask(reader, plan);
+        try {
+          events.join();
+        } catch (CompletionException failure) {
+          System.out.println("a new place was not saved: " + failure.getCause());
+        }
       }
       try {
         var _ = traffic.finish();
@@ -89,13 +104,13 @@ final class FleetPlans implements Callable<Integer> {
       print(traffic.saved());
       Files.write(
           Files.createDirectories(fleet.record).resolve("%x".formatted(seed) + Sitting.ENDING),
-          JsonCodec.encode(new Sitting(seed, traffic.saved(), askedNanos)));
+          JsonCodec.encode(new Sitting(seed, traffic.saved(), newPlaces.saved(), askedNanos)));
     }
     return 0;
   }
 
   private void ask(ClusterConnection cluster, String asked) throws IOException {
-    double seconds = Double.parseDouble(asked.split(":", -1)[0]);
+    double seconds = secondsOf(asked);
     var question =
         Map.of(
             "k", fleet.workload().k(),
@@ -129,6 +144,10 @@ final class FleetPlans implements Callable<Integer> {
           (System.nanoTime() - startNanos) / 1e9,
           refusal.problem());
     }
+  }
+
+  private static double secondsOf(String asked) {
+    return Double.parseDouble(asked.split(":", -1)[0]);
   }
 
   private static void print(Plan plan, double waited) {

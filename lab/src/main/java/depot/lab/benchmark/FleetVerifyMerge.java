@@ -1,6 +1,7 @@
 package depot.lab.benchmark;
 
 import depot.cluster.rpc.JsonCodec;
+import depot.geometry.Points;
 import depot.lab.benchmark.FleetPlans.Sitting;
 import depot.lab.benchmark.FleetVerifyShare.Findings;
 import depot.plan.Plan;
@@ -77,6 +78,11 @@ final class FleetVerifyMerge implements Callable<Integer> {
           .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
           .forEach(
               write -> verifier.accept(write.partition(), traffic.batch(write.number()).drops()));
+      sitting.newPlaces().stream()
+          .filter(saved -> saved.version() <= versions.getOrDefault(saved.partition(), 0L))
+          .forEach(saved ->
+              verifier.accept(
+                  saved.partition(), new Points(workload.space(), saved.coordinates())));
     }
     return verifier.finish(
         IntStream.range(0, workload.partitions()).boxed().collect(Collectors.toSet()),

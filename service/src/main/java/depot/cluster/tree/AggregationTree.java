@@ -127,6 +127,11 @@ public final class AggregationTree {
     }
 
     @Override
+    public boolean acceptsWrites() {
+      return true;
+    }
+
+    @Override
     public Space space() {
       return topology.map().space();
     }

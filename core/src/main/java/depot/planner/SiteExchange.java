@@ -1,0 +1,183 @@
+package depot.planner;
+
+import depot.geometry.Points;
+import depot.plan.Siting;
+import depot.search.Problem;
+import depot.solver.greedy.FarthestFirst;
+import depot.solver.greedy.Recentring;
+import depot.spatial.KdTree;
+import depot.spatial.NearestNeighbourIndex;
+import depot.spatial.Vectors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/// Local changes to sites, whichever search found them: adds sites where drops lie uncovered, and
+/// removes those that are missed least. All other sites stay where they are.
+///
+/// It sees only the drops that it is given, so an audit must follow.
+record SiteExchange(Problem problem, BooleanSupplier cancelled) {
+  /// A drop this far from every site is worth a site from elsewhere. Removing one leaves a gap of
+  /// about this size, so a nearer drop is left to the search.
+  private static final double REMOTE_RADII = 1.25;
+
+  /// One pass removes only sites whose gaps are at most this many times the smallest.
+  private static final double MAX_GAP_RATIO_IN_PASS = 1.25;
+
+  /// The distance from the worst served of some drops to its site or fixed depot.
+  double radius(Points sites, Points drops) {
+    return Arrays.stream(distances(sites, drops)).max().orElse(0);
+  }
+
+  /// Those of some drops that are farther than a radius from every site and fixed depot.
+  Points beyond(Points sites, Points drops, double radius) {
+    double[] distances = distances(sites, drops);
+    return drops.select(
+        IntStream.range(0, drops.size()).filter(drop -> distances[drop] > radius).toArray());
+  }
+
+  /// How many of the later sites stand where no earlier one did.
+  int countMoved(Points earlier, Points later) {
+    return beyond(earlier, later, 0).size();
+  }
+
+  /// Whether [#covering] would change these sites.
+  boolean isAnyRemote(Points sites, Points drops, double radius) {
+    return radius(sites, drops) > REMOTE_RADII * radius;
+  }
+
+  /// The sites, and then at most `count` more, for the drops that lie beyond a radius.
+  Points extended(Points sites, Points drops, int count, double radius) {
+    if (count == 0) {
+      return sites;
+    }
+    Points uncovered = beyond(sites, drops, radius);
+    Points network = problem.withFixed(sites);
+    Points added = FarthestFirst.traverse(uncovered, network, count, radius, cancelled);
+    if (added.isEmpty()) {
+      return sites;
+    }
+    if (problem.siting() instanceof Siting.Among among) {
+      added = GreedySolution.candidatesFor(added, among);
+    } else if (radius > 0) {
+      // Only the drops that the new sites serve may draw them away from the edge of a new area.
+      added = new Recentring(uncovered, problem.siting(), cancelled).improve(network, added);
+    }
+    return sites.concat(FarthestFirst.traverse(added, network, count, 0));
+  }
+
+  /// Moves the last `count` sites to the drops that the others leave beyond a radius. Those that
+  /// are not needed there stay.
+  Points withLastMoved(Points sites, int count, Points drops, double radius) {
+    int kept = Math.max(1, sites.size() - count);
+    Points moved = extended(DraftPlan.firstOf(sites, kept), drops, problem.k() - kept, radius);
+    Points unused = sites.select(IntStream.range(kept, sites.size()).toArray());
+    return moved.concat(
+        FarthestFirst.traverse(unused, problem.withFixed(moved), problem.k() - moved.size(), 0));
+  }
+
+  /// At most k sites that leave none of some drops remote, if that can be done without leaving
+  /// others as remote.
+  ///
+  /// @param net of all the drops, these included
+  Points covering(Points sites, Points drops, Points net, double radius) {
+    if (!isAnyRemote(sites, drops, radius)) {
+      return sites;
+    }
+    Points remote = beyond(sites, drops, REMOTE_RADII * radius);
+    return reduced(
+        extended(sites, remote, problem.k(), radius), net, problem.k(), Double.POSITIVE_INFINITY);
+  }
+
+  /// Removes sites until `count` are left, each time the one that leaves the smallest *gap*: the
+  /// longest distance from one of its drops to the next depot.
+  ///
+  /// @param maxGapRadii it stops before a gap of more than this many times the radius on the net
+  Points reduced(Points sites, Points net, int count, double maxGapRadii) {
+    if (sites.size() <= count) {
+      return sites;
+    }
+    Vectors drops = Vectors.of(net);
+    var gaps = new Gaps(sites, problem.fixed(), drops);
+    double maxGap = Double.isInfinite(maxGapRadii) ? maxGapRadii : maxGapRadii * gaps.radius;
+    for (Points left = sites; ; gaps = new Gaps(left, problem.fixed(), drops)) {
+      if (cancelled.getAsBoolean()) {
+        throw new CancellationException("the question was withdrawn");
+      }
+      BitSet removed = gaps.smallest(left.size() - count, maxGap);
+      left =
+          left.select(IntStream.range(0, left.size()).filter(site -> !removed.get(site)).toArray());
+      if (removed.isEmpty() || left.size() == count) {
+        return left;
+      }
+    }
+  }
+
+  private double[] distances(Points sites, Points drops) {
+    var depots = new NearestNeighbourIndex(problem.withFixed(sites));
+    var distances = new double[drops.size()];
+    Arrays.parallelSetAll(distances, drop -> depots.distance(drops, drop));
+    return distances;
+  }
+
+  /// The gap that each of at least two sites would leave, as a chord.
+  private static final class Gaps {
+    private final double[] gaps;
+
+    /// For each site, those whose gaps would grow without it, or on which its own gap depends.
+    private final List<Set<Integer>> neighbours = new ArrayList<>();
+
+    private double radius;
+
+    Gaps(Points sites, Points fixed, Vectors drops) {
+      Vectors depots = Vectors.of(sites.concat(fixed));
+      var tree = new KdTree(depots);
+      double[] values = drops.values();
+      var nearest = new int[drops.size()];
+      var next = new int[drops.size()];
+      Arrays.parallelSetAll(nearest, drop -> tree.nearest(values, drops.offset(drop)));
+      Arrays.parallelSetAll(
+          next, drop -> tree.nearestExcept(values, drops.offset(drop), nearest[drop]));
+      gaps = new double[sites.size()];
+      IntStream.range(0, depots.size()).forEach(_ -> neighbours.add(new HashSet<>()));
+      for (int drop = 0; drop < nearest.length; drop++) {
+        int site = nearest[drop];
+        int offset = drops.offset(drop);
+        radius = Math.max(radius, Math.sqrt(depots.squaredChord(site, values, offset)));
+        if (site < gaps.length) {
+          gaps[site] =
+              Math.max(gaps[site], Math.sqrt(depots.squaredChord(next[drop], values, offset)));
+          neighbours.get(site).add(next[drop]);
+          neighbours.get(next[drop]).add(site);
+        }
+      }
+    }
+
+    /// At most `count` sites with small gaps, of which no two are neighbours.
+    BitSet smallest(int count, double maxGap) {
+      List<Integer> order =
+          IntStream.range(0, gaps.length)
+              .boxed()
+              .sorted(Comparator.comparingDouble(site -> gaps[site]))
+              .toList();
+      double limit = Math.min(maxGap, MAX_GAP_RATIO_IN_PASS * gaps[order.getFirst()]);
+      var chosen = new BitSet();
+      for (int site : order) {
+        if (gaps[site] > limit || chosen.cardinality() == count) {
+          break;
+        }
+        if (neighbours.get(site).stream().noneMatch(chosen::get)) {
+          chosen.set(site);
+        }
+      }
+      return chosen;
+    }
+  }
+}
