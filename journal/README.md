@@ -59,6 +59,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [TLS, and what it costs](tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
 | [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
+| [Typed calls between nodes](typed-calls.md) | Calls carry their deadline; one failure detector and one replica selector |
 | [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
 | [The wait for the first plan](first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |

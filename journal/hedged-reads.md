@@ -38,6 +38,8 @@ slow disk still uses some, and one that is deadlocked or waiting on a dead disk 
 partition. The planner asks twice, and each time may try three replicas, so such a refusal can still come up to about 10 s late; that is
 arithmetic, and only the tree's part has a test. A read that spins for ever still gets its two minutes.
 
+**Later** the two minutes were removed: a query now ends at its question's deadline. See [typed calls](typed-calls.md).
+
 **On real processes.** A five-second plan of 2,000 sites over 5 million courier drops, on six nodes; single runs, on 16 cores
 overloaded fivefold, so the factors say little.
 
