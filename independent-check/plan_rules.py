@@ -175,6 +175,9 @@ def the_archive_keeps_plans(history):
             yield "O4", f"the archive and the plans read differ in {set(archive['plans']) ^ set(history.plans)}"
         if lost := [plan for plan in history.plans if history.file(plan, "/certificate.csv") is None]:
             yield "O4", f"the plans {lost} have no certificate"
+        if lost := [number for number, plan in history.plans.items()
+                    if plan.get("certificate", {}).get("discs") and history.file(number, "/discs.csv") is None]:
+            yield "O4", f"the plans {lost} have no discs.csv"
 
 
 def agrees(get, plan):

@@ -89,7 +89,8 @@ class Planners:
     def fetch_whole(self, plan, parts):
         reply = self.fetch(plan, parts[:1], 10)
         among_candidates = reply["status"] == 200 and reply["body"]["question"]["sites"] == "candidates"
-        self.fetch(plan, parts[1:] + ["/candidate-sites.csv"] * among_candidates, 10)
+        has_discs = reply["status"] == 200 and reply["body"].get("certificate", {}).get("discs", 0) > 0
+        self.fetch(plan, parts[1:] + ["/candidate-sites.csv"] * among_candidates + ["/discs.csv"] * has_discs, 10)
 
     def list_archive(self):
         path, plans = "/v1/plans?limit=37", []

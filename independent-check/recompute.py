@@ -4,6 +4,7 @@ from collections import Counter
 from itertools import filterfalse, repeat
 
 import certificate
+import discs
 from area import has_polygons, keeps
 from geometry import geometry_of
 from questions import candidates_of, given_depots, kind_of, reach_of
@@ -15,6 +16,8 @@ class Recomputation:
         self.plan, self.space, self.geometry = plan, history.space, geometry_of(history.space)
         self.question = history.question_of(plan) or plan["question"]
         self.certificate = history.file(plan["id"], "/certificate.csv")
+        self.disc_count = plan.get("certificate", {}).get("discs", 0)
+        self.discs = history.file(plan["id"], "/discs.csv")
         self.held = {entry["partition"]: history.places(entry["partition"], entry["version"])
                      for entry in plan["partitions"]}
         self.left_out = self.leave_out() if has_polygons(self.question) else None
@@ -110,7 +113,7 @@ class Recomputation:
 
     def faults_of_proof(self, k, bound):
         """The certificate must show that k open balls of this radius, with the fixed depots', miss a drop."""
-        if self.certificate is None:
+        if self.certificate is None or self.disc_count and self.discs is None:
             return
         weights = Counter()
         for *place, weight in table(self.certificate):
@@ -122,6 +125,15 @@ class Recomputation:
         def weight_about(centre):
             return sum(weight for row, weight in weights.items() if self.geometry.distance(row, centre) < bound)
 
+        if self.disc_count and not any(map(weight_about, self.fixed)):
+            rows = table(self.discs)
+            if len(rows) != self.disc_count:
+                yield f"discs.csv has {len(rows)} rows, not {self.disc_count}"
+                return
+            self.proof, reason = discs.judge(self.space, weights, rows, k, bound, self.fixed, self.covered)
+            if self.proof == certificate.BROKEN:
+                yield reason
+            return
         if not weights or any(map(weight_about, self.fixed)):
             self.proof = certificate.BROKEN
         elif self.candidates or k == 0:

@@ -11,14 +11,19 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Siting;
+import depot.search.HoleMap;
 import depot.search.NetSource;
 import depot.search.Problem;
+import depot.search.schedule.AsyncCall;
 import depot.search.schedule.BoundSchedule;
 import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.RasterLpSchedule;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetRefiner;
 import depot.search.workingset.WorkingSet;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
@@ -30,6 +35,7 @@ import java.util.stream.IntStream;
 /// It starts with a [GreedyPacking], and then runs a [StagedLpSearch] on the [PackingLp]. The
 /// search itself is heuristic and proves nothing. A bound rests on one step alone,
 /// [LpStrategy#makeFeasible], which leaves no ball with a weight above 1 wherever a site may stand.
+/// Where drops fill areas, a [RasterSearch] takes the place of the stages: see [BoundMethod].
 public final class BoundSearch {
   /// A greedy packing is sought up to this multiple of the bound that is known.
   private static final double MAX_PACKING_GAIN = 1.5;
@@ -40,6 +46,11 @@ public final class BoundSearch {
 
   private static final double FIRST_GAIN_IN_VOLUME = 1.3;
   private static final double FIRST_GAIN_IF_WARM = 1.001;
+
+  /// The first bound of a search with discs, as a multiple of one that has none.
+  private static final double DISC_GAIN_OVER_PACKING = 1.18;
+
+  private static final double DISC_GAIN_OVER_WEIGHTS = 1.04;
 
   /// The range in which [#reprove] looks, as multiples of the old bound.
   private static final double MIN_REPROVED_RATIO = 0.6;
@@ -54,7 +65,96 @@ public final class BoundSearch {
   ///
   /// @param start a valid certificate, whose rows are covered drops
   /// @param bestRadius the smallest radius known to be reachable, which no bound can pass
-  public static void improve(
+  /// @return the method of the best certificate
+  public static BoundMethod improve(
+      Problem problem,
+      Certificate start,
+      DoubleSupplier bestRadius,
+      WorkingSet workingSet,
+      Scheduler scheduler,
+      Consumer<Certificate> better) {
+    var best = new BestCertificate(problem, start, 0, bestRadius, better);
+    Consumer<Scheduler> weighDrops =
+        span -> {
+          // Weights on drops alone cannot start from a certificate with discs, and seldom beat one.
+          if (best.best().discs().isEmpty() && !span.isOver()) {
+            improveWithDrops(problem, best.best(), bestRadius, workingSet, span, best::offer);
+          }
+        };
+    var schedule = new RasterLpSchedule(scheduler, problem.k());
+    if (start.lowerBound() > 0
+        && !best.isGapClosed()
+        && BoundMethod.mayUseDiscs(problem, workingSet.holes().drops(), schedule)) {
+      searchWithDiscs(problem, workingSet, best, weighDrops, schedule);
+    } else {
+      weighDrops.accept(scheduler);
+    }
+    return best.best().discs().isEmpty() ? BoundMethod.forDrops(problem) : BoundMethod.SOLID_DISCS;
+  }
+
+  /// Weighs drops alone while the map of holes is fetched, which gives an early certificate. Then
+  /// goes on with discs, if the map has arrived in time and shows that they suit the drops.
+  private static void searchWithDiscs(
+      Problem problem,
+      WorkingSet workingSet,
+      BestCertificate best,
+      Consumer<Scheduler> weighDrops,
+      RasterLpSchedule schedule) {
+    Scheduler scheduler = schedule.scheduler();
+    NetRefiner<Points> nets =
+        NetRefiner.forBound(workingSet, problem.k(), best.minRadius(), scheduler, (net, _) -> net);
+    if (!nets.refine(scheduler)) {
+      return;
+    }
+    Points net = nets.current();
+    scheduler.runAbortably(loop -> {
+      if (!isWeighted(best.best(), problem.k())) {
+        pack(problem, PricingPool.of(net, problem.space().toChord(best.minRadius())), best, loop);
+      }
+    });
+    double guess = firstBoundWithDiscs(best, problem.k());
+    if (!scheduler.compute(loop -> BoundMethod.fillAreas(problem, net, guess, loop))) {
+      weighDrops.accept(scheduler);
+      return;
+    }
+    AsyncCall<Optional<HoleMap>> holes =
+        scheduler.start(() ->
+            workingSet
+                .holes()
+                .fetch(net, RasterSearch.CELL_DIAGONAL_BOUNDS * guess, scheduler::isOver)
+                .filter(map -> BoundMethod.holdDiscs(map, net, guess, schedule)));
+    BooleanSupplier ready =
+        () ->
+            holes.isDone()
+                && scheduler.await(holes).orElseThrow().isPresent()
+                && schedule.hasTimeForStage();
+    var _ = schedule.waitForHoles().await(holes);
+    schedule.prelude().ifPresent(weighDrops);
+    weighDrops.accept(scheduler.until(ready));
+    Optional<HoleMap> map = scheduler.await(holes).flatMap(found -> found);
+    if (map.isPresent() && !scheduler.isOver()) {
+      double bound = firstBoundWithDiscs(best, problem.k());
+      schedule
+          .withOvertime()
+          .runAbortably(loop ->
+              new RasterSearch(problem, workingSet, nets, map.get(), best, schedule, loop)
+                  .run(bound));
+    }
+    weighDrops.accept(scheduler);
+  }
+
+  /// Whether it is more than k + 1 witnesses.
+  private static boolean isWeighted(Certificate certificate, int k) {
+    return certificate.rows().size() + certificate.discs().count() > k + 1;
+  }
+
+  private static double firstBoundWithDiscs(BestCertificate best, int k) {
+    double gain = isWeighted(best.best(), k) ? DISC_GAIN_OVER_WEIGHTS : DISC_GAIN_OVER_PACKING;
+    return Math.min(
+        best.maxRadius(), best.minRadius() * (best.best().discs().isEmpty() ? gain : 1));
+  }
+
+  private static void improveWithDrops(
       Problem problem,
       Certificate start,
       DoubleSupplier bestRadius,
@@ -74,8 +174,14 @@ public final class BoundSearch {
   /// higher than before, or [Certificate#none] if none is found in time.
   ///
   /// The old weights were just enough, so new ones are sought for the rows that are left.
+  ///
+  /// @throws IllegalArgumentException if it has discs, whose holes depend on drops that are not
+  ///   rows
   public static Certificate reprove(
       Problem problem, Certificate certificate, IntPredicate kept, Scheduler scheduler) {
+    if (!certificate.discs().isEmpty()) {
+      throw new IllegalArgumentException("a certificate with discs cannot be proved from its rows");
+    }
     int[] rows = IntStream.range(0, certificate.rows().size()).filter(kept).toArray();
     if (rows.length == certificate.rows().size()) {
       return certificate;
@@ -151,7 +257,7 @@ public final class BoundSearch {
       ParallelLoop loop) {
     Space space = problem.space();
     int k = problem.k();
-    boolean warm = best.best().rows().size() > k + 1;
+    boolean warm = isWeighted(best.best(), k);
     if (!warm) {
       pack(problem, nets.current(), best, loop);
     }
@@ -167,7 +273,6 @@ public final class BoundSearch {
     new StagedLpSearch(k, lp, strategy, controller, best, schedule).run(warm);
   }
 
-  /// The one place where the method is chosen.
   private static LpStrategy strategy(
       Problem problem,
       PackingLp lp,
@@ -179,7 +284,7 @@ public final class BoundSearch {
       var oracle = new CandidateOracle(among.candidates(), radius, loop);
       return new ExactLpStrategy(problem.k(), lp, nets, oracle, schedule, loop);
     }
-    if (problem.space().axes() == 2) {
+    if (BoundMethod.forDrops(problem) == BoundMethod.SWEEP) {
       var oracle = new SweepOracle(problem.space(), loop);
       return new ExactLpStrategy(problem.k(), lp, nets, oracle, schedule, loop);
     }

@@ -39,9 +39,16 @@ public final class NetCache {
 
   private final NavigableMap<Integer, CachedNet> byLevel = new TreeMap<>();
 
+  private final OccupancyCache occupancy = new OccupancyCache();
+
   /// A net is *stale* once the drops have grown by [#MAX_GROWTH]. These are the cell counts of the
   /// last such net, for each level that had [#MIN_DROPS_PER_CELL].
   private int[] staleCellsByLevel = {};
+
+  /// The bitmaps of the same drops.
+  OccupancyCache occupancy() {
+    return occupancy;
+  }
 
   /// The nets whose drops are all in a cut, and are most of it.
   NavigableMap<Integer, CachedNet> usableFor(Cut cut) {

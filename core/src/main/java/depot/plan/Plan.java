@@ -65,7 +65,8 @@ public record Plan(
 
   /// What one step of planning cost.
   ///
-  /// @param name pin, summarise, solve, audit or issue
+  /// @param name pin, summarise, solve, audit, search, queue or issue; or a method that the search
+  ///   used, which is charged nothing
   /// @param seconds the time that it took
   /// @param bytesMoved the network traffic that it caused
   public record Step(String name, double seconds, long bytesMoved) {}

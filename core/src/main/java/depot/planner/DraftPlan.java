@@ -15,6 +15,7 @@ import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
+import depot.search.workingset.WorkingSet;
 import depot.solver.greedy.Recentring;
 import depot.spatial.NestedGrid;
 import depot.spatial.Rounding;
@@ -123,8 +124,7 @@ record DraftPlan(
     if (cut.descendsFrom(source)) {
       return new DraftPlan(problem, sites, certificate, cut.coverage(), searched);
     }
-    BitSet rows = cut.ask(new DropLookupQuery(certificate.rows()));
-    Certificate proved = BoundSearch.reprove(problem, certificate, rows::get, scheduler);
+    Certificate proved = reproved(cut, scheduler);
     Points allowed =
         problem.siting() instanceof Siting.AtDrops
             ? sites.select(cut.ask(new DropLookupQuery(sites)).stream().toArray())
@@ -133,6 +133,31 @@ record DraftPlan(
       return solve(problem, coarseNet(problem, new NetFetcher(cut)), cut);
     }
     return new DraftPlan(problem, allowed, proved, cut.coverage(), searched);
+  }
+
+  /// The best certificate that a cut with fewer drops supports, within the scheduler's time.
+  ///
+  /// A disc names no drops, so every disc is withdrawn. The rows that are left do not reach into
+  /// the areas that the discs stood for, and so the search starts again from a net of the cut.
+  private Certificate reproved(Cut cut, Scheduler scheduler) {
+    if (certificate.discs().isEmpty()) {
+      BitSet rows = cut.ask(new DropLookupQuery(certificate.rows()));
+      return BoundSearch.reprove(problem, certificate, rows::get, scheduler);
+    }
+    var nets = new NetFetcher(cut);
+    Certificate[] best = {
+      GreedySolution.on(coarseNet(problem, nets), problem, cut::isCancelled).certificate()
+    };
+    try (var workingSet = new WorkingSet(problem.space(), nets)) {
+      BoundSearch.improve(
+          problem,
+          best[0],
+          certificate::lowerBound,
+          workingSet,
+          scheduler,
+          better -> best[0] = better);
+    }
+    return best[0];
   }
 
   DraftPlan with(Solution solution) {

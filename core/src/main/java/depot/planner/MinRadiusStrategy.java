@@ -2,6 +2,7 @@ package depot.planner;
 
 import depot.audit.AuditResult;
 import depot.cut.Cut;
+import depot.cut.HoleFetcher;
 import depot.cut.NetCache;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
@@ -12,6 +13,7 @@ import depot.plan.Question;
 import depot.plan.Siting;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
+import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
@@ -133,7 +135,8 @@ final class MinRadiusStrategy implements PlanStrategy {
     // A trial of the final audit tells how much time to leave for it.
     AuditResult tally = cut.tally(start.allSites());
     double reserve = timer.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
-    var searches = searches(start, tally.radius(), cut, nets);
+    var searches =
+        searches(start, tally.radius(), cut, nets, new HoleFetcher(cut, cache, maxCells));
     try {
       searches.run(problem.k() - spareSites, scheduler(deadline.secondsLeft() - reserve));
     } finally {
@@ -144,6 +147,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       searchedCoverage = cut.coverage();
       searchedRadius = searches.radius();
       timer.charge("search");
+      searches.boundMethod().ifPresent(method -> timer.name(method.stepName()));
     }
   }
 
@@ -253,7 +257,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private AuditedDraft searchedAgain(AuditedDraft start, Cut cut) {
     DraftPlan from =
         displacedSites > 0 && earlier == null ? start.draft().unsearched() : start.draft();
-    var repair = searches(from, start.radius(), cut, nets(cut));
+    var repair = searches(from, start.radius(), cut, nets(cut), HoleSource.NONE);
     Scheduler span = scheduler(Math.min(MAX_REPAIR_SECONDS, REPAIR_SHARE * question.seconds()));
     if (displacedSites > MIN_DISPLACED_SHARE_TO_RAISE_BOUND * problem.k()) {
       repair.run(problem.k(), span);
@@ -272,8 +276,9 @@ final class MinRadiusStrategy implements PlanStrategy {
     return new AuditedDraft(best, tally);
   }
 
-  private Searches searches(DraftPlan start, double radius, Cut cut, NetSource nets) {
-    var searches = new Searches(start, radius, cut, nets, question.factor(), progress);
+  private Searches searches(
+      DraftPlan start, double radius, Cut cut, NetSource nets, HoleSource holes) {
+    var searches = new Searches(start, radius, cut, nets, holes, question.factor(), progress);
     if (displacedSites > MIN_DISPLACED_SHARE_TO_RESTART_BOUND * problem.k()) {
       Points net = DraftPlan.coarseNet(problem, nets);
       searches.startBoundFrom(GreedySolution.on(net, problem, cut::isCancelled).certificate());

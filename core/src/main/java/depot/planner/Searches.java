@@ -1,10 +1,12 @@
 package depot.planner;
 
+import depot.bound.BoundMethod;
 import depot.bound.BoundSearch;
 import depot.cut.Cut;
 import depot.plan.Certificate;
 import depot.plan.PlanProgress;
 import depot.search.Deadline;
+import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
@@ -12,7 +14,9 @@ import depot.search.workingset.WorkingSet;
 import depot.solver.RadiusSearch;
 import depot.spatial.Rounding;
 import depot.spatial.Slack;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// The two anytime searches side by side: one shrinks the radius, the other raises the bound.
 final class Searches {
@@ -30,6 +34,7 @@ final class Searches {
   private Certificate boundStart;
   private volatile DraftPlan best;
   private volatile double radius;
+  private volatile @Nullable BoundMethod boundMethod;
 
   /// @param radius the audited radius of the draft's sites
   /// @param targetFactor the factor at which both searches stop
@@ -38,13 +43,14 @@ final class Searches {
       double radius,
       Cut cut,
       NetSource nets,
+      HoleSource holes,
       double targetFactor,
       Consumer<PlanProgress> progress) {
     this.best = start;
     this.boundStart = start.certificate();
     this.radius = radius;
     this.cut = cut;
-    this.workingSet = new WorkingSet(cut.drops().space(), nets);
+    this.workingSet = new WorkingSet(cut.drops().space(), nets, holes);
     this.targetFactor = targetFactor;
     this.clock = cut.clock();
     this.progress = progress;
@@ -57,6 +63,11 @@ final class Searches {
 
   double radius() {
     return radius;
+  }
+
+  /// Empty if the search for a bound had no time.
+  Optional<BoundMethod> boundMethod() {
+    return Optional.ofNullable(boundMethod);
   }
 
   /// The search for a bound will start from this certificate. The draft's is kept until it is
@@ -96,8 +107,9 @@ final class Searches {
 
   void raiseBound(Scheduler scheduler) {
     if (!scheduler.isOver()) {
-      BoundSearch.improve(
-          best.problem(), boundStart, () -> radius, workingSet, scheduler, this::offer);
+      boundMethod =
+          BoundSearch.improve(
+              best.problem(), boundStart, () -> radius, workingSet, scheduler, this::offer);
     }
   }
 

@@ -5,6 +5,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Question;
+import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
@@ -147,7 +148,8 @@ final class SiteCountSearch {
       if (last != null && k.getAsInt() <= last.problem().k()) {
         start = start.with(last.certificate());
       }
-      var searches = new Searches(start, 2 * question.radius(), cut, nets, 1, _ -> {});
+      var searches =
+          new Searches(start, 2 * question.radius(), cut, nets, HoleSource.NONE, 1, _ -> {});
       searches.raiseBound(scheduler.share(round));
       last = searches.best();
       double bound = last.certificate().lowerBound();
@@ -190,6 +192,7 @@ final class SiteCountSearch {
   }
 
   private Searches searches(DraftPlan start) {
-    return new Searches(start, cut.tally(start.allSites()).radius(), cut, nets, 1, _ -> {});
+    return new Searches(
+        start, cut.tally(start.allSites()).radius(), cut, nets, HoleSource.NONE, 1, _ -> {});
   }
 }

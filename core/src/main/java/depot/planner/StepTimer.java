@@ -40,6 +40,11 @@ final class StepTimer {
     return seconds;
   }
 
+  /// Names a method that another step used. It is charged nothing.
+  void name(String method) {
+    add(method, 0, 0);
+  }
+
   List<Plan.Step> steps() {
     return List.copyOf(steps.values());
   }

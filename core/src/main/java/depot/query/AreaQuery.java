@@ -11,8 +11,8 @@ public record AreaQuery<R>(Area area, PartitionQuery<R> inner) implements Partit
   }
 
   @Override
-  public boolean returnsNet() {
-    return inner.returnsNet();
+  public boolean returnsSummary() {
+    return inner.returnsSummary();
   }
 
   @Override

@@ -59,7 +59,7 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
-  public boolean returnsNet() {
+  public boolean returnsSummary() {
     return true;
   }
 

@@ -39,8 +39,8 @@ public interface PartitionQuery<R> {
     return this;
   }
 
-  /// Whether its result is a net.
-  default boolean returnsNet() {
+  /// Whether its result is a net or a bitmap.
+  default boolean returnsSummary() {
     return false;
   }
 

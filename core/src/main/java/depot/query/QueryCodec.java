@@ -24,7 +24,7 @@ import java.util.List;
 ///
 /// ```
 /// query    = version:1 kind:1 space:1 (net | density | audit | nearest | lookup | count |
-///            ancestry | area)
+///            ancestry | area | occupancy)
 /// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
 /// density  = side:8 budget:4
@@ -33,6 +33,7 @@ import java.util.List;
 /// lookup   = points
 /// count    = nothing
 /// ancestry = (count:4 entry*)*
+/// occupancy = level:4 count:4 (pageKey:8)* entry*
 /// ```
 ///
 /// An area is in the [AreaCodec], and results are in the [QueryResultCodec].
@@ -47,6 +48,7 @@ final class QueryCodec {
   private static final byte ANCESTRY = 6;
   private static final byte NEAREST = 7;
   private static final byte DENSITY = 9;
+  private static final byte OCCUPANCY = 12;
 
   private QueryCodec() {}
 
@@ -102,6 +104,17 @@ final class QueryCodec {
         .array();
   }
 
+  static byte[] encode(OccupancyQuery query) {
+    byte[] known = encodeCoverage(query.known());
+    int pages = query.pageKeys().size();
+    ByteBuffer bytes =
+        header(OCCUPANCY, query.space(), 8 + Long.BYTES * pages + known.length)
+            .putInt(query.level())
+            .putInt(pages);
+    query.pageKeys().forEach(bytes::putLong);
+    return bytes.put(known).array();
+  }
+
   static PartitionQuery<?> decode(ByteBuffer source) {
     return read(
         source,
@@ -130,6 +143,7 @@ final class QueryCodec {
             case DROP_LOOKUP -> new DropLookupQuery(points(bytes, space, bytes.remaining()));
             case COUNT -> new CountQuery(space);
             case ANCESTRY -> ancestryQuery(bytes, space);
+            case OCCUPANCY -> occupancyQuery(bytes, space);
             case AREA -> AreaCodec.decode(bytes, space);
             default -> throw new IllegalArgumentException("no query is of kind " + kind);
           };
@@ -151,6 +165,15 @@ final class QueryCodec {
     Points from = points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
     Points to = points(bytes, space, Byte.toUnsignedInt(bytes.get()) * pointBytes);
     return new NetQuery(space, level, budget, coverage(bytes), new ZOrderRange(from, to));
+  }
+
+  private static OccupancyQuery occupancyQuery(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    var pageKeys = new ArrayList<Long>();
+    for (int pages = bytes.getInt(); pageKeys.size() < pages; ) {
+      pageKeys.add(bytes.getLong());
+    }
+    return new OccupancyQuery(space, level, pageKeys, coverage(bytes));
   }
 
   static ByteBuffer header(byte kind, Space space, int more) {

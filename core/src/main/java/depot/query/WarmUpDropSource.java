@@ -20,9 +20,21 @@ public final class WarmUpDropSource implements DropSource {
   private static final int TOWNS = 100;
 
   private final Space space;
+  private final boolean solid;
   private final List<PartitionSnapshot> snapshots;
 
+  /// Drops in towns.
   public WarmUpDropSource(Space space) {
+    this(space, false);
+  }
+
+  /// Drops that fill a square evenly, so that a search for a few sites uses solid discs.
+  public static WarmUpDropSource solid(Space space) {
+    return new WarmUpDropSource(space, true);
+  }
+
+  private WarmUpDropSource(Space space, boolean solid) {
+    this.solid = solid;
     this.space = space;
     this.snapshots = IntStream.range(0, PARTITIONS).mapToObj(this::snapshot).toList();
   }
@@ -72,8 +84,8 @@ public final class WarmUpDropSource implements DropSource {
     int axes = space.axes();
     var coordinates = new double[DROPS_PER_RUN * axes];
     for (int drop = 0; drop < DROPS_PER_RUN; drop++) {
-      int town = random.nextInt(1 + random.nextInt(TOWNS));
-      double spread = Math.pow(random.nextDouble(), 3);
+      int town = solid ? 0 : random.nextInt(1 + random.nextInt(TOWNS));
+      double spread = solid ? 1 : Math.pow(random.nextDouble(), 3);
       for (int axis = 0; axis < axes; axis++) {
         double value = towns[town * axes + axis] + spread * random.nextDouble(-1, 1);
         coordinates[drop * axes + axis] = Math.rint(value * 1e7) / 1e7;

@@ -90,7 +90,8 @@ public final class NestedGrid {
     return new Points(space, middles);
   }
 
-  private static double side(int level, int axis, int axes) {
+  /// The side of a level's cells along an axis, which is a power of two.
+  public static double side(int level, int axis, int axes) {
     int halvings = (level + axes - 1 - axis) / axes;
     return Math.scalb(1.0, SIGN_EXPONENT + 1 - halvings);
   }

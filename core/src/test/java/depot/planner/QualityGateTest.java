@@ -44,6 +44,8 @@ class QualityGateTest {
     /// As at full size, a net holds a small part of the drops. Most of its error is in the gaps
     /// between three balls, which the projection repair closes.
     COURIER_WITH_COARSE_NETS("courier", 3_000_000, 1_000, 3, 50_950, 1.166),
+    /// The drops fill the square, so the bound has solid discs.
+    SOLID_SQUARE("uniform-2d", 2_000_000, 100, 3, 0.0666, 1.082),
     CUBE("uniform-3d", 200_000, 100, 2, 0.166, 1.292),
     HYPERCUBE("uniform-4d", 100_000, 50, 2, 0.3395, 1.335),
     COURIER_AT_DROPS("courier", 200_000, 200, 2, 132_900, 1.185),

@@ -34,6 +34,7 @@ final class JitWarmUp implements AutoCloseable {
   private static final int MIN_CORES_TO_START_AT_ONCE = 8;
 
   static final int SITES = 300;
+  static final int SITES_WITH_DISCS = 20;
   private static final int TYPICAL_SITES = 2_000;
   private static final int THREADS = 4;
   private static final double SEARCH_SECONDS = 1;
@@ -80,6 +81,9 @@ final class JitWarmUp implements AutoCloseable {
       rehearse(drops, planner ? SITES : 1, 0);
       for (int search = 0; planner && search < SEARCHES; search++) {
         rehearse(drops, SITES, SEARCH_SECONDS);
+      }
+      if (planner && drops.space().axes() == 2) {
+        rehearse(WarmUpDropSource.solid(drops.space()), SITES_WITH_DISCS, SEARCH_SECONDS);
       }
       awaitDrops();
       runQueryRounds(0, EARLY_ROUNDS);

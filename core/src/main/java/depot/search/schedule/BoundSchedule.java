@@ -94,6 +94,10 @@ public final class BoundSchedule {
     return stage.progress() < GENERATION_SHARE;
   }
 
+  void grantOvertime(boolean granted) {
+    overtimeGranted = granted;
+  }
+
   double stageSeconds() {
     return stageSeconds;
   }

@@ -56,6 +56,8 @@ public final class NetSizes {
   /// fetch, which would delay audits. It is used only if it is cached.
   private static final int MAX_PRICED_COARSE_NETS = 6;
 
+  private static final double MAX_RASTER_COARSE_NETS = 32;
+
   /// As [#MIN_GROWTH].
   private static final double MIN_BOUND_GROWTH = 1.6;
 
@@ -83,6 +85,16 @@ public final class NetSizes {
   /// For the next stage of a linear programme that has thinned a net to this many rows.
   public static int forThinning(int rows) {
     return forBound((double) THINNED_CELLS_PER_ROW * rows);
+  }
+
+  /// For a linear programme on a raster, whose cost hardly depends on the size of its net.
+  ///
+  /// @param work that of its stage, as a multiple of the least
+  public static int forRaster(int k, double work, int cachedCells) {
+    double coarseNets = Math.clamp(work, MAX_PRICED_COARSE_NETS, MAX_RASTER_COARSE_NETS);
+    return forBound(
+        Math.min(
+            MAX_RASTER_COARSE_NETS * coarse(k), Math.max(cachedCells, coarseNets * coarse(k))));
   }
 
   static int firstForBound(int k) {

@@ -2,6 +2,7 @@ package depot.search.workingset;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayDeque;
@@ -20,11 +21,18 @@ public final class WorkingSet implements AutoCloseable {
 
   private final Space space;
   private final NetSource nets;
+  private final HoleSource holes;
   private final Deque<Points> added = new ArrayDeque<>();
   private int addedDrops;
   private volatile boolean closed;
 
+  /// With no maps of holes, and so no solid discs.
   public WorkingSet(Space space, NetSource nets) {
+    this(space, nets, HoleSource.NONE);
+  }
+
+  public WorkingSet(Space space, NetSource nets, HoleSource holes) {
+    this.holes = holes;
     this.space = space;
     this.nets = nets;
   }
@@ -45,6 +53,10 @@ public final class WorkingSet implements AutoCloseable {
     var all = new Points.Builder(space, addedDrops);
     added.forEach(all::addAll);
     return all.build();
+  }
+
+  public HoleSource holes() {
+    return holes;
   }
 
   /// See [NetSource#cachedCells].

@@ -3,13 +3,20 @@ package depot.lab.bound;
 import depot.bound.BoundSearch;
 import depot.bound.Witnesses;
 import depot.cut.Cut;
+import depot.cut.HoleFetcher;
+import depot.cut.NetCache;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
+import depot.index.PlaceCursor;
+import depot.index.Segment;
 import depot.lab.solver.SearchBenchmarkOptions;
 import depot.plan.Certificate;
 import depot.plan.Siting;
 import depot.query.DropSource;
+import depot.query.NetQuery;
+import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
+import depot.search.HoleSource;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
@@ -29,15 +36,27 @@ import picocli.CommandLine.Option;
     description = "Prints the lower bound against time, for standard workloads or terrains.",
     mixinStandardHelpOptions = true)
 public final class BoundCurve implements Runnable {
+  private static final int DROPS_PER_CHUNK = 1 << 16;
+
   @Mixin private SearchBenchmarkOptions options;
 
   @Option(names = "--warm", description = "Starts each search from the one before.")
   private boolean warm;
 
+  @Option(names = "--no-discs", description = "Weighs drops alone.")
+  private boolean noDiscs;
+
+  /// As on a planner, searches after the first find the nets and the bitmap remembered.
+  private NetCache cache = new NetCache();
+
+  private List<PartitionSnapshot> partitions = List.of();
+
   @Override
   public void run() {
     for (String workload : options.workloads) {
-      DropSource drops = options.dropsOf(workload);
+      partitions = options.holdingsOf(workload);
+      cache = new NetCache();
+      DropSource drops = SearchBenchmarkOptions.dropsOf(partitions);
       Deadline clock = Deadline.after(600, System::nanoTime);
       var cut = new Cut(drops, drops.pin(clock), clock, 600);
       for (int k : options.ks) {
@@ -65,7 +84,10 @@ public final class BoundCurve implements Runnable {
         problem,
         start,
         () -> radius,
-        new WorkingSet(problem.space(), new NetFetcher(cut)),
+        new WorkingSet(
+            problem.space(),
+            new NetFetcher(cut, cache, NetQuery.MAX_CELLS),
+            noDiscs ? HoleSource.NONE : new HoleFetcher(cut, cache, NetQuery.MAX_CELLS)),
         new Scheduler(options.threads, deadline, options.seed++),
         better -> {
           found.set(0, better);
@@ -76,11 +98,32 @@ public final class BoundCurve implements Runnable {
         });
     double took = deadline.secondsElapsed();
     Certificate best = found.getFirst();
-    String verdict =
-        CertificateCheck.objection(best, problem.k(), options.threads).orElse("confirmed");
+    var check = new CertificateCheck(best, problem.k(), Siting.ANYWHERE, null);
+    if (!best.discs().isEmpty()) {
+      partitions.parallelStream()
+          .flatMap(it -> it.segments().stream())
+          .forEach(segment -> feed(segment, check));
+    }
+    String verdict = check.objections(options.threads).stream().findFirst().orElse("confirmed");
     System.out.printf(
-        "; ends with %.6g at %.2f, %s rows, %s in %.1f s%n",
-        best.lowerBound(), took, best.rows().size(), verdict, deadline.secondsElapsed() - took);
+        "; ends with %.6g at %.2f, %s rows, %s discs, %s in %.1f s%n",
+        best.lowerBound(),
+        took,
+        best.rows().size(),
+        best.discs().count(),
+        verdict,
+        deadline.secondsElapsed() - took);
     return best;
+  }
+
+  private static void feed(Segment segment, CertificateCheck check) {
+    var drops = new Points.Builder(segment.space());
+    for (PlaceCursor places = segment.places(); places.next(); ) {
+      if (drops.add(places.coordinates(), places.offset()).size() == DROPS_PER_CHUNK) {
+        check.accept(drops.build());
+        drops.clear();
+      }
+    }
+    check.accept(drops.build());
   }
 }

@@ -16,6 +16,7 @@ import depot.query.DropLookupQuery;
 import depot.query.InternalQuerySeeds;
 import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
+import depot.query.OccupancyQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.spatial.Area;
@@ -80,6 +81,9 @@ public final class QueryTargets {
     }
     for (Space space : Space.values()) {
       queries.add(new DensityQuery(space, 0.25, 16));
+      if (space.axes() == 2) {
+        queries.add(new OccupancyQuery(space, 134, List.of(0L, -1L), Coverage.NONE));
+      }
       queries.addAll(InternalQuerySeeds.of(space, FuzzSeeds.area(space)));
     }
     return queries;

@@ -34,11 +34,11 @@ public final class SearchBenchmarkOptions {
     return dropsOf(holdingsOf(workload));
   }
 
-  List<PartitionSnapshot> holdingsOf(String workload) {
+  public List<PartitionSnapshot> holdingsOf(String workload) {
     return Terrain.holdingsOf(workload, points, seed, ks.getFirst());
   }
 
-  static DropSource dropsOf(List<PartitionSnapshot> holdings) {
+  public static DropSource dropsOf(List<PartitionSnapshot> holdings) {
     Space space = holdings.getFirst().segments().getFirst().space();
     return new LocalDropSource(space, holdings, ForkJoinPool.commonPool());
   }

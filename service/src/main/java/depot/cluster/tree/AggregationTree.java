@@ -196,7 +196,7 @@ public final class AggregationTree {
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
       bytesMoved.addAndGet(response.bytesMoved());
-      if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsNet()) {
+      if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {
         summaryBytesMoved.addAndGet(response.bytesMoved());
       }
       lastServedBy.putAll(response.servedBy());

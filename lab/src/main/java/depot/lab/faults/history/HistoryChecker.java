@@ -1,11 +1,11 @@
 package depot.lab.faults.history;
 
+import depot.formats.PlanFiles;
 import depot.lab.faults.history.PlanOrderCheck.Sighting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /// Checks a history against the promises. It knows nothing of the cluster but what clients saw.
 public final class HistoryChecker {
@@ -29,12 +29,13 @@ public final class HistoryChecker {
     var saved = new SavedBatches(history, violations::add);
     var seen = new PlanOrderCheck(history, violations::add);
     List<List<Sighting>> plans = List.copyOf(seen.ofEachPlan());
-    Map<Long, String> certificates = certificates(history);
+    Map<Long, String> certificates = filesByPlan(history, PlanFiles.CERTIFICATE);
+    Map<Long, String> discs = filesByPlan(history, PlanFiles.DISCS);
     plans.reversed().parallelStream()
         .map(sightings ->
             new PlanCheck(
                     history, saved, sightings, seen.lastAbsentMicros(sightings.getFirst().plan()))
-                .run(Optional.ofNullable(certificates.get(sightings.getFirst().plan().id()))))
+                .run(certificates, discs))
         .forEachOrdered(violations::addAll);
     history.exchanges().stream()
         .filter(exchange -> exchange.status() == 500)
@@ -46,14 +47,17 @@ public final class HistoryChecker {
         plans.size(),
         (int) plans.stream().filter(sightings -> !sightings.getFirst().plan().complete()).count(),
         (int) plans.stream().filter(sightings -> sightings.getFirst().plan().isWhatIf()).count(),
-        certificates.size(),
+        (int)
+            plans.stream()
+                .filter(sightings -> sightings.getFirst().plan().hasProofIn(certificates, discs))
+                .count(),
         violations);
   }
 
-  private static Map<Long, String> certificates(History history) {
+  private static Map<Long, String> filesByPlan(History history, String name) {
     var byPlan = new HashMap<Long, String>();
     for (HttpExchangeRecord exchange : history.exchanges()) {
-      if (exchange.succeeded() && exchange.target().endsWith("/certificate.csv")) {
+      if (exchange.succeeded() && exchange.target().endsWith("/" + name)) {
         byPlan.put(Long.parseLong(exchange.target().split("/", -1)[3]), exchange.response());
       }
     }

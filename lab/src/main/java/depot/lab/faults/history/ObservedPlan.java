@@ -2,6 +2,7 @@ package depot.lab.faults.history;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,6 +20,12 @@ record ObservedPlan(JsonNode json) {
     var json = (ObjectNode) JsonMapper.shared().readTree(body);
     json.remove("superseded");
     return new ObservedPlan(json);
+  }
+
+  /// Whether every file of its certificate is among those that were fetched, by plan.
+  boolean hasProofIn(Map<Long, String> certificates, Map<Long, String> discs) {
+    return certificates.containsKey(id())
+        && (json.at("/certificate/discs").asInt(0) == 0 || discs.containsKey(id()));
   }
 
   long id() {

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Checks one plan against the batches that its versions name.
 final class PlanCheck {
@@ -56,25 +57,38 @@ final class PlanCheck {
             .orElse(0);
   }
 
-  List<Violation> run(Optional<String> certificate) {
+  /// @param certificates the text of `certificate.csv` for the plans whose file was fetched
+  /// @param discs the same for `discs.csv`
+  List<Violation> run(Map<Long, String> certificates, Map<Long, String> discs) {
     checkEveryPartitionOnce();
     if (violations.isEmpty()) {
       plan.entries().forEach(this::checkVersion);
       checkPublishedInTime();
-      recompute(certificate)
+      recompute(certificates, discs)
           .forEach(objection -> violations.add(EXACT.broken("%s: %s", plan, objection)));
     }
     return violations;
   }
 
   /// Radius, counts and bound, from exactly the batches that the versions name.
-  private List<String> recompute(Optional<String> certificate) {
+  private List<String> recompute(Map<Long, String> certificates, Map<Long, String> discs) {
+    boolean hasProof = plan.hasProofIn(certificates, discs);
     String noRows = String.join(",", history.space().axisNames()) + ",weight\n";
     try {
-      byte[] json = firstSeen.response().getBytes(UTF_8);
-      byte[] rows = certificate.orElse(noRows).getBytes(UTF_8);
+      byte[] json = (hasProof ? firstSeen.response() : withoutDiscs()).getBytes(UTF_8);
+      Map<String, String> files =
+          Map.of(
+              PlanFiles.CERTIFICATE,
+              hasProof ? certificates.getOrDefault(plan.id(), "") : noRows,
+              PlanFiles.DISCS,
+              discs.getOrDefault(plan.id(), ""));
       Plan read =
-          PlanJson.read(json, name -> name.equals(PlanFiles.CANDIDATES) ? candidates() : rows);
+          PlanJson.read(
+              json,
+              name ->
+                  name.equals(PlanFiles.CANDIDATES)
+                      ? candidates()
+                      : files.getOrDefault(name, "").getBytes(UTF_8));
       var verifier = new Verifier(read);
       List<String> ofSuspects =
           Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
@@ -84,11 +98,20 @@ final class PlanCheck {
         }
       }
       return Stream.concat(verifier.finish(Set.of(), 1).faults().stream(), ofSuspects.stream())
-          .filter(fault -> certificate.isPresent() || !fault.contains("certificate has no rows"))
+          .filter(fault -> hasProof || !fault.contains("certificate has no rows"))
           .toList();
     } catch (BadInputException contradiction) {
       return List.of(String.valueOf(contradiction.getMessage()));
     }
+  }
+
+  /// The plan's document, made readable without the files of its certificate.
+  private String withoutDiscs() {
+    JsonNode json = JsonMapper.shared().readTree(firstSeen.response());
+    if (json.path("certificate") instanceof ObjectNode header) {
+      header.put("discs", 0);
+    }
+    return json.toString();
   }
 
   /// The candidate sites, as CSV. All questions of a trial use the same list.

@@ -1,5 +1,6 @@
 package depot.lab.faults.traffic;
 
+import depot.formats.PlanFiles;
 import depot.lab.faults.history.HttpExchangeRecord;
 import depot.lab.faults.traffic.RecordingClient.Request;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,6 +26,7 @@ final class PlanTraffic {
   private final RecordingClient clients;
   private final FarDrops farDrops;
   private final NavigableSet<Long> seen = new ConcurrentSkipListSet<>();
+  private final NavigableSet<Long> withDiscs = new ConcurrentSkipListSet<>();
 
   PlanTraffic(RecordingClient clients, FarDrops farDrops) {
     this.clients = clients;
@@ -72,12 +75,14 @@ final class PlanTraffic {
   /// Requests for every plan that was made for these clients.
   List<Request> archive() {
     return seen.stream()
-        .flatMap(id -> Stream.of(Request.get(PLANS + "/" + id), certificate(id)))
+        .flatMap(id -> Stream.concat(Stream.of(Request.get(PLANS + "/" + id)), certificate(id)))
         .toList();
   }
 
-  private static Request certificate(long id) {
-    return Request.get(PLANS + "/" + id + "/certificate.csv");
+  private Stream<Request> certificate(long id) {
+    return Stream.of(PlanFiles.CERTIFICATE, PlanFiles.DISCS)
+        .filter(file -> file.equals(PlanFiles.CERTIFICATE) || withDiscs.contains(id))
+        .map(file -> Request.get(PLANS + "/" + id + "/" + file));
   }
 
   private static ObjectNode question(int k, double seconds) {
@@ -92,10 +97,14 @@ final class PlanTraffic {
     HttpExchangeRecord answer =
         clients.send(node, new Request("POST", PLANS, question.toString(), TIMEOUT));
     if (answer.succeeded()) {
-      long id = JsonMapper.shared().readTree(answer.response()).required("id").asLong();
+      JsonNode plan = JsonMapper.shared().readTree(answer.response());
+      long id = plan.required("id").asLong();
+      if (plan.at("/certificate/discs").asInt(0) > 0) {
+        withDiscs.add(id);
+      }
       seen.add(id);
       URI source = random.nextBoolean() ? node : clients.anyNode(random);
-      clients.send(source, certificate(id));
+      certificate(id).forEach(request -> clients.send(source, request));
     }
     return answer;
   }

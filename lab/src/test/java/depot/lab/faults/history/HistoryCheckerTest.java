@@ -9,7 +9,10 @@ import static depot.lab.faults.history.Promise.SAVED_ONCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.formats.PlanJson;
+import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.plan.Plan;
+import depot.plan.SolidDiscs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -159,6 +162,26 @@ class HistoryCheckerTest {
   void findsACertificateOfDropsThatAreNotCovered() {
     story.ask(PlanJson.toTree(sound)).certificate(1, story.plan(1, 2, 30).certificate());
     assertThat(story.broken()).containsExactly(EXACT);
+  }
+
+  @Test
+  void findsADiscWhereThereAreNoDrops() {
+    Certificate given = sound.certificate();
+    var discs =
+        new SolidDiscs(
+            Points.of(given.rows().space(), 500, 500),
+            new double[] {1},
+            new double[] {0},
+            new long[] {1});
+    ObjectNode claiming = PlanJson.toTree(sound);
+    claiming.withObjectProperty("certificate").put("centres", "anywhere").put("discs", 1);
+    story.ask(claiming).certificate(1, given);
+    assertThat(story.broken()).as("while discs.csv has not been fetched").isEmpty();
+
+    story.certificate(
+        1,
+        new Certificate(given.rows(), given.weights(), given.lowerBound(), discs, given.centres()));
+    assertThat(story.broken()).containsOnly(EXACT);
   }
 
   @Test

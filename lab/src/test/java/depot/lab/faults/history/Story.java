@@ -73,7 +73,9 @@ final class Story {
   }
 
   Story certificate(long id, Certificate certificate) {
-    return get(id + "/certificate.csv", 200, new String(CertificateCsv.write(certificate), UTF_8));
+    CertificateCsv.files(certificate)
+        .forEach((name, bytes) -> get(id + "/" + name, 200, new String(bytes, UTF_8)));
+    return this;
   }
 
   Story get(String what, Plan plan) {

@@ -1,0 +1,100 @@
+package depot.bound;
+
+import depot.bound.raster.RasterLp;
+import depot.geometry.Points;
+import depot.plan.Siting;
+import depot.search.HoleMap;
+import depot.search.Problem;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.RasterLpSchedule;
+import depot.search.workingset.NetLevels;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/// The methods that raise a bound, and the one place where one is chosen.
+public enum BoundMethod {
+  /// Weights on drops, for balls centred at candidate sites.
+  CANDIDATES("bound at candidates"),
+  /// Weights on drops of a surface, proved by an angular sweep.
+  SWEEP("bound by sweep"),
+  /// Weights on drops and solid discs, proved on a raster.
+  SOLID_DISCS("bound by solid discs"),
+  /// Weights on drops in three or four dimensions, proved by branch and bound.
+  VOLUME("bound in a volume");
+
+  /// Drops fill areas if their box-counting dimension is at least this, at about a quarter of the
+  /// bound. Elsewhere the sweep does as well, and loses nothing to a raster.
+  private static final double MIN_SOLID_DIMENSION = 1.5;
+
+  private static final long DIMENSION_CELLS_PER_SITE = 50;
+
+  /// Sparser drops leave holes too wide for any disc.
+  private static final long MIN_SOLID_DROPS_PER_SITE = 2_000;
+
+  /// Discs gain enough where this share of the area has holes of under so many bounds.
+  private static final double MIN_SOLID_SHARE = 0.04;
+
+  /// Where more of the rows are drops, a lone stage is too often late.
+  private static final double MIN_SOLID_SHARE_IN_ONE_STAGE = 0.4;
+
+  private static final double NARROW_HOLE_BOUNDS = 0.05;
+  private static final int SOLID_SAMPLES = 256;
+
+  /// With more fixed depots for each new site, the total weight is too steep in the bound to steer.
+  private static final int MAX_FIXED_PER_SITE = 4;
+
+  /// On the plane, the raster needs coordinates that resolve a small part of the bound.
+  private static final double MAX_COORDINATE_BOUNDS = 1 << 27;
+
+  private final String stepName;
+
+  BoundMethod(String stepName) {
+    this.stepName = stepName;
+  }
+
+  /// How a plan's steps name it.
+  public String stepName() {
+    return stepName;
+  }
+
+  /// The method that weighs drops alone.
+  static BoundMethod forDrops(Problem problem) {
+    if (problem.siting() instanceof Siting.Among) {
+      return CANDIDATES;
+    }
+    return problem.space().axes() == 2 ? SWEEP : VOLUME;
+  }
+
+  /// The first of three tests for [#SOLID_DISCS], by what is known before any query.
+  ///
+  /// @param drops how many the cut has
+  static boolean mayUseDiscs(Problem problem, long drops, RasterLpSchedule schedule) {
+    return forDrops(problem) == SWEEP
+        && drops >= MIN_SOLID_DROPS_PER_SITE * problem.k()
+        && problem.fixed().size() <= MAX_FIXED_PER_SITE * problem.k()
+        && schedule.hasTimeForStage();
+  }
+
+  /// The second test, which decides whether a map of holes is worth fetching.
+  ///
+  /// @param bound about the one that will be proved
+  static boolean fillAreas(Problem problem, Points net, double bound, ParallelLoop loop) {
+    double farthest = Arrays.stream(net.coordinates()).map(Math::abs).max().orElse(0);
+    return RasterLp.serves(problem.space(), bound)
+        && farthest < MAX_COORDINATE_BOUNDS * bound
+        && new NetLevels(net, loop).dimension(DIMENSION_CELLS_PER_SITE * problem.k())
+            >= MIN_SOLID_DIMENSION;
+  }
+
+  /// The last test: whether the smallest disc has narrow holes around enough of a net's drops.
+  static boolean holdDiscs(HoleMap holes, Points net, double bound, RasterLpSchedule schedule) {
+    long solid =
+        LongStream.range(0, SOLID_SAMPLES)
+            .mapToObj(sample -> net.at((int) (sample * net.size() / SOLID_SAMPLES)))
+            .filter(drop -> holes.estimate(drop, bound / 2) < NARROW_HOLE_BOUNDS * bound)
+            .count();
+    return solid
+        >= (schedule.hasTimeForTwoStages() ? MIN_SOLID_SHARE : MIN_SOLID_SHARE_IN_ONE_STAGE)
+            * SOLID_SAMPLES;
+  }
+}

@@ -1,0 +1,329 @@
+package depot.bound.raster;
+
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Certificate;
+import depot.plan.SolidDiscs;
+import depot.search.HoleMap;
+import depot.search.Problem;
+import depot.search.schedule.ParallelLoop;
+import depot.spatial.KdTree;
+import depot.spatial.Slack;
+import depot.spatial.Vectors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/// The linear programme that maximises the weight of drops and solid discs, while no ball holds
+/// more than 1. Its dual is a fractional cover by balls. Rows and balls are both generated.
+///
+/// It is solved by the proximal point method, with one sweep of the [TileSolver] for each step. The
+/// solver is heuristic. A bound rests on the [TileProof] and the [HoleMap] alone.
+public final class RasterLp {
+  private static final double TILE_SIDE_BOUNDS = 0.9;
+
+  /// The tiles and tables serve bounds in this range, as multiples of the first.
+  private static final double MIN_BOUND_RATIO = 0.85;
+
+  private static final double MAX_BOUND_RATIO = 1.2;
+
+  /// On the sphere, the error of a vector is a billionth of this.
+  private static final double MIN_BOUND_METRES = 20;
+
+  /// A disc may span only so much of the sphere.
+  private static final double MAX_BOUND_METRES = 700_000;
+
+  /// On the plane, squares of lengths stay far from the limits of doubles.
+  private static final double MIN_PLANE_BOUND = 1e-50;
+
+  private static final double MAX_PLANE_BOUND = 1e15;
+
+  private static final int FIRST_SWEEPS = 10;
+  private static final int SWEEPS_BEFORE_SCAN = 2;
+  private static final int SWEEPS_AFTER_SCAN = 8;
+
+  /// Balls that are neither full nor in the cover are visited in one sweep of this many.
+  private static final int IDLE_BALL_PERIOD = 3;
+
+  /// A row's step is the round's, times its weight plus one of these.
+  private static final float DROP_STEP_FLOOR = 0.004f;
+
+  private static final float NEW_DROP_STEP_FLOOR = 0.015f;
+  private static final float DISC_STEP_FLOOR = 0.05f;
+  private static final float DISC_STEP_FACTOR = 2;
+
+  private static final double CERTIFICATE_UNITS_PER_WEIGHT = 0x1p24;
+
+  /// Twice the margin that a certificate with discs must leave, on weights and on distances.
+  private static final double MARGIN = 1 + 2 * Slack.CHECKABLE;
+
+  final Space space;
+  final TileSet tiles;
+  final KernelTables kernels;
+  final HoleMap holes;
+
+  private final int k;
+  private final Vectors depots;
+  private final KdTree depotTree;
+  private final double minBound;
+  private final double maxBound;
+  private final List<TileWorker> workers = new ArrayList<>();
+  private double bound;
+  private int rounds;
+  private Round round = Round.generating(Round.Effort.of(1), 0);
+  private RowArrays rows = new RowArrays(0);
+
+  public RasterLp(Problem problem, double firstBound, HoleMap holes, ParallelLoop loop) {
+    this.holes = holes;
+    space = problem.space();
+    k = problem.k();
+    depots = Vectors.of(problem.fixed());
+    depotTree = new KdTree(depots);
+    bound = firstBound;
+    minBound = MIN_BOUND_RATIO * firstBound;
+    maxBound = MAX_BOUND_RATIO * firstBound;
+    tiles = new TileSet(space, TILE_SIDE_BOUNDS * firstBound, MARGIN * maxBound, loop);
+    double maxScale =
+        KernelTables.scale(
+            space, KernelTables.SIZES - 1, (1 + RowPricing.MAX_HOLE_BOUNDS) * maxBound);
+    kernels = new KernelTables(space, tiles.side, minBound, maxScale);
+    for (int thread = 0; thread < loop.threads(); thread++) {
+      workers.add(new TileWorker(this, loop.random().split()));
+    }
+  }
+
+  /// Whether a programme can start at this bound.
+  public static boolean serves(Space space, double bound) {
+    return space == Space.GEO
+        ? bound >= MIN_BOUND_METRES && bound <= MAX_BOUND_METRES
+        : space == Space.EUCLIDEAN_2 && bound >= MIN_PLANE_BOUND && bound <= MAX_PLANE_BOUND;
+  }
+
+  /// The objective: the weight that new sites must take.
+  public double totalWeight() {
+    return rows.totalWorth();
+  }
+
+  public double bound() {
+    return bound;
+  }
+
+  /// Whether the bound is at an end of the range that this programme serves.
+  public boolean isAtLimit() {
+    return bound == minBound || bound == maxBound;
+  }
+
+  /// How many have been run.
+  public int rounds() {
+    return rounds;
+  }
+
+  Round round() {
+    return round;
+  }
+
+  RowArrays rows() {
+    return rows;
+  }
+
+  /// Sets the drops that may become rows, and starts the tiles that had none.
+  public void setCandidates(Points net, Points extremes) {
+    if (net.size() != tiles.net.size()) {
+      tiles.setNet(net);
+    }
+    tiles.setExtremes(extremes);
+    forEachUnseeded((worker, tile) -> worker.pricing.probeDiscs(tile));
+    for (Tile tile : List.copyOf(tiles.all())) {
+      if (!tile.seeded && tile.largestDisc > Row.DROP) {
+        tiles.allowDiscs(tile, kernels.maxReach(tile.largestDisc));
+      }
+    }
+    forEachUnseeded((worker, tile) -> {
+      worker.pricing.seed(tile);
+      tile.seeded = true;
+    });
+  }
+
+  private void forEachUnseeded(BiConsumer<TileWorker, Tile> task) {
+    tiles.forEach(
+        workers,
+        (worker, tile) -> {
+          if (!tile.seeded && !tile.dropTargets.isEmpty()) {
+            task.accept(worker, tile);
+          }
+        });
+  }
+
+  /// Renews the rows, adds balls, and takes some proximal steps, at the bound nearest to `wanted`
+  /// that this programme serves.
+  public void run(Round next, double wanted) {
+    boolean first = rounds++ == 0;
+    // Pricing needs a cover, which the first round does not have yet.
+    round = first ? Round.converging(next.effort(), 0) : next;
+    bound = Math.clamp(wanted, minBound, maxBound);
+    for (int row = 0; row < rows.rows.length; row++) {
+      rows.rows[row].weight = Math.max(0, rows.anchors[row]);
+    }
+    tiles.forEach(workers, (worker, tile) -> worker.pricing.renew(tile));
+    round = next;
+    numberRows();
+    tiles.forEach(workers, (worker, tile) -> worker.solver.build(tile));
+    sweep(first ? FIRST_SWEEPS : SWEEPS_BEFORE_SCAN);
+    for (TileWorker worker : workers) {
+      worker.solver.overloadSum = 0;
+      worker.solver.overloadCount = 0;
+    }
+    tiles.forEach(workers, (worker, tile) -> worker.solver.sweepAndAddBalls(tile));
+    rows.moveAnchors();
+    sweep(SWEEPS_AFTER_SCAN);
+  }
+
+  /// By how much the balls that the last round added were too heavy, on average.
+  public double meanOverload() {
+    return workers.stream().mapToDouble(worker -> worker.solver.overloadSum).sum()
+        / (1 + workers.stream().mapToInt(worker -> worker.solver.overloadCount).sum());
+  }
+
+  /// Makes the weights of the last round feasible. Returns their certificate, if they still add up
+  /// to more than k.
+  public Optional<Certificate> prove() {
+    // A weight that is not a number becomes 0.
+    var proved = new AtomicIntegerArray(rows.anchors.length);
+    for (int row = 0; row < rows.anchors.length; row++) {
+      proved.set(
+          row, rows.anchors[row] > 0 ? Float.floatToIntBits(Math.min(rows.anchors[row], 8)) : 0);
+    }
+    int lines = round.effort().proofLines();
+    tiles.forEach(workers, (worker, tile) -> worker.proof.prove(tile, lines, proved));
+    var units = new long[rows.anchors.length];
+    double total = 0;
+    for (int row = 0; row < units.length; row++) {
+      rows.anchors[row] = Float.intBitsToFloat(proved.get(row));
+      units[row] = (long) (rows.anchors[row] * CERTIFICATE_UNITS_PER_WEIGHT);
+      total += units[row] * rows.worths[row];
+    }
+    return total > k * CERTIFICATE_UNITS_PER_WEIGHT * TileProof.MAX_BALL_WEIGHT * MARGIN
+        ? Optional.of(certificate(units))
+        : Optional.empty();
+  }
+
+  private Certificate certificate(long[] units) {
+    var drops = new Points.Builder(space);
+    var weights = LongStream.builder();
+    var discs = new ArrayList<Integer>();
+    for (Tile tile : tiles.all()) {
+      // A drop may have been seeded twice, and always in the same tile.
+      var merged = new TreeMap<double[], Long>(Arrays::compare);
+      for (int row = tile.firstRow; row < tile.firstDisc; row++) {
+        if (units[row] > 0) {
+          merged.merge(rows.rows[row].coordinates, units[row], Long::sum);
+        }
+      }
+      merged.forEach((drop, weight) -> {
+        drops.add(drop, 0);
+        weights.add(weight);
+      });
+      IntStream.range(tile.firstDisc, tile.endRow)
+          .filter(row -> units[row] > 0)
+          .forEach(discs::add);
+    }
+    var centres = new Points.Builder(space);
+    discs.forEach(row -> centres.add(rows.rows[row].coordinates, 0));
+    var solid =
+        new SolidDiscs(
+            centres.build(),
+            discs.stream().mapToDouble(row -> KernelTables.radius(rows.rows[row].size)).toArray(),
+            discs.stream().mapToDouble(row -> rows.rows[row].hole).toArray(),
+            discs.stream().mapToLong(row -> units[row]).toArray());
+    return new Certificate(
+        drops.build(), weights.build().toArray(), bound, solid, Certificate.Centres.ANYWHERE);
+  }
+
+  /// The radius within which a disc claims that drops fill the area.
+  double solidRadius(int size, double hole) {
+    return KernelTables.radius(size) * KernelTables.scale(space, size, bound + hole);
+  }
+
+  double reachChord(int size, double hole) {
+    return kernels.reachChord(size, KernelTables.scale(space, size, bound + hole));
+  }
+
+  /// The share of a row's weight that no fixed depot takes, rounded down.
+  double worth(Row row) {
+    if (depots.size() == 0) {
+      return 1;
+    }
+    if (row.isDrop()) {
+      double chord = dropChord();
+      int nearest = depotTree.nearest(row.vector, 0);
+      return depots.squaredChord(nearest, row.vector, 0) > chord * chord ? 1 : 0;
+    }
+    double scale = KernelTables.scale(space, row.size, bound + row.hole);
+    double[] taken = {0};
+    depotTree.within(
+        row.vector,
+        0,
+        kernels.reachChord(row.size, scale),
+        depot -> {
+          double distance = space.toDistance(Math.sqrt(depots.squaredChord(depot, row.vector, 0)));
+          taken[0] += KernelTables.at(row.size, distance / scale) + Slack.CHECKABLE;
+        });
+    return Math.max(0, 1 - taken[0]);
+  }
+
+  private double dropChord() {
+    return space.toChord(MARGIN * bound);
+  }
+
+  private void numberRows() {
+    int count = 0;
+    for (Tile tile : tiles.all()) {
+      tile.firstRow = count;
+      count += tile.rows.size();
+      tile.endRow = count;
+    }
+    rows = new RowArrays(count);
+    double dropChord = dropChord();
+    tiles.forEach(
+        workers,
+        (worker, tile) -> {
+          int nextDrop = tile.firstRow;
+          int nextDisc = tile.endRow;
+          for (Row row : tile.rows) {
+            place(row, row.isDrop() ? nextDrop++ : --nextDisc, dropChord);
+          }
+          tile.firstDisc = nextDisc;
+          worker.operations += 50L * tile.rows.size();
+        });
+  }
+
+  private void place(Row row, int number, double dropChord) {
+    rows.rows[number] = row;
+    System.arraycopy(row.vector, 0, rows.vectors, 3 * number, 3);
+    rows.reachChords[number] = row.isDrop() ? dropChord : reachChord(row.size, row.hole);
+    rows.tables[number] = row.isDrop() ? -1 : KernelTables.offset(row.size);
+    rows.worths[number] = worth(row);
+    rows.anchors[number] = row.weight;
+    float dropFloor = row.age == 0 ? NEW_DROP_STEP_FLOOR : DROP_STEP_FLOOR;
+    rows.steps[number] =
+        round.step()
+            * (row.isDrop()
+                ? row.weight + dropFloor
+                : DISC_STEP_FACTOR * (row.weight + DISC_STEP_FLOOR));
+    rows.trials[number] = row.weight + rows.steps[number] * (float) rows.worths[number];
+  }
+
+  private void sweep(int count) {
+    for (int sweep = 0; sweep < count; sweep++) {
+      float ignoreBelow = sweep % IDLE_BALL_PERIOD == 0 ? -1 : 1 - round.tolerance();
+      tiles.forEach(workers, (worker, tile) -> worker.solver.sweep(tile, ignoreBelow));
+      rows.moveAnchors();
+    }
+  }
+}

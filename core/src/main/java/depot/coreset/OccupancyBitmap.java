@@ -1,0 +1,111 @@
+package depot.coreset;
+
+import depot.geometry.Points;
+import depot.spatial.NestedGrid;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// One bit for each cell of a surface, set only if the cell holds a drop. Bitmaps of the same level
+/// merge by OR, in any order, and one that lacks some drops is still true.
+///
+/// Cells have the sides of the [NestedGrid]'s at `level`. A *row* of cells counts along the first
+/// axis, and a *column* along the second. 64 × 64 cells are a *block*, with one word for each row,
+/// and 8 × 8 blocks are a [Page]. Nothing is modified once it is in a bitmap.
+///
+/// @param pages by their [#pageKey]
+public record OccupancyBitmap(int level, Map<Long, Page> pages) {
+  public static final int BLOCK_CELLS = 64;
+  public static final int PAGE_BLOCKS = 64;
+  public static final int PAGE_BYTES = PAGE_BLOCKS * BLOCK_CELLS * Long.BYTES;
+
+  /// A block's row or column is a cell's, shifted by this much.
+  static final int BLOCK_SHIFT = 6;
+
+  /// A page's row or column is a block's, shifted by this much.
+  static final int PAGE_SHIFT = 3;
+
+  /// Cells farther than this from the origin have no bit.
+  static final long MAX_CELL_INDEX = 1L << 39;
+
+  /// The blocks of a page, row by row. An empty block is null.
+  public static final class Page {
+    public static final Page EMPTY = new Page();
+
+    private final long[] @Nullable [] blocks = new long[PAGE_BLOCKS][];
+
+    public long @Nullable [] block(int index) {
+      return blocks[index];
+    }
+
+    /// For a page that is being built: the block, which is made if it was empty.
+    public long[] blockToFill(int index) {
+      long[] block = blocks[index];
+      if (block == null) {
+        block = new long[BLOCK_CELLS];
+        blocks[index] = block;
+      }
+      return block;
+    }
+
+    /// Shares the blocks that only one of the two has.
+    public Page union(Page other) {
+      var union = new Page();
+      for (int index = 0; index < PAGE_BLOCKS; index++) {
+        long[] mine = blocks[index];
+        long[] theirs = other.blocks[index];
+        if (mine == null || theirs == null) {
+          union.blocks[index] = mine == null ? theirs : mine;
+        } else {
+          long[] both = union.blockToFill(index);
+          for (int row = 0; row < BLOCK_CELLS; row++) {
+            both[row] = mine[row] | theirs[row];
+          }
+        }
+      }
+      return union;
+    }
+  }
+
+  public OccupancyBitmap union(OccupancyBitmap other) {
+    if (level != other.level) {
+      throw new IllegalArgumentException(
+          "cannot merge bitmaps of levels %s and %s".formatted(level, other.level));
+    }
+    var union = new HashMap<>(pages);
+    other.pages.forEach((key, page) -> union.merge(key, page, Page::union));
+    return new OccupancyBitmap(level, union);
+  }
+
+  /// The keys of the pages that hold some points, in the order of their first points.
+  public static List<Long> pagesOf(Points points, int level) {
+    double rowsPerUnit = 1 / NestedGrid.side(level, 0, 2);
+    double columnsPerUnit = 1 / NestedGrid.side(level, 1, 2);
+    var keys = new LinkedHashSet<Long>();
+    for (int point = 0; point < points.size(); point++) {
+      long row = cellIndex(points.coordinate(point, 0), rowsPerUnit);
+      long column = cellIndex(points.coordinate(point, 1), columnsPerUnit);
+      if (Math.abs(row) < MAX_CELL_INDEX && Math.abs(column) < MAX_CELL_INDEX) {
+        keys.add(pageKey(row >> BLOCK_SHIFT, column >> BLOCK_SHIFT));
+      }
+    }
+    return List.copyOf(keys);
+  }
+
+  /// Exact, because the scale is a power of two. It saturates at [#MAX_CELL_INDEX].
+  static long cellIndex(double coordinate, double cellsPerUnit) {
+    return Math.clamp(
+        (long) Math.floor(coordinate * cellsPerUnit), -MAX_CELL_INDEX, MAX_CELL_INDEX);
+  }
+
+  /// The key of a block's page: the page's row in the high half, and its column in the low half.
+  static long pageKey(long blockRow, long blockColumn) {
+    return (blockRow >> PAGE_SHIFT) << Integer.SIZE | ((blockColumn >> PAGE_SHIFT) & 0xffff_ffffL);
+  }
+
+  static int indexInPage(long blockRow, long blockColumn) {
+    return (int) ((blockRow & 7) << PAGE_SHIFT | (blockColumn & 7));
+  }
+}

@@ -1,0 +1,71 @@
+package depot.cut;
+
+import depot.coreset.BitmapHoles;
+import depot.coreset.OccupancyBitmap;
+import depot.coreset.OccupancyBitmap.Page;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// The pages of occupancy bitmaps that a planner keeps from one plan to the next. Each is kept with
+/// the cut that it was read from, and is given only to cuts that have all of that one's drops.
+final class OccupancyCache {
+  /// A bitmap suits only a range of radii. The one that was used longest ago is forgotten.
+  private static final int MAX_LEVELS = 2;
+
+  /// A page with the cells of exactly these versions.
+  record KnownPage(Page page, Coverage coverage) {}
+
+  private final SequencedMap<Integer, Map<Long, KnownPage>> pagesByLevel = new LinkedHashMap<>();
+  private @Nullable OccupancyBitmap lastBitmap;
+  private @Nullable BitmapHoles lastHoles;
+
+  /// A remembered level that is next to the wanted one, or else the wanted one.
+  synchronized int levelNear(int wanted) {
+    return IntStream.of(wanted, wanted + 1, wanted - 1)
+        .filter(pagesByLevel::containsKey)
+        .findFirst()
+        .orElse(wanted);
+  }
+
+  /// The pages whose drops are all in a cut.
+  Map<Long, KnownPage> within(Cut cut, int level) {
+    Map<Long, KnownPage> usable = copyOf(level);
+    // Many pages share one coverage, and comparing coverages takes a step for each partition.
+    var distinct = new IdentityHashMap<Coverage, Boolean>();
+    usable.values().forEach(known -> distinct.put(known.coverage(), false));
+    List<Coverage> ancestors = cut.ancestors(List.copyOf(distinct.keySet()));
+    distinct.replaceAll((coverage, _) -> ancestors.contains(coverage));
+    usable.values().removeIf(known -> !distinct.getOrDefault(known.coverage(), false));
+    return usable;
+  }
+
+  private synchronized Map<Long, KnownPage> copyOf(int level) {
+    return new HashMap<>(pagesByLevel.getOrDefault(level, Map.of()));
+  }
+
+  synchronized void keep(int level, Map<Long, KnownPage> pages) {
+    Map<Long, KnownPage> kept = pagesByLevel.getOrDefault(level, new HashMap<>());
+    kept.putAll(pages);
+    pagesByLevel.putLast(level, kept);
+    if (pagesByLevel.size() > MAX_LEVELS) {
+      pagesByLevel.pollFirstEntry();
+    }
+  }
+
+  /// The map of the last plan, with all that it has computed, if it is of the very same pages.
+  synchronized BitmapHoles holesOf(Space space, OccupancyBitmap bitmap) {
+    if (lastHoles == null || !bitmap.equals(lastBitmap)) {
+      lastBitmap = bitmap;
+      lastHoles = new BitmapHoles(space, bitmap);
+    }
+    return lastHoles;
+  }
+}

@@ -1,0 +1,34 @@
+package depot.search;
+
+import depot.geometry.Points;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/// Maps of the holes between the drops of one cut. Unlike a net, a map is evidence: it rests on
+/// drops of that cut alone.
+public interface HoleSource {
+  /// For a search whose certificates must have no discs.
+  HoleSource NONE =
+      new HoleSource() {
+        @Override
+        public long drops() {
+          return 0;
+        }
+
+        @Override
+        public Optional<HoleMap> fetch(Points guide, double diagonal, BooleanSupplier abandoned) {
+          return Optional.empty();
+        }
+      };
+
+  /// How many drops a map could rest on, at most.
+  long drops();
+
+  /// A map of the area that some drops occupy, or empty if it was abandoned. It may need queries of
+  /// the whole cluster.
+  ///
+  /// @param guide a net of the drops
+  /// @param diagonal that of the bitmap's cells, at most; a map is coarser if memory is short
+  /// @param abandoned asked between queries
+  Optional<HoleMap> fetch(Points guide, double diagonal, BooleanSupplier abandoned);
+}

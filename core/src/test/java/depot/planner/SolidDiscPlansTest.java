@@ -1,0 +1,267 @@
+package depot.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cut.NetCache;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.query.CoveredResult;
+import depot.query.DropSource;
+import depot.query.LocalDropSource;
+import depot.query.OccupancyQuery;
+import depot.query.PartitionQuery;
+import depot.query.PartitionSnapshot;
+import depot.query.PartitionSnapshot.Layer;
+import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
+import depot.verify.Verifier;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Whole plans with solid discs, on counted work. Every one is checked by the [Verifier].
+///
+/// Most cases fill the unit square. Partition 1 has a small patch in its middle, where no row of a
+/// certificate lies, and partition 0 has the rest. So only the discs depend on partition 1.
+class SolidDiscPlansTest {
+  private static final Space PLANE = Space.EUCLIDEAN_2;
+  private static final int DROPS = 120_000;
+  private static final Question QUESTION = Question.of(16, 0.4).withThreads(1);
+
+  private static final Points SQUARE = square(DROPS, 1);
+  private static final Points FRAME = where(SQUARE, drop -> !isInPatch(drop));
+  private static final Points PATCH = where(SQUARE, SolidDiscPlansTest::isInPatch);
+  private static final Points ONE_DROP = Points.of(PLANE, 0.1, 0.1);
+
+  private final NetCache cache = new NetCache();
+
+  /// The batches of each partition.
+  private final List<List<Points>> batches =
+      new ArrayList<>(List.of(List.of(FRAME), List.of(PATCH)));
+
+  private final Set<Integer> unreachable = new HashSet<>();
+  private final List<OccupancyQuery> bitmapQueries = new CopyOnWriteArrayList<>();
+  private IntConsumer beforePin = _ -> {};
+
+  @Test
+  void theMethodIsNamedInTheSteps() {
+    Plan plan = withDiscs(plan(QUESTION, null));
+
+    assertThat(plan.steps()).extracting(Plan.Step::name).contains("bound by solid discs");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-17, 180, 1", "72, 30, 3", "40, -100, 20", "51.5, 0, 0.01"})
+  void discsServeAcrossTheAntimeridianFarNorthAndAtAnyScale(
+      double latitude, double longitude, double degrees) {
+    var drops = new Points.Builder(Space.GEO);
+    var middle = new double[3];
+    Space.GEO.embed(new double[] {latitude, longitude}, 0, middle, 0);
+    var random = new SplittableRandom(1);
+    double radius =
+        Math.toRadians(degrees / 2) * Math.hypot(middle[0], Math.hypot(middle[1], middle[2]));
+    while (drops.size() < DROPS) {
+      double[] vector =
+          IntStream.range(0, 3)
+              .mapToDouble(axis -> middle[axis] + radius * random.nextDouble(-1, 1))
+              .toArray();
+      var drop = new double[2];
+      Space.GEO.locate(vector, 0, drop, 0);
+      drops.add(drop, 0);
+    }
+    batches.clear();
+    batches.add(List.of(drops.build()));
+
+    withDiscs(plan(QUESTION, null));
+  }
+
+  @Test
+  void fixedDepotsTakeTheirShareOfTheDiscs() {
+    withDiscs(plan(QUESTION.withFixed(Points.of(PLANE, 0.5, 0.5, 0.2, 0.8, 0.9, 0.1)), null));
+  }
+
+  @Test
+  void aWarmPlanInheritsTheDiscsAndTheBitmapFollowsTheDrops() {
+    Plan first = withDiscs(plan(QUESTION, null));
+    batches.set(1, List.of(PATCH, ONE_DROP));
+    bitmapQueries.clear();
+
+    assertThat(plan(QUESTION.withSeconds(0.01), first).certificate()).isSameAs(first.certificate());
+    withDiscs(plan(QUESTION, null));
+    assertThat(bitmapQueries).isEmpty();
+
+    batches.set(1, List.of(PATCH, ONE_DROP, square(DROPS / 10, 2)));
+    withDiscs(plan(QUESTION, null));
+    assertThat(bitmapQueries).isNotEmpty().allMatch(query -> query.known().drops() == DROPS);
+  }
+
+  @Test
+  void aPartitionLostBeforeTheFinalCutLeavesAStrongBoundWithNoDiscs() {
+    double whole = withDiscs(plan(QUESTION, null)).lowerBound();
+    beforePin =
+        pin -> {
+          if (pin == 2) {
+            unreachable.add(1);
+          }
+        };
+
+    Plan partial = plan(QUESTION.withAllowPartial(true), null);
+
+    assertThat(partial.missing()).containsExactly(1);
+    assertThat(partial.certificate().discs().count()).isZero();
+    assertThat(partial.lowerBound()).isGreaterThan(0.93 * whole);
+  }
+
+  @Test
+  void aPartialPlanUsesNeitherTheRememberedBitmapNorTheEarlierDiscs() {
+    Plan whole = withDiscs(plan(QUESTION, null));
+    unreachable.add(1);
+
+    assertThat(plan(QUESTION.withSeconds(0.01).withAllowPartial(true), whole).missing())
+        .containsExactly(1);
+    withDiscs(plan(QUESTION.withAllowPartial(true), null));
+  }
+
+  @Test
+  void batchesThatWereLostAndReplacedTakeTheirBitsAndDiscsWithThem() {
+    Plan before = withDiscs(plan(QUESTION, null));
+    // The same version, and no fewer drops.
+    batches.set(1, List.of(where(square(PATCH.size() * 2, 3), drop -> !isInPatch(drop))));
+
+    assertThat(plan(QUESTION.withSeconds(0.01), before).certificate().discs().count()).isZero();
+    withDiscs(plan(QUESTION, null));
+  }
+
+  @Test
+  void aCutThatIsBehindTheRememberedBitmapDoesNotUseIt() {
+    batches.set(1, List.of(ONE_DROP, PATCH));
+    withDiscs(plan(QUESTION, null));
+    batches.set(1, List.of(ONE_DROP));
+
+    withDiscs(plan(QUESTION, null));
+  }
+
+  @Test
+  void dropsOutsideTheScopeFillNoDisc() {
+    Plan whole = withDiscs(plan(QUESTION, null));
+    var patch =
+        new Polygon(
+            List.of(Points.of(PLANE, 0.47, 0.47, 0.53, 0.47, 0.53, 0.53, 0.47, 0.53, 0.47, 0.47)));
+
+    withDiscs(plan(QUESTION.withScope(new Scope(List.of(0), List.of(), List.of())), whole));
+    withDiscs(plan(QUESTION.withScope(new Scope(List.of(), List.of(), List.of(patch))), whole));
+  }
+
+  private static Plan withDiscs(Plan plan) {
+    assertThat(plan.certificate().discs().count()).isPositive();
+    return plan;
+  }
+
+  private Plan plan(Question question, @Nullable Plan earlier) {
+    var clock = new WorkClock();
+    var planner =
+        new Planner(
+            new Cluster(clock), PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1);
+    Plan plan =
+        Plans.issued(
+            planner.answer(question, Deadline.after(question.seconds(), clock), earlier, _ -> {}));
+    var verifier = new Verifier(plan);
+    for (int partition : plan.coverage().partitions()) {
+      batches.get(partition).forEach(batch -> verifier.accept(partition, batch));
+    }
+    assertThat(verifier.finish(Set.of(), 2).faults()).isEmpty();
+    return plan;
+  }
+
+  private static Points square(int drops, long seed) {
+    return new Points(PLANE, new SplittableRandom(seed).doubles(2L * drops).toArray());
+  }
+
+  private static boolean isInPatch(double[] drop) {
+    return Math.abs(drop[0] - 0.5) < 0.03 && Math.abs(drop[1] - 0.5) < 0.03;
+  }
+
+  private static Points where(Points drops, Predicate<double[]> kept) {
+    return drops.select(
+        IntStream.range(0, drops.size()).filter(drop -> kept.test(drops.at(drop))).toArray());
+  }
+
+  /// The batches as they are when a plan begins. A pin waits for unreachable partitions in vain.
+  private final class Cluster implements DropSource {
+    private final WorkClock clock;
+    private final DropSource local;
+    private int pins;
+
+    Cluster(WorkClock clock) {
+      this.clock = clock;
+      List<PartitionSnapshot> partitions =
+          IntStream.range(0, batches.size()).mapToObj(this::snapshot).toList();
+      local =
+          new LocalDropSource(
+              batches.getFirst().getFirst().space(), partitions, ForkJoinPool.commonPool());
+    }
+
+    private PartitionSnapshot snapshot(int partition) {
+      List<Points> own = batches.get(partition);
+      List<Layer> layers =
+          IntStream.range(0, own.size())
+              .mapToObj(n -> new Layer(Segment.of(own.get(n)), n + 1))
+              .toList();
+      return new PartitionSnapshot(
+          partition, own.size(), layers, version -> own.subList(0, (int) version).hashCode());
+    }
+
+    @Override
+    public Space space() {
+      return local.space();
+    }
+
+    @Override
+    public SortedSet<Integer> partitions() {
+      return local.partitions();
+    }
+
+    @Override
+    public Coverage pin(Deadline deadline) {
+      beforePin.accept(++pins);
+      var reached = new TreeSet<>(partitions());
+      if (reached.removeAll(unreachable) && pins > 1) {
+        clock.advance(deadline.timeLeft().toNanos());
+      }
+      return local.pin(deadline).restrictedTo(reached);
+    }
+
+    @Override
+    public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+      if (query instanceof OccupancyQuery occupancy) {
+        bitmapQueries.add(occupancy);
+      }
+      return local.ask(cut, query, deadline);
+    }
+
+    @Override
+    public long bytesMoved() {
+      return 0;
+    }
+  }
+}
