@@ -59,7 +59,7 @@ def recompute_in_child(plan):
 def delays(history):
     for whole in history.kinds["whole"]:
         if whole["seconds"] > 60:
-            yield "T1", f"whole {whole['seconds']:.0f} s after {whole['after']}, at load {whole['load']:.0f}"
+            yield "T1", f"whole {whole['seconds']:.0f} s after {whole['after']}, at load average {whole['load']:.0f}"
     for post in history.kinds["post"]:
         late = post["end"] - post["start"] - post["question"]["seconds"]
         if post["status"] == 201 and late > 3.5 and post["question"]["seconds"]:
@@ -82,7 +82,7 @@ class Verdict:
 
     def report(self):
         kinds, plans = self.history.kinds, self.history.plans.values()
-        print(f"faults: {len(kinds['fault'])}, at loads of {min(w['load'] for w in kinds['whole']):.0f} to "
+        print(f"faults: {len(kinds['fault'])}, at load averages of {min(w['load'] for w in kinds['whole']):.0f} to "
               f"{max(w['load'] for w in kinds['whole']):.0f}; whole within {max(w['seconds'] for w in kinds['whole']):.1f} s")
         for kind in ("put", "malformed", "post", "follow", "withdraw", "latest", "get", "export", "open", "loads", "stranger"):
             print(f"{kind}: {dict(sorted(Counter(reply['status'] for reply in kinds[kind]).items()))}")

@@ -68,12 +68,12 @@ class Cluster:
     def command(self, *arguments):
         return [str(word) for word in (self.depot, *arguments)]
 
-    def client(self, name, *arguments, patience=200, stdin=b""):
-        """Runs a command that knows every node. It is killed, and has no exit code, once our patience ends."""
+    def client(self, name, *arguments, timeout=200, stdin=b""):
+        """Runs a command that knows every node. It is killed, and has no exit code, once the timeout passes."""
         urls, done = ",".join(random.sample([node.url for node in self.nodes], len(self.nodes))), {"start": time.time()}
         try:
             ran = subprocess.run(self.command(name, *arguments, "--url", urls, *self.access.options(name)), input=stdin,
-                                 capture_output=True, timeout=patience)
+                                 capture_output=True, timeout=timeout)
             done.update(code=ran.returncode, output=(ran.stdout + ran.stderr).decode()[-500:])
         except subprocess.TimeoutExpired:
             done.update(code=None, output="")

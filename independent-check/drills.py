@@ -1,4 +1,4 @@
-"""What the operator's guide says will work, done once under load. They draw from a seed apart from the faults'."""
+"""What the operator's guide says will work, done once under traffic. They draw from a seed apart from the faults'."""
 import json
 import threading
 import time
@@ -9,7 +9,7 @@ from faults import Faults
 from record import exchange
 
 DRILLS = ["nightly_failover", "rolling_restart", "catalog_majority_down", "lost_for_good"]
-PATIENCE = 60
+TIMEOUT_SECONDS = 60
 NIGHTLY = "every-night"
 
 
@@ -30,7 +30,7 @@ class Drills(Faults):
         """By a client that knows every node, and sends a batch again."""
         batch = self.writers.new_batch(partition, f"drill{next(self.writers.numbers)}", self.writers.drops.small_batch(self.random))
         began, saved = time.time(), False
-        while not saved and time.time() < began + PATIENCE:
+        while not saved and time.time() < began + TIMEOUT_SECONDS:
             saved = self.writers.send(*batch, self.random, 1, timeouts=[3])
         self.record.expect(promise, f"a batch is saved {when}", True, saved, f"after {time.time() - began:.1f} s")
 
@@ -80,7 +80,7 @@ class Drills(Faults):
         return planners
 
     def await_night(self, statuses):
-        deadline = time.time() + 2 * PATIENCE
+        deadline = time.time() + 2 * TIMEOUT_SECONDS
         while time.time() < deadline:
             if (status := self.record.call("night", self.cluster.any_url(), "GET", self.night, timeout=2)["status"]) in statuses:
                 return status

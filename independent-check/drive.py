@@ -1,4 +1,4 @@
-"""One run: load a cluster while faults strike, let it settle, and read everything back."""
+"""One run: send traffic to a cluster while faults strike, let it settle, and read everything back."""
 import subprocess
 import threading
 import time
@@ -57,7 +57,7 @@ class Run:
             steps += [ingester.step, self.backups.step]
         return steps + [Strangers(self.cluster, self.record, self.drops).step] * bool(self.cluster.access.tokens)
 
-    def under_load(self, strike):
+    def under_traffic(self, strike):
         probes.empty_cluster(self.cluster, self.record, self.writers, self.planners, self.random("probes"))
         threads = [threading.Thread(target=self.repeat, args=(step, self.random(index)), daemon=True)
                    for index, step in enumerate(self.steps())]
@@ -111,7 +111,7 @@ class LocalRun(Run):
             self.cluster.found(NODES, PARTITIONS, self.space, self.options.secure)
             faults = self.new_faults()
             drills = Drills(self.cluster, self.record, self.random("drills"), self.writers, self.planners)
-            self.under_load(lambda: self.strike(faults, drills))
+            self.under_traffic(lambda: self.strike(faults, drills))
             drills.tempt_a_second_night(PARTITIONS - 2)
             self.read_back()
             if self.options.secure:
@@ -138,7 +138,7 @@ class LocalRun(Run):
 
 
 class DistantRun(Run):
-    """Loads an empty cluster that someone else started, and breaks for --seconds."""
+    """Sends traffic to an empty cluster that someone else started, and breaks for --seconds."""
 
     def __init__(self, options):
         cluster = DistantCluster(options.depot, options.url, options.secrets)
@@ -150,7 +150,7 @@ class DistantRun(Run):
         if self.options.nightly:
             self.record.note("question", question=self.options.nightly)
             self.record.note("schedule", name=self.options.nightly["name"])
-        self.under_load(lambda: self.watch(faults))
+        self.under_traffic(lambda: self.watch(faults))
         self.read_back()
         if not self.options.no_commands:
             self.try_commands()
@@ -158,7 +158,7 @@ class DistantRun(Run):
     def watch(self, faults):
         """We are not told of the faults, so we count the times that the cluster stops being whole."""
         deadline, whole = time.time() + self.options.seconds, True
-        print(f"{time.strftime('%X')} the load has begun", flush=True)
+        print(f"{time.strftime('%X')} the traffic has begun", flush=True)
         while time.time() < deadline:
             was, whole = whole, bool(self.cluster.healthy_status())
             if was != whole:

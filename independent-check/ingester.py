@@ -46,8 +46,8 @@ class Ingester:
         began, batch = time.time(), {"content": next(self.writers.numbers), "partition": self.partition,
                                      "id": f"file-{len(self.files)}"}
         self.record.note("batch", **batch, places=list(Counter(rows).items()))
-        for attempt, patience in enumerate([random.uniform(0.3, 3), *[200] * 10]):
-            if (done := self.run(rows, random.choice(FORMS), options, patience))["code"] == 0:
+        for attempt, timeout in enumerate([random.uniform(0.3, 3), *[200] * 10]):
+            if (done := self.run(rows, random.choice(FORMS), options, timeout))["code"] == 0:
                 self.files.append((rows, options))
                 if attempt == 0:
                     self.record.expect("C4", "every row of a new file is new", True,
@@ -56,13 +56,13 @@ class Ingester:
                 return self.record.note("put", **batch, path=batch["id"], start=began, end=time.time(), status=200, body=answer)
         self.record.expect("C4", "a good file is saved in the end", 0, done["code"], done["output"])
 
-    def run(self, rows, form, options=(), patience=200):
+    def run(self, rows, form, options=(), timeout=200):
         shutil.rmtree(self.folder, ignore_errors=True)
         self.folder.mkdir()
         name, content, more = self.write(rows, form)
         (self.folder / name).write_bytes(content)
         source = {"piped": "-", "directory": self.folder}.get(form, self.folder / name)
-        done = self.cluster.client("ingest", source, *more, *options, patience=patience,
+        done = self.cluster.client("ingest", source, *more, *options, timeout=timeout,
                                    stdin=content if form == "piped" else b"")
         self.record.note("ingest", form=form, **done)
         if form == "rejects" and done["code"] == 0:

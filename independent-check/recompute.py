@@ -56,10 +56,10 @@ class Recomputation:
             least, second = sorted(chords + [math.inf])[:2]
             nearest, tie = chords.index(least), least * (1 + 1e-9) + self.geometry.chord_noise
             distance = self.geometry.distance(place, self.plan["sites"][nearest]["at"])
-            tallies = ([surely[nearest], maybe[nearest]] if second > tie
-                       else [tally for tally, chord in zip(maybe, chords) if chord <= tie])
-            for tally in tallies:
-                tally[:] = tally[0] + count, max(tally[1], distance)
+            totals = ([surely[nearest], maybe[nearest]] if second > tie
+                       else [total for total, chord in zip(maybe, chords) if chord <= tie])
+            for total in totals:
+                total[:] = total[0] + count, max(total[1], distance)
         return surely, maybe
 
     def rounded_up(self, stated, least, most):

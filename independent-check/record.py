@@ -23,7 +23,7 @@ def table(text):
     return [tuple(map(float, line.split(","))) for line in text.splitlines()[1:]]
 
 
-def load(path):
+def read_events(path):
     with open(path) as lines:
         return [json.loads(line) for line in lines]
 

@@ -80,5 +80,6 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [The matrix of disk faults](disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [An independent check](independent-check.md) | The same, for a check written from the documents alone |
 | [Reading the code as an attacker](attack-reviews.md) | What independent readings found, what they suspect, and what held |
+| [A blind check of readability](readability-check.md) | What a newcomer guessed from names alone, each miss, and what was mended |
 | [Fuzzing the parsers](fuzzing.md) | Every target, and what it found |
 | [A miscompilation by the JIT](jit-miscompilation.md) | Why every JVM runs with one optimisation off |

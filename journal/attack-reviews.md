@@ -42,9 +42,9 @@ and table of loads; `ingest`, `loads`, `backup` and `restore`. Not read: the for
 |---|---|---|---|
 | **An old disk under a running replica lost acknowledged entries** | The copy dates from when it had a long uncommitted tail. Later only it and one peer hold three entries, and that peer is cut off. The copy is put back. The replica compared only indexes, decided that it had forgotten nothing, and elected the lagging third | A running replica remembers the term as well as the index of what it began with, acknowledged and applied | `RepairFaultsTest.anOldDiskWithALongerLog…` |
 | **So did a log file that vanished during a start** | It goes after the last check, while the state machine is restored. Ratis reads a shorter log, and the replica votes with it | What Ratis loaded is compared with what was checked, before any call is answered | `RepairFaultsTest.aLogFileThatIsLost…` |
-| **A partition whose only copy was deleted began again, empty** | With `--single-copy` a node still named itself as a founder. The partition led at version 0 | No node names itself for a group that has been founded. The replica is `failed`, and says why | `ComingBackIT.aPartitionWhoseOnlyCopy…` |
-| **A restore after an opened load doubled rows** | `ingest` opens a load in the new cluster and saves nothing. The backup has a part of that load, cut into other batches. The restore kept the new division into batches: 3 drops from 2 rows | A restore needs a partition with no load | `LoadsInStoreTest`, `BackupManifestIT` |
-| **`loads --close` on a restore doubled rows** | The restore is interrupted, and shows as an open load. Once it is closed, its drops are there without their batch ids | The command refuses, and names `restore --resume` | `BackupManifestIT` |
+| **A partition whose only copy was deleted began again, empty** | With `--single-copy` a node still named itself as a founder. The partition led at version 0 | No node names itself for a group that has been founded. The replica is `failed`, and says why | `ClusterRestartIT.aPartitionWhoseOnlyCopy…` |
+| **A restore after an opened load doubled rows** | `ingest` opens a load in the new cluster and saves nothing. The backup has a part of that load, cut into other batches. The restore kept the new division into batches: 3 drops from 2 rows | A restore needs a partition with no load | `LoadsInStoreTest`, `BackupRestoreIT` |
+| **`loads --close` on a restore doubled rows** | The restore is interrupted, and shows as an open load. Once it is closed, its drops are there without their batch ids | The command refuses, and names `restore --resume` | `BackupRestoreIT` |
 
 **Suspicions, not shown.**
 - A restore that began between a backup's check and its export would leave drops without batch ids. The backup now checks before and after; no test forces that order.
@@ -71,9 +71,9 @@ Not read again: identity, catching up and the restart gate. Each test below but 
 | A late placement gave replicas to a removed node | A node joins and is removed while the step is on its way | Such a step is skipped | `PlacementPolicyTest` |
 | 70,000 named plans stopped the count of copies | The list passes 32 MiB. A node's own list for repair had the same limit | Both are read in pages of 2,000 | `LongChainTest` |
 | Ratis asked for votes before its log was checked | The replica's thread stalls after the start | The transport sends none until then | `AppendHandlerTest` |
-| **A flipped bit between nodes was believed** | Only Raft's messages had a checksum. Without TLS, a batch on its way to the leader could be saved with other coordinates, and a query's reply could change | A CRC-32C on each request and reply | `HttpWireTest` |
+| **A flipped bit between nodes was believed** | Only Raft's messages had a checksum. Without TLS, a batch on its way to the leader could be saved with other coordinates, and a query's reply could change | A CRC-32C on each request and reply | `HttpRpcTransportTest` |
 | **A sole member hid a lost log file** | The file goes during the start and the thread stalls. The member needs no votes, leads, and its entry of a newer term makes the log look complete | A run that failed its check and appended counts as having lost entries | `RunningReplicaTest` |
-| The close route ended an unfinished restore | Any holder of the ingest token closes all open loads | 409, unless the caller says `restored=true` | `BackupManifestIT` |
+| The close route ended an unfinished restore | Any holder of the ingest token closes all open loads | 409, unless the caller says `restored=true` | `BackupRestoreIT` |
 
 Three commands gained a field at format level 1, so a catalog's log from before this change may not be readable.
 

@@ -9,7 +9,7 @@ on a node.
 
 **Choice.** A batch's *receipt* (digests of its id and its content, its version, its count) lies in the same file as its drops,
 in a table sorted by id, and is merged when they are. So no checkpoint can hold a batch's drops without its receipt. Each row has its own
-checksum, because a flipped bit that sent a binary search the wrong way would count a batch twice (`DamageTest` flips every byte).
+checksum, because a flipped bit that sent a binary search the wrong way would count a batch twice (`StoreDamageTest` flips every byte).
 
 It costs 48 bytes a batch, which is 1.9 a drop for the usual small ones, and a search of every live run. With 5.1 million batches in one
 partition and a heap of 32 MB, a save took 21 µs (`lab/run store --batch 1 --points 400000000`, one thread of an overloaded machine).
@@ -36,7 +36,7 @@ is a conflict, unless the batch had fewer than 16 rows. Correcting a bad row wou
 
 `--rejects` changed that again. Someone who corrects a rejected row in place shifts every later batch; each then began with other drops, so got a new id
 and was counted twice. A partition column also makes batches of one or two drops, which two nights could share. So a batch was then named by the
-*file's* first 16 drops and its number in the file, and every shifted batch conflicts (`FormatsIT`). An edit that adds a batch at the end can still get that
+*file's* first 16 drops and its number in the file, and every shifted batch conflicts (`InputFormatsIT`). An edit that adds a batch at the end can still get that
 one saved before the conflicts stop the command. Pipes are copied to disk, so that they too are checked before anything is sent.
 
 That still counted a file again, in silence, if it was renamed or edited in its first rows. We weighed three remedies on paper:
@@ -50,7 +50,7 @@ That still counted a file again, in silence, if it was renamed or edited in its 
 **Choice.** Ids come from the file's drops alone. Every batch also carries up to twelve *marks*, kept as receipts without drops, so
 they cost the store no new structure and 48 bytes each, once a file. One names the exact content, one the drops in any order, and the rest
 sample its stretches of 16 places (3 in a tiny file): the first, the last, and the eight of least hash. A file that matches another file's mark, but not the mark of its own exact content, is refused before anything is saved. Short stretches will not do for all: if a quarter of the addresses are visited each day and
-files are sorted, we reckon that stretches of four would refuse most files that are in fact new within a year. `IngestIT` loads 40 such days.
+files are sorted, we reckon that stretches of four would refuse most files that are in fact new within a year. `IngestIT` ingests 40 such days.
 `restore --resume` asks the same question, and goes on only where version 1 carries this backup's mark.
 
 The hashing costs the client: 20 million drops into one node took 17.5 and 19.8 s of its processor, against 14.5 and 15.2 before, and

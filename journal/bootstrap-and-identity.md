@@ -14,7 +14,7 @@ if it guesses "new" it serves version 0 of a partition that held acknowledged dr
 **Choice: unanimous seeds** (`Bootstrap`). Three things close the gaps that remain.
 - *A group is founded once.* Replication founds a group whose members all name each other and hold nothing, which is also
   what three emptied disks look like. So the first leader records `founded` in the catalog, and from then on a node leaves
-  itself out of the list that it passes. Such a partition stays missing (`ComingBackIT`). The window between a group's first
+  itself out of the list that it passes. Such a partition stays missing (`ClusterRestartIT`). The window between a group's first
   election and that record is under a second or so, and `depot up` does not return within it.
 - *A founding draws a random identity*, which every catalog command carries. If all the seeds were emptied and founded anew,
   the old nodes would be refused, instead of being shown an empty chain of plans. That was not enough: see [which disk is foreign](cluster-identity.md).
@@ -30,5 +30,5 @@ is paused or cut off at that moment.
 stopped cluster's ports taken, they cannot reach each other to record it. A moved node now also tells the seeds, and hears who else
 has moved, until its record is right (`AddressAnnouncements`).
 
-**Measured**, on 16 cores of a shared machine. `depot up` returns in 5.9 s for 5 nodes at a load of 10, and in 52 s for 12
-nodes with 600 partitions at a load of nearly 200. Applying 3,000 joins to the map costs 0.13 s of CPU in all.
+**Measured**, on 16 cores of a shared machine. `depot up` returns in 5.9 s for 5 nodes at a load average of 10, and in 52 s for 12
+nodes with 600 partitions at a load average of nearly 200. Applying 3,000 joins to the map costs 0.13 s of CPU in all.

@@ -43,5 +43,5 @@ position. So the members stay as they are, and there are two smaller changes:
 
 ## Tests
 
-All three tests of `RealCopiesIT` fail on 8e57a56. So does the fault suite's `old-copy-from-a-loss`: there plans lacked acknowledged batches, and `latest` went
+All three tests of `ReplicaCopiesIT` fail on 8e57a56. So does the fault suite's `old-copy-from-a-loss`: there plans lacked acknowledged batches, and `latest` went
 back from plan 52 to plan 50. The suite had missed this because it never activated a node that it had declared lost.

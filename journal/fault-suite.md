@@ -58,7 +58,7 @@ Bugs 1, 2 and 5 each have a unit test; those of 1 and 2 were seen to fail before
   short run once missed the planted early acknowledgment, and after the first repair one run in three on two cores still did. Now a
   sync covers only what came before it, and `blackout` cuts the power right after an acknowledgment and discards every unsynced write: six of six
   single rounds on two cores found it.
-- *Wrong:* it demanded that catalog followers come within 4 entries of the leader's log. Under load both lack the 7 that are
+- *Wrong:* it demanded that catalog followers come within 4 entries of the leader's log. Under traffic both lack the 7 that are
   in flight. They must now come within 4 of each other, while plans are published. A stuck follower still fails this.
 - One early trial broke the 60 s rule on 16 cores with a load average of 165: leaders kept timing out. Nothing was changed
   for it. The runs below had machines of their own.
@@ -121,7 +121,7 @@ order of their table.
 
 ### On nine machines
 
-One core and 4 GiB each, 18 partitions, a secret, and `lab/run load` on a tenth for 455 s (commit 77859ed). The faults were
+One core and 4 GiB each, 18 partitions, a secret, and `lab/run traffic` on a tenth for 455 s (commit 77859ed). The faults were
 real: power loss of five single machines (two together, one with its disk wiped) and twice of all nine; four network cuts, one of them
 one-way; a pause; 20% loss with 200 ms of delay; and a seed node destroyed. 45 s after that, every group was healthy with all
 its copies, with no operator; the node was then removed.

@@ -3,7 +3,7 @@
 **Problem.** `--radius 35km` turns the problem round: the radius is given and k is sought, with a proof of how small it could be. Both
 searches that we have take a k. Rather than write two more, we search over k with them.
 
-All figures: 5 million `courier` drops from files, 10 s on 8 threads, on 16 cores under a load of 55 to 70 from other work.
+All figures: 5 million `courier` drops from files, 10 s on 8 threads, on 16 cores under a load average of 55 to 70 from other work.
 One run each, except where three are shown.
 
 | For 35 km | Sites | Proved | |

@@ -37,8 +37,8 @@ tokenizer, so they are large for any JSON.
 | segment-net | Nets over it | 500,000 | 389 |
 | segment-audit | Audits and drop lookups over it | 500,000 | 516 |
 | segment-area | Clipping and density over it | 500,000 | 774 |
-| survey | Every kind of query, then answered | 500,000 | 1,333 |
-| survey-result | Their results, resealed, then merged | 500,000 | 1,319 |
+| query | Every kind of query, then answered | 500,000 | 1,333 |
+| query-result | Their results, resealed, then merged | 500,000 | 1,319 |
 | tree-request | A request down the tree, then split into branches | 500,000 | 314 |
 | tree-response | A response up the tree | 500,000 | 669 |
 | run | A resealed run file, with its receipts and arrivals | 500,000 | 576 |

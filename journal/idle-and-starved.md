@@ -1,7 +1,7 @@
 # The cost of idle nodes, and timeouts on overloaded ones
 
-Unless a figure says otherwise, it is one run on part of a 32-core virtual machine that other work kept at a load of 50 to 350.
-Processor times are fairly steady under such a load; waits are not.
+Unless a figure says otherwise, it is one run on part of a 32-core virtual machine that other work kept at a load average of 50 to 350.
+Processor times are fairly steady under such a load average; waits are not.
 
 ## Where an idle node's time went
 
@@ -25,7 +25,7 @@ We did not build groups that sleep altogether. They would save most of what is l
 ## Fixed timeouts collapse
 
 With 200 nodes on 32 cores, groups elected leaders and lost them again (381 of 600, then 250), and the cluster had not formed after three minutes. With cheap
-heartbeats it took 195 and 224 s on a quiet machine, all of it at full load. Smaller thread pools did not help that, though without them a plan ran out of Linux's 32,768 thread ids.
+heartbeats it took 195 and 224 s on a quiet machine, all of it with every core busy. Smaller thread pools did not help that, though without them a plan ran out of Linux's 32,768 thread ids.
 
 Cold, starved nodes answered in over a second. Every poll of peers and every vote was given up before its answer came, and asked again: all the work was
 wasted, and the retries sustained the overload. A group's first election was the worst, with 0.15 to 0.6 s for a round.
@@ -46,7 +46,7 @@ being saved less often by then. The tree's pings have an `AdaptiveTimeout` of th
 **The price:** where live peers do stall, a real death is noticed up to 2.8 s later, and a split vote lasts up to eight times as long. At first a follower both waited longer for its leader and had its timeout
 stretched. On busy cores, three of eight frozen nodes then stalled writes for 5.7 to 7.8 s. With only the first, the worst of eight was 4.08 s, and the 45 nodes formed in 65 s.
 
-**Not shown: that the fault suite passes with all this.** With batched heartbeats alone, two trials passed (163 faults). A third, seed 1799088539, twice took over 60 s to recover, at a load of 100.
+**Not shown: that the fault suite passes with all this.** With batched heartbeats alone, two trials passed (163 faults). A third, seed 1799088539, twice took over 60 s to recover, at a load average of 100.
 With `AdaptiveTimeout`, every trial ran on saturated cores, about a third of one for each node, and none got through without missing that bound: seeds 1799091079 to 1799091082, and replays of
 1799088539, 1799091079 and 1799091080. The last recovered within 5 s from each of five rounds while the cores were free. Those that ran to their end broke no other promise.
 When starved, plans queue for turns until all are refused, and the queue clears only slowly.

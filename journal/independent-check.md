@@ -38,7 +38,7 @@ commands, and 3 to 6 destroyed a partition. All 32 forgeries were caught on the 
 
 ## Time limits
 
-These say little at such a load. Recovery never came near 60 s. After a planner's pause, plans were 3.7, 4.6 and 7.6 s late, where
+These say little at such a load average. Recovery never came near 60 s. After a planner's pause, plans were 3.7, 4.6 and 7.6 s late, where
 3.5 s is promised. Five refusals came 13.8 to 17.2 s after their `seconds`, where 10 s is. Two plans arrived 5.7 and 8.6 s after their
 cut; a client cannot see when they were ready to publish.
 
@@ -109,7 +109,7 @@ on one that is paused or destroyed. The 146 s was at a load average of 911, whil
 |---|---|---|---|---|---|
 | 2d1703f | 9100, 9101 | 7 shared cores | 179 | 565 | 16.9 s |
 | 2d1703f | 8110, 8111, 8120, 8121 | own | 358 | 1,349 | 20.1 s |
-| 2d1703f | `lab/run load`, 123 | 8 machines, during seed 122 | 9 | 277 | 8.8 s |
+| 2d1703f | `lab/run traffic`, 123 | 8 machines, during seed 122 | 9 | 277 | 8.8 s |
 | 96e7a83 | 7100, 7101, 1799088539, 1799091079 | own | 343 | 1,233 | 21.2 s |
 | 2d1703f | 1799091080 | 6 shared cores | 81 | 402 | 10.7 s |
 

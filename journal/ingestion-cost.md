@@ -23,7 +23,7 @@ A whole cluster's directory, logs and checkpoints included, held 14.1 bytes a dr
 cursors compares coordinates about six times a drop, and Z-order on doubles is not cheap. A loser tree that remembers the grid level at which each
 place first differs from the one that beat it (offset-value coding) decides most matches on two integers, and hands the writer the level that it needs anyway.
 
-Nanoseconds a drop spent merging, over a whole load of 12.8 million in batches of 65,536:
+Nanoseconds a drop spent merging, over a whole ingestion of 12.8 million in batches of 65,536:
 
 | A run is merged when the newer ones outweigh it | Runs at the end | Heap | Loser tree |
 |---|---|---|---|

@@ -5,7 +5,7 @@ can prove is the optimum of a linear programme: put the greatest weight on drops
 largest radius at which the total is above k. On courier that seems to be about 33.3 km. **So a factor of 1.05 is out of reach
 of the bound**: it would take a radius under 35 km. What can be won is getting near 33.3 soon, on any data.
 
-All figures are from 8 cores of a 32-core machine whose other cores were at a load of 20 to 110, for k = 2,000 unless they say
+All figures are from 8 cores of a 32-core machine whose other cores were at a load average of 20 to 110, for k = 2,000 unless they say
 otherwise. They are single runs unless a range is given. `lab/run bound` repeats the results. The trials of settings used
 throwaway drivers; commit 3e3fc40 has most of those settings as system properties.
 

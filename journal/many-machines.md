@@ -37,7 +37,7 @@ A map is now saved at an interval of one second for every hundred of its records
 on the saved map, since any disk may be old. With that alone, 185 and then 100 groups had no leader at a time, under a backfill. The rest was leaders
 that stepped down because a peer was slow; see [Ratis's settings](ratis-settings.md).
 
-**Wrong guess:** that the catalog would be the bottleneck, with 3,000 nodes joining through one log. A seed's load stayed near 4 of 8 cores, and the
+**Wrong guess:** that the catalog would be the bottleneck, with 3,000 nodes joining through one log. A seed's processor use stayed near 4 of 8 cores, and the
 nodes joined as fast as their JVMs started.
 
 ## The status
@@ -48,8 +48,8 @@ of the machine that asked, which also led the catalog. Over 64 nodes it now asks
 ## A repair onto a dead machine
 
 We destroyed four of 100 machines at once. Two of their twelve replicas were first sent to *another node of a destroyed machine*, and came back
-20 to 40 s later than the rest. Such a node has just been relieved of its own replica, so it is the least loaded of all; and no leader reports a node
-that holds nothing. A tie-break for the least loaded machine, added that day so that each machine leads one partition, made it worse.
+20 to 40 s later than the rest. Such a node has just been relieved of its own replica, so it is the least occupied of all; and no leader reports a node
+that holds nothing. A tie-break for the least occupied machine, added that day so that each machine leads one partition, made it worse.
 Now a machine on which any node is away comes last.
 
 ## Keeping the tree's links open

@@ -8,7 +8,7 @@ only a JDK and Maven.
 - *npm in the build.* Nothing vendored, but `./depot` would need Node.
 - *One document, assembled from vendored resources.* A node serves it empty; a file carries its plan.
 
-**Choice: one document.** It costs 2.5 MB of libraries and outlines at every load, uncompressed, and in the repository. `tools/vendor-web`
+**Choice: one document.** It costs 2.5 MB of libraries and outlines at every visit, uncompressed, and in the repository. `tools/vendor-web`
 refreshes them. Euclidean plans use the same map, scaled into one degree at the equator, under a grid drawn in HTML.
 
 **Density** is a query like any other, in squares that double until they fit a budget. It shows the drops as they are now, not at a plan's

@@ -1,9 +1,9 @@
 # A node's footprint
 
 **Problem.** Machines of 4 GiB run several nodes each, so a data node with three replicas should idle under 150 MiB and stay
-under 350 MiB under load, apart from mapped files. The first whole node idled at 231 to 241 MiB.
+under 350 MiB under traffic, apart from mapped files. The first whole node idled at 231 to 241 MiB.
 
-All figures are from 16 cores of a shared 32-core machine at a load between 10 and 100, one run each, for two to five nodes that
+All figures are from 16 cores of a shared 32-core machine at a load average between 10 and 100, one run each, for two to five nodes that
 hold three partitions **and** the catalog. "Private" leaves out mapped files, which here are mostly the JVM's own.
 
 | Idle, about 40 s after starting | Resident MiB | Private MiB |
@@ -35,7 +35,7 @@ asks for a collection whenever the garbage passes 80 MiB or the live size.
 | 48 MiB | 243 to 287 | 0.6 to 0.8 s | 91 ms |
 
 The larger young generation is clearly faster, and never given back: it would add 36 MiB to an idle node. So it now starts at 12 MiB
-and [grows with the heap](ingestion-cost.md). Half a minute after that load a node was still at 168 to 187 MiB
+and [grows with the heap](ingestion-cost.md). Half a minute after ingestion a node was still at 168 to 187 MiB
 private, so the idle figure holds for a fresh node and not for one that has just worked.
 
 **Planners** use G1 and half the machine's memory, up to 16 GiB. With G1's own choice of 32 MiB regions one idled at 378 to 422 MiB; with

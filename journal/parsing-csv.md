@@ -13,7 +13,7 @@ the rest, so trust the memory and the processor seconds more than the waits.
 | One file | 12.7 | 2,247 | 18.2 | 11.8 | 4.7 |
 
 A plan over 600 files costs 44 processor seconds. The only run on a fairly quiet machine, before the heap was tuned,
-took 3.4 s. Two runs at a load of over 130 took 32 and 41 s.
+took 3.4 s. Two runs at a load average of over 130 took 32 and 41 s.
 
 ## Parsing was not the problem
 
@@ -56,7 +56,7 @@ before chunks were merged.
 The wrong guess was that arrays too large for a region were to blame; making them fit made things worse. What helped was to
 stop G1 from growing the heap merely to collect less often. Small regions then help too, as a chunk's arrays are
 neither copied nor promoted, and are freed at the next collection. The price is more pauses: up to a fifth of a search's time
-at a load of over 100. We have not measured that on a quiet machine. `java -jar` without the launcher gets the first row.
+at a load average of over 100. We have not measured that on a quiet machine. `java -jar` without the launcher gets the first row.
 
 ## A file that was cut off
 

@@ -22,7 +22,7 @@ the catalog marks it away, and all its groups are repaired. A node that finds it
 has failed still answers, so it reports itself.
 
 - *A wrong guess: that any group's silence should get a node replaced.* With 150 groups a node, `--repair-after 10` and a machine
-  at a load of 200, a node that was merely the slowest to start was reported twice, and about 25 of its replicas were moved
+  at a load average of 200, a node that was merely the slowest to start was reported twice, and about 25 of its replicas were moved
   away and then moved back. A leader now goes by the *shortest* silence among the groups that it shares with the node.
 - A leader that wakes from a pause finds everyone silent, so the last three seconds of a silence must pass while the leader is running (`ReplacementTimer`).
 
@@ -35,7 +35,7 @@ map and the group's leader have no use for it.
 
 The policy (`PlacementPolicy`, `ReplicaMovePlanner`) is a pure function that the catalog's leader evaluates outside the log. Inside, any change to
 it would alter how old entries replay. Rendezvous hashing would need no stored placement, but at one replica a node it leaves
-a third of the nodes empty, and it ignores `--home`. Assigning each replica to the least loaded node is even to within one replica and one
+a third of the nodes empty, and it ignores `--home`. Assigning each replica to the least occupied node is even to within one replica and one
 leader for every shape in `PlacementPolicyTest`. It needed a last pass: the final partitions may find the emptiest nodes already
 among their own, which left a gap of two and a copy just after founding. For 3,000 nodes and 1,000 partitions the first
 placement takes 0.54 s of CPU, and the repair of 1% of the machines 33 ms.

@@ -4,7 +4,7 @@
 factor of 1.122 to 1.136, although audits were quick. And wherever audits were slow, as in courier-mixed, [constraint generation](constraint-generation.md) ran out of rounds.
 
 Trials used *dense*: courier with 300 million scattered drops, as 6 billion have, and a hundredth of the towns' drops, which fill their cells anyway.
-They ran in one process, with a delay added to audits, on cores of a machine whose load was 60 to 290. They are single runs unless they say otherwise,
+They ran in one process, with a delay added to audits, on cores of a machine whose load average was 60 to 290. They are single runs unless they say otherwise,
 and differences under 0.1 km are noise.
 
 ## How we knew

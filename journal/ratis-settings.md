@@ -4,7 +4,7 @@
 Our first version on Ratis idled at 192 MiB with three groups and peaked at 1,292.
 
 Figures are from `lab/run replication`: three processes of replication alone, on 16 cores of a shared 32-core machine at a
-load of 14 to 120, with one disk. Rates swing severalfold with that load, so they show no more than an order of magnitude.
+load average of 14 to 120, with one disk. Rates swing severalfold with that load average, so they show no more than an order of magnitude.
 
 ## Our own gRPC service
 
@@ -25,12 +25,12 @@ The rates are from alternating runs; the idle figures from one run each, of a no
 ## Election timeouts
 
 A follower looks at the clock once a timeout, so it can take two to miss its leader. Timeouts of 1 to 2 s gave up to 3.8 s in
-the trial, too near the 4 s allowed. We use 0.8 to 1.2 s, with a heartbeat every 0.4 s. No load below caused an election.
+the trial, too near the 4 s allowed. We use 0.8 to 1.2 s, with a heartbeat every 0.4 s. No traffic below caused an election.
 
 | Until every group has a leader | Killed | Paused |
 |---|---|---|
 | 3 groups, 16 trials of each | 0.9 to 1.9 s | 0.8 to 1.4 s |
-| 150 groups, 2 trials of each, load 70 | 1.9, 2.6 s | 1.9, **4.7 s** |
+| 150 groups, 2 trials of each, load average 70 | 1.9, 2.6 s | 1.9, **4.7 s** |
 
 ## Memory
 

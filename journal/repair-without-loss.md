@@ -58,7 +58,7 @@ setting turns it off.
 ## Why the fault suite missed these
 
 It had no failed reads or syncs, and no damaged messages. Its flipped bits did not meet the narrow windows above: before a segment's first checkpoint and followed by
-two restarts under load, or a damaged replica ahead of its only source replica. And it judged what clients saw, so a group that ran on two good copies looked the same as one on three.
+two restarts under traffic, or a damaged replica ahead of its only source replica. And it judged what clients saw, so a group that ran on two good copies looked the same as one on three.
 
 ## Evidence
 

@@ -49,7 +49,7 @@ processor time with it, against 56.3 and 58.0 s with the old sweep and without t
 ## Before and after, on the real clock
 
 Commit 8e57a56 against 9f68fb6, alternately, in one process after a warm-up plan. k = 2,000, four threads on four cores, 3 million courier drops or
-2 million uniform ones. **The machine was busy:** its 32 cores had a load of 140 to 245. Medians, with the range of the factor; radii of courier in km.
+2 million uniform ones. **The machine was busy:** its 32 cores had a load average of 140 to 245. Medians, with the range of the factor; radii of courier in km.
 
 | Ten seconds, three runs | Radius before | After | Bound before | After | Factor before | After |
 |---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 plans and verifies on 21 made-up terrains, in one process; `Terrain` describes them.
 
 Each cell has the factor after 1 s and after 10 s, and in bold any wait that broke the promise of 10% or 0.2 s. Single runs on six cores of a
-heavily loaded 32-core machine, at `d1f41e9` down to far-square and `c1f4f8f` from there. All 168 plans verified, the slowest in 5.6 s.
+very busy 32-core machine, at `d1f41e9` down to far-square and `c1f4f8f` from there. All 168 plans verified, the slowest in 5.6 s.
 
 | Terrain | k = 10 | 100 | 2,000 | 20,000 |
 |---|---|---|---|---|
@@ -31,7 +31,7 @@ heavily loaded 32-core machine, at `d1f41e9` down to far-square and `c1f4f8f` fr
 | gaussian-4d | 1.14; 1.05 | 1.25; 1.16 | 1.94; 1.30 | 2.05 (**3.6 s**); 1.69 |
 
 An earlier pass, before the changes below, had one second on world at 1.06 for k = 2,000, and on clumps-4d at 1.51. We have not found out how much
-of that difference is load. A uniformly filled surface cannot be proved much below 1.10, since discs that cover it must overlap, and a volume fares worse.
+of that difference is other work on the machine. A uniformly filled surface cannot be proved much below 1.10, since discs that cover it must overlap, and a volume fares worse.
 
 ## What it found
 

@@ -3,7 +3,7 @@
 **Problem.** Tokens, the secret and every drop crossed the network in the clear. But a cluster may be thousands of nodes on
 one-core machines, and one without TLS must not pay for it. [How to use it](../docs/tls.md).
 
-All figures are from 14 cores of a 32-core machine at a load of 60 to 160, so processor seconds say more than waits do.
+All figures are from 14 cores of a 32-core machine at a load average of 60 to 160, so processor seconds say more than waits do.
 
 ## Who makes the certificates
 
@@ -50,10 +50,10 @@ new connection. Four pairs of runs, each with its own seed. After every run a pl
 
 That is 6% more work on the nodes for a backfill, and no difference in a first plan that this machine can show. Two more pairs, after
 data nodes had been told to optimise later, were worse: 85 and 83 processor seconds against 76 and 68, or 17%. One of those runs met a
-load of 160, and took 24.5 s against 10.9, and 3.09 s against 1.70 for its first plan.
+load average of 160, and took 24.5 s against 10.9, and 3.09 s against 1.70 for its first plan.
 
 **It costs more on small machines.** Three nodes on one shared core formed a cluster in 29 s against 20, took 3 million drops in 30 s
-against 15, and gave a first plan in 4.7 s against 3.2 (one run each). On all the cores, the same small load cost the nodes 13 to 14
+against 15, and gave a first plan in 4.7 s against 3.2 (one run each). On all the cores, the same small ingestion cost the nodes 13 to 14
 processor seconds against 9 to 10. We guessed that the cipher was waiting for the optimising compiler, which alone uses the processor's AES
 instructions. Having it compiled a hundred times sooner gave 10 to 13, but added 3 to the start, so that was dropped.
 
@@ -64,5 +64,5 @@ from one, so on thousands of nodes it would cost that one many seconds, and may 
 ## Tried by hand, beside the tests
 
 A cluster with 9 million drops was stopped, given TLS and started. While it took 18 million more, its CA was changed in the three steps, one
-node was killed and wiped, started without TLS (both sides logged why), and then with it. No load failed, and the plan verified with all 27 million.
+node was killed and wiped, started without TLS (both sides logged why), and then with it. No ingestion failed, and the plan verified with all 27 million.
 Certificates that ran out under a live cluster got one line on each node and from the client; 6 s after a renewal it was healthy, with no restart.

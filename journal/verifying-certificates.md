@@ -8,7 +8,7 @@ it publishes. The verifier must check it again by other means, on the sphere and
 Witnesses, of which no ball may hold two, need only each row's nearest neighbour, from a vantage-point tree. That is exact
 at any margin.
 
-Everything else is one branch and bound over regions of centres (`HeavyBallSearch`). A row is in all of a region's balls, in none,
+Everything else is one branch and bound over regions of centres (`AllCentresBallCheck`). A row is in all of a region's balls, in none,
 or in doubt. The region is cleared if the rows that are in all balls or in doubt are light enough together, and is otherwise halved. Sums are
 of integers, and L is widened by the rounding error, so error can only reject. A space supplies just its regions:
 

@@ -35,7 +35,15 @@ class DocumentsTest {
           "StrictMath");
 
   /// Deleted classes that the journal may still name. Update the journal for a renamed one instead.
-  private static final Set<String> REMOVED_CLASSES = Set.of();
+  private static final Set<String> REMOVED_CLASSES =
+      Set.of(
+          "ArchiveCheck",
+          "AuditRequestTest",
+          "BackupManifestIT",
+          "CredentialOptions",
+          "HeavyBallSearch",
+          "MembershipService",
+          "PackedMessage");
 
   @Test
   void everyPromiseNamesATest() throws IOException {

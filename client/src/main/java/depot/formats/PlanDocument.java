@@ -115,7 +115,7 @@ record PlanDocument(
   record SiteEntry(
       List<Double> at, Optional<Long> drops, Optional<Double> radius, Optional<Boolean> fixed) {
     static SiteEntry of(Plan plan, int site) {
-      Optional<Plan.SiteStatistics> statistics = Optional.ofNullable(plan.service());
+      Optional<Plan.SiteStatistics> statistics = Optional.ofNullable(plan.statistics());
       return new SiteEntry(
           boxed(plan.sites().at(site)),
           statistics.map(all -> all.drops()[site]),
@@ -139,7 +139,7 @@ record PlanDocument(
         plan.complete(),
         plan.missing(),
         Optional.of(plan.coverage().openLoads()),
-        Optional.of(plan.service() != null),
+        Optional.of(plan.statistics() != null),
         plan.coverage().drops(),
         onlyIf(scope.hasArea(), plan.dropsLeftOut()),
         plan.radius(),
@@ -147,7 +147,7 @@ record PlanDocument(
         onlyIf(asked.kind() == Question.Kind.PLAN, plan.factor()),
         onlyIf(asked.kind() == Question.Kind.FEWEST, plan.leastSites()),
         Optional.of(CertificateEntry.of(plan.certificate())),
-        Optional.ofNullable(plan.service())
+        Optional.ofNullable(plan.statistics())
             .map(all -> new FarthestDropEntry(boxed(all.farthestDrop()), all.farthestPartition())),
         Optional.of(QuestionJson.toTree(asked)),
         Optional.ofNullable(plan.movement()),
@@ -251,7 +251,7 @@ record PlanDocument(
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
       throw mustBe("complete", expected, complete);
     }
-    if (plan.service() == null && farthestDrop.isPresent()) {
+    if (plan.statistics() == null && farthestDrop.isPresent()) {
       throw new IllegalArgumentException("farthestDrop is given, but exact is false");
     }
     if (plan.question().kind() == Question.Kind.PLAN) {

@@ -12,15 +12,18 @@ public final class SiteFormats {
 
   /// `sites.csv`, which can itself be read as drops.
   public static byte[] csv(Plan plan) {
-    Plan.SiteStatistics service = plan.service();
-    if (service == null) {
+    Plan.SiteStatistics statistics = plan.statistics();
+    if (statistics == null) {
       return DropCsv.write(plan.sites());
     }
     return DropCsv.write(
         plan.sites(),
         plan.fixedSites() == 0 ? ",drops,radius" : ",drops,radius,fixed",
         (row, site) -> {
-          row.append(',').append(service.drops()[site]).append(',').append(service.radii()[site]);
+          row.append(',')
+              .append(statistics.drops()[site])
+              .append(',')
+              .append(statistics.radii()[site]);
           if (plan.fixedSites() > 0) {
             row.append(',').append(site < plan.fixedSites());
           }

@@ -17,7 +17,7 @@ public final class AuditRequest {
   private final double beyond;
   private @Nullable KdTree tree;
 
-  /// A negative `beyond` asks for a [#tally].
+  /// A negative `beyond` asks for a [#counting] audit.
   public AuditRequest(Points sites, double beyond) {
     if (sites.isEmpty() || Double.isNaN(beyond)) {
       throw new IllegalArgumentException(
@@ -34,9 +34,8 @@ public final class AuditRequest {
     return new AuditRequest(sites, Math.max(distance, 0));
   }
 
-  /// A *tally* is an audit that finds each site's farthest drop, and counts the drops nearest to
-  /// it.
-  public static AuditRequest tally(Points sites) {
+  /// A *counting audit* finds each site's farthest drop, and counts the drops nearest to it.
+  public static AuditRequest counting(Points sites) {
     return new AuditRequest(sites, NO_THRESHOLD);
   }
 
@@ -67,7 +66,7 @@ public final class AuditRequest {
     return vectors;
   }
 
-  /// Whether this is a [#tally].
+  /// Whether this is a [#counting] audit.
   public boolean counts() {
     return beyond < 0;
   }

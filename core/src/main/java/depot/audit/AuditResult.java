@@ -19,7 +19,8 @@ public record AuditResult(List<Finding> findings) {
 
   /// A site's farthest drop in one direction.
   ///
-  /// @param drops in a tally, which has one sector, all the drops nearest to the site; otherwise 0
+  /// @param drops in a counting audit, which has one sector, all the drops nearest to the site;
+  ///   otherwise 0
   public record Finding(
       int site, int sector, double distance, double[] drop, int partition, long drops) {
     /// Orders findings; there are at most 256 sectors.

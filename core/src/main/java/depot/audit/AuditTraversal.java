@@ -14,8 +14,8 @@ import java.util.Arrays;
 ///
 /// Going down a segment's tree, each node keeps only the *candidates*: sites that may be nearest to
 /// some place under it. A node is left unopened if no place in it can be the farthest so far and,
-/// in a tally, one candidate is nearest to them all. So only leaves on the border between sites, or
-/// near the radius of one, are ever read.
+/// in a counting audit, one candidate is nearest to them all. So only leaves on the border between
+/// sites, or near the radius of one, are ever read.
 ///
 /// Where a segment's drops are sparser than the sites, filtering stops paying, and each drop looks
 /// its site up in a tree of them all.

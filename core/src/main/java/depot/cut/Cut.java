@@ -133,7 +133,7 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
   }
 
   public AuditResult tally(Points sites) {
-    return ask(new AuditQuery(AuditRequest.tally(sites)));
+    return ask(new AuditQuery(AuditRequest.counting(sites)));
   }
 
   @Override

@@ -9,7 +9,11 @@ import java.util.Arrays;
 ///
 /// The bound is ready to publish, already rounded down.
 ///
+/// @param rows the drops that have a weight
+/// @param weights for each row, a positive weight
+/// @param lowerBound the radius that no k sites can beat; 0 claims nothing
 /// @param discs more rows, which stand for areas that drops fill
+/// @param centres the centres for which the limit on a ball's weight holds
 public record Certificate(
     Points rows, long[] weights, double lowerBound, SolidDiscs discs, Centres centres) {
   /// The centres whose balls count, where the question has no candidate sites.

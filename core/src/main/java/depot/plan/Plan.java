@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// @param sites the question's fixed depots in their order, and then the new sites
 /// @param radius the distance from the farthest drop to its nearest site, rounded up
 /// @param certificate its bound is 0 unless the question gave k
-/// @param service null for a one-round plan, whose radius is only an upper bound
+/// @param statistics null for a one-round plan, whose radius is only an upper bound
 /// @param movement null unless the plan started from an earlier one
 /// @param steps what each step of planning cost
 /// @param leftOut for each partition that has drops outside the question's area, how many
@@ -39,7 +39,7 @@ public record Plan(
     Points sites,
     double radius,
     Certificate certificate,
-    @Nullable SiteStatistics service,
+    @Nullable SiteStatistics statistics,
     @Nullable Movement movement,
     List<Step> steps,
     SortedMap<Integer, Long> leftOut,
@@ -88,7 +88,7 @@ public record Plan(
       Points sites,
       double radius,
       Certificate certificate,
-      @Nullable SiteStatistics service,
+      @Nullable SiteStatistics statistics,
       @Nullable Movement movement,
       List<Step> steps,
       SortedMap<Integer, Long> leftOut,
@@ -102,7 +102,7 @@ public record Plan(
         sites,
         radius,
         certificate,
-        service,
+        statistics,
         movement,
         steps,
         leftOut,
@@ -162,7 +162,7 @@ public record Plan(
         sites,
         radius,
         certificate,
-        service,
+        statistics,
         movement,
         steps,
         leftOut,

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 /// they are widened to ρ, and so must overlap. A [DiscKernel] counts that overlap, which weights on
 /// drops alone cannot. `docs/guarantees.md` has the exact claim and its proof.
 ///
-/// @param sizes each the size of a kernel
+/// @param centres the centre of each disc, in a space of two dimensions
+/// @param sizes for each disc, its radius in units of its scale; a kernel of that size must exist
+/// @param holes for each disc, the distance within which each of its points has a drop
+/// @param weights for each disc, a positive weight, in the units of the certificate's rows
 /// @param kernelTables the text of `kernels.txt`, if the kernels are not [DiscKernel#PROVED]
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record SolidDiscs(

@@ -18,9 +18,9 @@ public record SuspectSite(int site, long drops, double isolation) {
   /// The suspect sites of a plan, the most isolated first. A one-round plan has none, as it counts
   /// no drops.
   public static List<SuspectSite> of(Plan plan) {
-    Plan.SiteStatistics service = plan.service();
+    Plan.SiteStatistics statistics = plan.statistics();
     Points sites = plan.sites();
-    if (service == null || sites.size() < 2) {
+    if (statistics == null || sites.size() < 2) {
       return List.of();
     }
     // The threshold grows with the mean demand, because bad addresses repeat as good ones do. It
@@ -29,11 +29,11 @@ public record SuspectSite(int site, long drops, double isolation) {
     long maxDrops = Math.min(Math.max(FEW_DROPS, meanDemand / 1_000), meanDemand / 10);
     var nearest = new NearestNeighbourIndex(sites);
     return IntStream.range(plan.fixedSites(), sites.size())
-        .filter(site -> service.drops()[site] > 0 && service.drops()[site] <= maxDrops)
+        .filter(site -> statistics.drops()[site] > 0 && statistics.drops()[site] <= maxDrops)
         .mapToObj(site -> {
           int neighbour = nearest.toExcept(sites, site, site);
           return new SuspectSite(
-              site, service.drops()[site], sites.distance(site, sites, neighbour));
+              site, statistics.drops()[site], sites.distance(site, sites, neighbour));
         })
         .filter(suspect -> suspect.isolation() > 2 * plan.radius())
         .sorted(Comparator.comparingDouble(SuspectSite::isolation).reversed())

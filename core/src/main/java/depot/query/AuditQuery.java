@@ -16,7 +16,7 @@ public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
     return audit.run(snapshot.partition(), snapshot.segments());
   }
 
-  /// A tally is repeated when it has taken so long that its cut is too old to publish.
+  /// A counting audit is repeated when it has taken so long that its cut is too old to publish.
   @Override
   public boolean mayRepeat() {
     return audit.counts();

@@ -30,7 +30,9 @@ public final class QueryWarmUp {
         net.points()
             .select(IntStream.iterate(0, i -> i < net.size(), i -> i + CELLS_PER_SITE).toArray());
     double radius =
-        answerThroughCodec(new AuditQuery(AuditRequest.tally(sites)), snapshot).result().radius();
+        answerThroughCodec(new AuditQuery(AuditRequest.counting(sites)), snapshot)
+            .result()
+            .radius();
     answerThroughCodec(
         new AuditQuery(AuditRequest.beyond(sites, AUDIT_THRESHOLD_SHARE * radius)), snapshot);
   }

@@ -2,38 +2,38 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.plan.Certificate;
-import depot.verify.CertificateCheck.HeavyBall;
+import depot.verify.CertificateCheck.OverweightBall;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 
-/// Weighs the open ball of a certificate's radius around each of some given centres: candidate
-/// sites, or drops. Safe for any number of threads.
+/// Checks a certificate's weight limit for the open balls at a finite set of centres: candidate
+/// sites, or drops. [AllCentresBallCheck] does so for centres anywhere. Thread-safe.
 final class CandidateBallCheck {
   private final Certificate certificate;
   private final WeightLimit limit;
-  private final ReferenceGeometry ruler;
+  private final ReferenceGeometry geometry;
   private final double[] rows;
   private final VantagePointTree rowTree;
   private final VantagePointTree discTree;
-  private final double chord;
-  private final double discChord;
+  private final double boundChord;
+  private final double maxSupportChord;
 
   CandidateBallCheck(Certificate certificate, ScaledDiscs discs, WeightLimit limit) {
     this.certificate = certificate;
     this.limit = limit;
-    ruler = new ReferenceGeometry(certificate.rows().space());
-    rows = ruler.vectors(certificate.rows());
-    rowTree = new VantagePointTree(rows, 2 * ruler.chordError());
-    discTree = new VantagePointTree(ruler.vectors(discs.centres()), 2 * ruler.chordError());
-    chord = ruler.chord(certificate.lowerBound());
-    discChord = ruler.chord(discs.maxSupportRadius());
+    geometry = new ReferenceGeometry(certificate.rows().space());
+    rows = geometry.vectors(certificate.rows());
+    rowTree = new VantagePointTree(rows, 2 * geometry.chordError());
+    discTree = new VantagePointTree(geometry.vectors(discs.centres()), 2 * geometry.chordError());
+    boundChord = geometry.chord(certificate.lowerBound());
+    maxSupportChord = geometry.chord(discs.maxSupportRadius());
   }
 
   /// The first ball that holds more than is allowed.
-  Optional<HeavyBall> findHeavyBall(Points centres, int threads) {
-    double[] vectors = ruler.vectors(centres);
+  Optional<OverweightBall> findOverweightBall(Points centres, int threads) {
+    double[] vectors = geometry.vectors(centres);
     try (var pool = new ForkJoinPool(threads)) {
       return pool.submit(() ->
               IntStream.range(0, centres.size())
@@ -46,25 +46,25 @@ final class CandidateBallCheck {
     }
   }
 
-  private Optional<HeavyBall> weigh(Points centres, double[] vectors, int centre) {
+  private Optional<OverweightBall> weigh(Points centres, double[] vectors, int centre) {
     long weight = 0;
-    for (int row : rowTree.new Search(vectors).within(centre, chord)) {
-      weight += holds(centres, vectors, centre, row) ? certificate.weights()[row] : 0;
+    for (int row : rowTree.new Search(vectors).within(centre, boundChord)) {
+      weight += containsRow(centres, vectors, centre, row) ? certificate.weights()[row] : 0;
     }
-    int[] discs = discTree.new Search(vectors).within(centre, discChord);
+    int[] discs = discTree.new Search(vectors).within(centre, maxSupportChord);
     double[] vector =
         Arrays.copyOfRange(
             vectors, centre * ReferenceGeometry.STRIDE, (centre + 1) * ReferenceGeometry.STRIDE);
     return weight <= limit.near(vector, 0, discs).throughout()
         ? Optional.empty()
-        : Optional.of(new HeavyBall("the centre " + Verifier.text(centres, centre), weight));
+        : Optional.of(new OverweightBall("the centre " + Verifier.text(centres, centre), weight));
   }
 
-  /// Only a row near the rim is worth measuring.
-  private boolean holds(Points centres, double[] vectors, int centre, int row) {
+  /// The exact distance is computed only for a row near the ball's boundary.
+  private boolean containsRow(Points centres, double[] vectors, int centre, int row) {
     return Math.sqrt(ReferenceGeometry.squaredChord(vectors, centre, rows, row))
-            < 0.999 * chord - ruler.chordError()
-        || !VerificationErrors.covers(
-            ruler.distance(centres, centre, certificate.rows(), row), certificate.lowerBound());
+            < 0.999 * boundChord - geometry.chordError()
+        || !VerificationErrors.isAtLeast(
+            geometry.distance(centres, centre, certificate.rows(), row), certificate.lowerBound());
   }
 }

@@ -12,23 +12,23 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/// Decides whether a certificate proves its bound for k new sites: whether every centre that counts
-/// takes less than one k-th of its weight, and its discs are solid. Whether its rows are real drops
-/// is for the [Verifier].
+/// Decides whether a certificate proves its bound for k new sites: whether the ball at every
+/// allowed centre holds less than one k-th of the total weight, and drops fill its discs. The
+/// [Verifier] checks that its rows are real drops.
 ///
 /// Give it all the covered drops, in any order and from any number of threads, and then ask for its
 /// [#objections].
 public final class CertificateCheck {
-  /// A ball that holds too much.
+  /// A ball whose weight is over the limit.
   ///
   /// @param near the row or disc that shows where it is
-  /// @param weight of its rows
-  record HeavyBall(String near, long weight) {}
+  /// @param weight the total weight of the rows in it
+  record OverweightBall(String near, long weight) {}
 
   /// Below this bound, the error of the sphere's vectors may be what rejects a certificate.
   private static final double SMALL_BOUND_METRES = 1;
 
-  /// Outweighs the rounding of a distance and of a projection.
+  /// Exceeds the relative rounding error of a distance and of a projection.
   private static final double PROJECTION_MARGIN = 1e-10;
 
   private final Certificate certificate;
@@ -37,14 +37,14 @@ public final class CertificateCheck {
   private final @Nullable Points fixed;
 
   /// Why the certificate cannot be checked at all. Otherwise the fields below are set.
-  private @Nullable String malformed;
+  private @Nullable String malformedReason;
 
   private long rowTotal;
   private double discTotal;
   private @Nullable ScaledDiscs discs;
-  private @Nullable HoleCheck holes;
+  private @Nullable DiscSolidityCheck solidity;
   private @Nullable CandidateBallCheck ballsAtDrops;
-  private volatile @Nullable String heavyBallAtDrop;
+  private volatile @Nullable String overweightBallAtDrop;
 
   /// @param siting for sites at drops, balls centred anywhere still count unless the certificate
   ///   says otherwise
@@ -55,9 +55,9 @@ public final class CertificateCheck {
     this.fixed = fixed;
     if (certificate.lowerBound() > 0) {
       try {
-        malformed = prepare();
+        malformedReason = prepare();
       } catch (InvalidDiscException e) {
-        malformed = e.getMessage();
+        malformedReason = e.getMessage();
       }
     }
   }
@@ -68,48 +68,51 @@ public final class CertificateCheck {
         .objections(threads).stream().findFirst();
   }
 
-  /// Takes some of the drops that the plan covers and does not leave out.
+  /// Takes some of the drops in the plan's coverage and scope.
   public void accept(Points drops) {
     accept(drops, new ReferenceGeometry(drops.space()).vectors(drops));
   }
 
   /// Why the certificate does not prove its bound; empty if it does.
   public List<String> objections(int threads) {
-    if (discs == null || malformed != null) {
-      return malformed == null ? List.of() : List.of(notProved(malformed));
+    if (discs == null || malformedReason != null) {
+      return malformedReason == null ? List.of() : List.of(notProved(malformedReason));
     }
     var objections = new ArrayList<String>();
     if (fixed != null) {
       rowNearFixedDepot(fixed).ifPresent(objections::add);
     }
-    if (holes != null) {
-      holes.objection().ifPresent(objections::add);
+    if (solidity != null) {
+      solidity.objection().ifPresent(objections::add);
     }
-    if (heavyBallAtDrop != null) {
-      objections.add(heavyBallAtDrop);
+    if (overweightBallAtDrop != null) {
+      objections.add(overweightBallAtDrop);
     } else if (k > 0 && ballsAtDrops == null) {
-      findHeavyBall(discs, threads).map(this::describe).ifPresent(objections::add);
+      findOverweightBall(discs, threads).map(this::describe).ifPresent(objections::add);
     }
     return objections.stream().map(this::notProved).toList();
   }
 
   void accept(Points drops, double[] vectors) {
-    if (holes != null) {
-      holes.accept(vectors);
+    if (solidity != null) {
+      solidity.accept(vectors);
     }
-    if (ballsAtDrops != null && heavyBallAtDrop == null) {
-      ballsAtDrops.findHeavyBall(drops, 1).map(this::describe).ifPresent(this::acceptHeavyBall);
+    if (ballsAtDrops != null && overweightBallAtDrop == null) {
+      ballsAtDrops
+          .findOverweightBall(drops, 1)
+          .map(this::describe)
+          .ifPresent(this::acceptOverweightBall);
     }
   }
 
-  /// What was found at the drops seen so far, for a check that has seen others.
-  @Nullable String heavyBallAtDrop() {
-    return heavyBallAtDrop;
+  /// An overweight ball centred at a drop seen so far, to pass to a check of other drops.
+  @Nullable String overweightBallAtDrop() {
+    return overweightBallAtDrop;
   }
 
-  void acceptHeavyBall(@Nullable String description) {
+  void acceptOverweightBall(@Nullable String description) {
     if (description != null) {
-      heavyBallAtDrop = description;
+      overweightBallAtDrop = description;
     }
   }
 
@@ -130,65 +133,69 @@ public final class CertificateCheck {
       return "the certificate has no rows";
     }
     discs = scaled;
-    holes = scaled.count() == 0 ? null : new HoleCheck(scaled, certificate.lowerBound());
+    solidity = scaled.count() == 0 ? null : new DiscSolidityCheck(scaled, certificate.lowerBound());
     ballsAtDrops = atDrops && k > 0 ? candidateBalls(scaled) : null;
     return null;
   }
 
-  private Optional<HeavyBall> findHeavyBall(ScaledDiscs scaled, int threads) {
+  private Optional<OverweightBall> findOverweightBall(ScaledDiscs scaled, int threads) {
     if (siting instanceof Siting.Among among) {
-      return candidateBalls(scaled).findHeavyBall(among.candidates(), threads);
+      return candidateBalls(scaled).findOverweightBall(among.candidates(), threads);
     }
     long allowed = (rowTotal - 1) / k;
     var weights = Arrays.stream(certificate.weights()).summaryStatistics();
     if (scaled.count() == 0 && weights.getMax() > allowed) {
       int row = Arrays.stream(certificate.weights()).boxed().toList().indexOf(weights.getMax());
-      return Optional.of(new HeavyBall(nameRow(certificate.rows(), row), weights.getMax()));
+      return Optional.of(new OverweightBall(nameRow(certificate.rows(), row), weights.getMax()));
     }
     if (scaled.count() == 0 && weights.getMin() > allowed / 2) {
-      return closePair();
+      return findCloseWitnesses();
     }
-    Optional<HeavyBall> ball =
-        new HeavyBallSearch(certificate, scaled, rowTotal, discTotal, k).run(threads);
+    Optional<OverweightBall> ball =
+        new AllCentresBallCheck(certificate, scaled, rowTotal, discTotal, k).run(threads);
     boolean small =
         certificate.rows().space() == Space.GEO && certificate.lowerBound() < SMALL_BOUND_METRES;
     return ball.isPresent() && small && scaled.count() == 0
-        ? heavyBallInTangentPlanes(scaled)
+        ? findOverweightBallInTangentPlanes(scaled)
         : ball;
   }
 
   private CandidateBallCheck candidateBalls(ScaledDiscs scaled) {
-    var ruler = new ReferenceGeometry(certificate.rows().space());
-    double[] centres = ruler.vectors(scaled.centres());
-    var limit = new WeightLimit(scaled, centres, ruler.chordError(), rowTotal, discTotal, k);
+    var geometry = new ReferenceGeometry(certificate.rows().space());
+    double[] centres = geometry.vectors(scaled.centres());
+    var limit = new WeightLimit(scaled, centres, geometry.chordError(), rowTotal, discTotal, k);
     return new CandidateBallCheck(certificate, scaled, limit);
   }
 
-  /// A ball that holds too much holds some row, and all its rows are within a diameter of that one.
+  /// An overweight ball holds some row, and all its rows are within a diameter of that one.
   /// Projecting them onto that row's tangent plane lengthens no distance, so a disc of the same
   /// radius holds them there. The plane's coordinates are accurate at any scale.
-  private Optional<HeavyBall> heavyBallInTangentPlanes(ScaledDiscs none) {
+  private Optional<OverweightBall> findOverweightBallInTangentPlanes(ScaledDiscs noDiscs) {
     Points rows = certificate.rows();
     double bound = certificate.lowerBound() * (1 + PROJECTION_MARGIN);
-    var ruler = new ReferenceGeometry(Space.GEO);
-    double[] vectors = ruler.vectors(rows);
+    var geometry = new ReferenceGeometry(Space.GEO);
+    double[] vectors = geometry.vectors(rows);
     VantagePointTree.Search search =
-        new VantagePointTree(vectors, 2 * ruler.chordError()).new Search(vectors);
+        new VantagePointTree(vectors, 2 * geometry.chordError()).new Search(vectors);
     for (int row = 0; row < rows.size(); row++) {
       var projected = new Points.Builder(Space.EUCLIDEAN_2);
       LongStream.Builder weights = LongStream.builder();
       for (int other : search.within(row, 2 * bound)) {
-        if (ruler.distance(rows, row, rows, other) <= 2 * bound) {
-          double[] seen = ReferenceGeometry.direction(rows, row, rows, other);
+        if (geometry.distance(rows, row, rows, other) <= 2 * bound) {
+          double[] direction = ReferenceGeometry.direction(rows, row, rows, other);
           projected.add(
-              Arrays.stream(seen).map(part -> part * ReferenceGeometry.EARTH_METRES).toArray(), 0);
+              Arrays.stream(direction)
+                  .map(part -> part * ReferenceGeometry.EARTH_RADIUS_METRES)
+                  .toArray(),
+              0);
           weights.add(certificate.weights()[other]);
         }
       }
       var local = new Certificate(projected.build(), weights.build().toArray(), bound);
-      Optional<HeavyBall> ball = new HeavyBallSearch(local, none, rowTotal, 0, k).run(1);
+      Optional<OverweightBall> ball =
+          new AllCentresBallCheck(local, noDiscs, rowTotal, 0, k).run(1);
       if (ball.isPresent()) {
-        return Optional.of(new HeavyBall(nameRow(rows, row), ball.get().weight()));
+        return Optional.of(new OverweightBall(nameRow(rows, row), ball.get().weight()));
       }
     }
     return Optional.empty();
@@ -196,18 +203,18 @@ public final class CertificateCheck {
 
   /// For witnesses, of which a ball may hold any one and no two. Two share an open ball exactly
   /// when they are less than twice its radius apart.
-  private Optional<HeavyBall> closePair() {
+  private Optional<OverweightBall> findCloseWitnesses() {
     Points rows = certificate.rows();
-    var ruler = new ReferenceGeometry(rows.space());
-    double[] vectors = ruler.vectors(rows);
+    var geometry = new ReferenceGeometry(rows.space());
+    double[] vectors = geometry.vectors(rows);
     VantagePointTree.Search search =
-        new VantagePointTree(vectors, 2 * ruler.chordError()).new Search(vectors);
+        new VantagePointTree(vectors, 2 * geometry.chordError()).new Search(vectors);
     for (int row = 0; row < rows.size(); row++) {
       for (int other : search.nearest(row, row)) {
-        if (!VerificationErrors.covers(
-            ruler.distance(rows, row, rows, other), 2 * certificate.lowerBound())) {
+        if (!VerificationErrors.isAtLeast(
+            geometry.distance(rows, row, rows, other), 2 * certificate.lowerBound())) {
           return Optional.of(
-              new HeavyBall(
+              new OverweightBall(
                   nameRow(rows, row), certificate.weights()[row] + certificate.weights()[other]));
         }
       }
@@ -217,14 +224,14 @@ public final class CertificateCheck {
 
   private Optional<String> rowNearFixedDepot(Points depots) {
     Points rows = certificate.rows();
-    var ruler = new ReferenceGeometry(rows.space());
+    var geometry = new ReferenceGeometry(rows.space());
     VantagePointTree.Search search =
-        new VantagePointTree(ruler.vectors(depots), 2 * ruler.chordError())
-        .new Search(ruler.vectors(rows));
+        new VantagePointTree(geometry.vectors(depots), 2 * geometry.chordError())
+        .new Search(geometry.vectors(rows));
     for (int row = 0; row < rows.size(); row++) {
       for (int depot : search.nearest(row, -1)) {
-        double distance = ruler.distance(rows, row, depots, depot);
-        if (!VerificationErrors.covers(distance, certificate.lowerBound())) {
+        double distance = geometry.distance(rows, row, depots, depot);
+        if (!VerificationErrors.isAtLeast(distance, certificate.lowerBound())) {
           return Optional.of(
               "%s is only %s from a fixed depot".formatted(nameRow(rows, row), distance));
         }
@@ -237,7 +244,7 @@ public final class CertificateCheck {
     return "the certificate's row " + Verifier.text(rows, row);
   }
 
-  private String describe(HeavyBall ball) {
+  private String describe(OverweightBall ball) {
     return certificate.discs().isEmpty()
         ? "a ball of that radius by %s holds weight %s, which is not less than %s / %s"
             .formatted(ball.near(), ball.weight(), rowTotal, k)

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/// Points that a plan says are drops, crossed off as drops with exactly their coordinates go by.
-/// Safe to share between threads.
+/// Points that a plan says are drops. Each is marked as seen when a drop with exactly its
+/// coordinates is read. Safe to share between threads.
 final class ClaimedDrops {
   private record Place(double x, double y, double z, double w) {
     /// Adding zero makes one value of 0.0 and -0.0.
@@ -41,13 +41,13 @@ final class ClaimedDrops {
     IntStream.range(0, points.size()).forEach(point -> unseen.add(Place.of(points, point)));
   }
 
-  void crossOff(Points drops) {
+  void markSeen(Points drops) {
     if (unseen.isEmpty()) {
       return;
     }
     for (int drop = 0; drop < drops.size(); drop++) {
       Place place = Place.of(drops, drop);
-      // Looking first spares the lock that removing takes.
+      // `contains` takes no lock, whereas `remove` does.
       if (unseen.contains(place)) {
         unseen.remove(place);
       }
@@ -62,8 +62,8 @@ final class ClaimedDrops {
     return matched.toByteArray();
   }
 
-  /// Takes over what was [#matched] elsewhere.
-  void crossOff(byte[] matched) {
+  /// Marks the points that another instance has [#matched].
+  void markSeen(byte[] matched) {
     BitSet.valueOf(matched).stream().forEach(point -> unseen.remove(Place.of(points, point)));
   }
 

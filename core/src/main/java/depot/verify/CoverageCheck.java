@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
-/// Counts each partition's drops, and holds the counts against the plan's. Safe for any number of
+/// Counts each partition's drops, and compares the counts with the plan's. Safe for any number of
 /// threads.
 final class CoverageCheck {
   private final Plan plan;
@@ -22,12 +22,12 @@ final class CoverageCheck {
     this.only = Set.copyOf(plan.question().scope().only());
   }
 
-  /// Whether the plan answers for a partition's drops.
-  boolean concerns(int partition) {
+  /// Whether the plan must cover a partition: it is in scope, and not listed as missing.
+  boolean includes(int partition) {
     return !missing.contains(partition) && isInScope(partition);
   }
 
-  void addServed(int partition, long drops) {
+  void addDrops(int partition, long drops) {
     dropsByPartition.merge(partition, drops, Long::sum);
   }
 
@@ -35,15 +35,15 @@ final class CoverageCheck {
     leftOutByPartition.merge(partition, drops, Long::sum);
   }
 
-  Map<Integer, Long> served() {
+  Map<Integer, Long> dropCounts() {
     return Map.copyOf(dropsByPartition);
   }
 
-  Map<Integer, Long> leftOut() {
+  Map<Integer, Long> leftOutCounts() {
     return Map.copyOf(leftOutByPartition);
   }
 
-  void report(Set<Integer> partitions, VerificationErrors faults) {
+  void report(Set<Integer> partitions, VerificationErrors errors) {
     var unaccounted = new TreeSet<>(only.isEmpty() ? partitions : only);
     unaccounted.addAll(dropsByPartition.keySet());
     unaccounted.removeAll(missing);
@@ -51,18 +51,18 @@ final class CoverageCheck {
       int partition = entry.partition();
       long seen = dropsByPartition.getOrDefault(partition, 0L);
       unaccounted.remove(partition);
-      faults.require(
+      errors.require(
           !missing.contains(partition), "partition %s is both covered and missing", partition);
-      faults.require(
+      errors.require(
           seen == entry.drops(),
           "partition %s has %s drops, not %s",
           partition,
           seen,
           entry.drops());
-      faults.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
+      errors.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
       long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
       long stated = plan.leftOut().getOrDefault(partition, 0L);
-      faults.require(
+      errors.require(
           leftOut == stated,
           "partition %s has %s drops left out, not %s",
           partition,
@@ -70,7 +70,7 @@ final class CoverageCheck {
           stated);
     }
     unaccounted.forEach(partition ->
-        faults.require(false, "partition %s is neither covered nor listed as missing", partition));
+        errors.require(false, "partition %s is neither covered nor listed as missing", partition));
   }
 
   private boolean isInScope(int partition) {

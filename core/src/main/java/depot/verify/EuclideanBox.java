@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 
 /// A box of Euclidean space: its middle, and then its half-width, on each of four axes.
 ///
-/// @param square the square of the balls' radius
-record EuclideanBox(double[] shape, double square) implements CentreRegion {
+/// @param radiusSquared the square of the balls' radius
+record EuclideanBox(double[] middleAndHalfWidths, double radiusSquared) implements CentreRegion {
   private static final int AXES = ReferenceGeometry.STRIDE;
 
   /// The box from the origin to the farthest of these vectors on each axis. A centre outside it
@@ -33,7 +33,7 @@ record EuclideanBox(double[] shape, double square) implements CentreRegion {
   /// Moves the vectors to the origin, and narrows every gap along an axis to at most three radii.
   ///
   /// No ball spans such a gap, before or after, so the same sets share a ball. But n vectors now
-  /// lie within 3n radii, where doubles are fine enough for centres even if the drops are near
+  /// lie within 3n radii, where doubles are precise enough for centres even if the drops are near
   /// 1e15.
   static double[] closeGaps(double[] vectors, double radius) {
     var closed = new double[vectors.length];
@@ -65,41 +65,45 @@ record EuclideanBox(double[] shape, double square) implements CentreRegion {
   }
 
   @Override
-  public double outsideAll(double[] vectors, int offset) {
+  public double excessOverNearestBall(double[] vectors, int offset) {
     double sum = 0;
     for (int axis = 0; axis < AXES; axis++) {
-      double past = Math.abs(vectors[offset + axis] - shape[axis]) - shape[AXES + axis];
+      double past =
+          Math.abs(vectors[offset + axis] - middleAndHalfWidths[axis])
+              - middleAndHalfWidths[AXES + axis];
       // Twice the square if it is positive, and otherwise zero.
       sum += past * (past + Math.abs(past));
     }
-    return sum / 2 - square;
+    return sum / 2 - radiusSquared;
   }
 
   @Override
-  public double outsideSome(double[] vectors, int offset) {
+  public double excessOverFarthestBall(double[] vectors, int offset) {
     double sum = 0;
     for (int axis = 0; axis < AXES; axis++) {
-      double far = Math.abs(vectors[offset + axis] - shape[axis]) + shape[AXES + axis];
+      double far =
+          Math.abs(vectors[offset + axis] - middleAndHalfWidths[axis])
+              + middleAndHalfWidths[AXES + axis];
       sum += far * far;
     }
-    return sum - square;
+    return sum - radiusSquared;
   }
 
   @Override
   public double[] middle() {
-    return Arrays.copyOf(shape, AXES);
+    return Arrays.copyOf(middleAndHalfWidths, AXES);
   }
 
   @Override
   public String middleText() {
-    return Arrays.toString(Arrays.copyOf(shape, 2));
+    return Arrays.toString(Arrays.copyOf(middleAndHalfWidths, 2));
   }
 
   @Override
-  public double reach() {
+  public double boundingRadius() {
     double sum = 0;
     for (int axis = 0; axis < AXES; axis++) {
-      sum += shape[AXES + axis] * shape[AXES + axis];
+      sum += middleAndHalfWidths[AXES + axis] * middleAndHalfWidths[AXES + axis];
     }
     return Math.sqrt(sum);
   }
@@ -108,11 +112,12 @@ record EuclideanBox(double[] shape, double square) implements CentreRegion {
   public EuclideanBox half(boolean upper) {
     int widest = 0;
     for (int axis = 1; axis < AXES; axis++) {
-      widest = shape[AXES + axis] > shape[AXES + widest] ? axis : widest;
+      widest =
+          middleAndHalfWidths[AXES + axis] > middleAndHalfWidths[AXES + widest] ? axis : widest;
     }
-    double[] half = shape.clone();
+    double[] half = middleAndHalfWidths.clone();
     half[AXES + widest] /= 2;
     half[widest] += upper ? half[AXES + widest] : -half[AXES + widest];
-    return new EuclideanBox(half, square);
+    return new EuclideanBox(half, radiusSquared);
   }
 }

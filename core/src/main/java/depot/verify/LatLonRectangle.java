@@ -1,13 +1,13 @@
 package depot.verify;
 
-import static depot.verify.ReferenceGeometry.EARTH_METRES;
+import static depot.verify.ReferenceGeometry.EARTH_RADIUS_METRES;
 
 import java.util.Arrays;
 
 /// A rectangle of latitudes and longitudes. Its tests are the triangle inequality, on chords from
 /// its middle, so they hold for balls of any size, at the poles as anywhere.
 final class LatLonRectangle implements CentreRegion {
-  private static final double METRES_PER_DEGREE = Math.toRadians(EARTH_METRES);
+  private static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
 
   /// Angles within `half` degrees of `middle`.
   private record Span(double middle, double half, double sine, double cosine) {
@@ -24,8 +24,8 @@ final class LatLonRectangle implements CentreRegion {
   private final Span latitude;
   private final Span longitude;
   private final double chord;
-  private final boolean tall;
-  private final double reach;
+  private final boolean splitsLatitude;
+  private final double boundingRadius;
   private final double x;
   private final double y;
   private final double z;
@@ -35,13 +35,13 @@ final class LatLonRectangle implements CentreRegion {
     this.longitude = longitude;
     this.chord = chord;
     // A cosine changes no faster than its angle, so no parallel here is longer than this one. Then
-    // no straight path on the map, from the middle to any point, is longer than the reach.
+    // no straight path on the map, from the middle to any point, exceeds the bounding radius.
     double width = longitude.half * Math.min(1, latitude.cosine + Math.toRadians(latitude.half));
-    tall = latitude.half > width;
-    reach = METRES_PER_DEGREE * Math.sqrt(latitude.half * latitude.half + width * width);
-    x = EARTH_METRES * latitude.cosine * longitude.cosine;
-    y = EARTH_METRES * latitude.cosine * longitude.sine;
-    z = EARTH_METRES * latitude.sine;
+    splitsLatitude = latitude.half > width;
+    boundingRadius = METRES_PER_DEGREE * Math.sqrt(latitude.half * latitude.half + width * width);
+    x = EARTH_RADIUS_METRES * latitude.cosine * longitude.cosine;
+    y = EARTH_RADIUS_METRES * latitude.cosine * longitude.sine;
+    z = EARTH_RADIUS_METRES * latitude.sine;
   }
 
   /// @param chord the balls' radius, as a chord
@@ -50,13 +50,14 @@ final class LatLonRectangle implements CentreRegion {
   }
 
   @Override
-  public double outsideAll(double[] vectors, int offset) {
-    return squareFromMiddle(vectors, offset) - (chord + reach) * (chord + reach);
+  public double excessOverNearestBall(double[] vectors, int offset) {
+    return squareFromMiddle(vectors, offset) - (chord + boundingRadius) * (chord + boundingRadius);
   }
 
   @Override
-  public double outsideSome(double[] vectors, int offset) {
-    return squareFromMiddle(vectors, offset) - (chord - reach) * Math.abs(chord - reach);
+  public double excessOverFarthestBall(double[] vectors, int offset) {
+    return squareFromMiddle(vectors, offset)
+        - (chord - boundingRadius) * Math.abs(chord - boundingRadius);
   }
 
   @Override
@@ -70,13 +71,13 @@ final class LatLonRectangle implements CentreRegion {
   }
 
   @Override
-  public double reach() {
-    return reach;
+  public double boundingRadius() {
+    return boundingRadius;
   }
 
   @Override
   public LatLonRectangle half(boolean upper) {
-    return tall
+    return splitsLatitude
         ? new LatLonRectangle(latitude.half(upper), longitude, chord)
         : new LatLonRectangle(latitude, longitude.half(upper), chord);
   }

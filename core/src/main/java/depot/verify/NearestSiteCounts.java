@@ -35,7 +35,7 @@ final class NearestSiteCounts {
     }
   }
 
-  void add(PartialVerification.Served served) {
+  void add(PartialVerification.NearestSiteGroup served) {
     ties.merge(served.sites(), new Group(served.drops(), served.radius()), Group::plus);
   }
 

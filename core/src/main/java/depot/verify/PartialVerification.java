@@ -7,13 +7,16 @@ import org.jspecify.annotations.Nullable;
 /// What one [Verifier] learnt from its share of the drops, so that many machines can check one
 /// plan. A share that is left out or given twice shows in the counts.
 ///
+/// @param served these drops, grouped by their nearest sites
 /// @param drops for each partition, those in the plan's area
 /// @param leftOut for each partition, those outside it
 /// @param rowsSeen a bit for each row of the certificate, set if it is among these drops
 /// @param sitesSeen the same for the new sites, if they must be drops
-/// @param heavyBall one that is centred at one of these drops, if only such balls count
+/// @param farthestSeen the same for the plan's farthest drop
+/// @param heavyBall describes an overweight ball that is centred at one of these drops, if only
+///   such balls count
 public record PartialVerification(
-    List<Served> served,
+    List<NearestSiteGroup> served,
     Map<Integer, Long> drops,
     Map<Integer, Long> leftOut,
     byte[] rowsSeen,
@@ -21,5 +24,5 @@ public record PartialVerification(
     byte[] farthestSeen,
     @Nullable String heavyBall) {
   /// Drops that have the same nearest sites, and the distance of the farthest of them.
-  public record Served(List<Integer> sites, long drops, double radius) {}
+  public record NearestSiteGroup(List<Integer> sites, long drops, double radius) {}
 }

@@ -7,16 +7,16 @@ import depot.geometry.Space;
 /// shows as a disagreement.
 ///
 /// Searches work on *vectors* of four components, padded with zeros: the coordinates themselves or,
-/// for `geo`, a point of a sphere in metres. Verdicts rest on [#distance].
+/// for `geo`, a point of a sphere in metres. Claims are accepted or rejected by [#distance].
 record ReferenceGeometry(Space space) {
   static final int STRIDE = 4;
-  static final double EARTH_METRES = 6_371_008.8;
+  static final double EARTH_RADIUS_METRES = 6_371_008.8;
 
   /// How far two careful computations of one distance may differ, relative to it.
-  static final double ROUNDING = 1e-13;
+  static final double RELATIVE_ERROR = 1e-13;
 
   /// Below the first radius no two points share a ball, and above the second all do. Beyond them,
-  /// squares would not be doubles.
+  /// squares would underflow or overflow.
   static final double MIN_LENGTH = 1e-130;
 
   static final double MAX_LENGTH = 1e30;
@@ -35,18 +35,20 @@ record ReferenceGeometry(Space space) {
       }
       return Math.sqrt(square);
     }
-    double[] seen = direction(these, a, those, b);
-    return EARTH_METRES * Math.atan2(Math.sqrt(seen[0] * seen[0] + seen[1] * seen[1]), seen[2]);
+    double[] direction = direction(these, a, those, b);
+    return EARTH_RADIUS_METRES
+        * Math.atan2(
+            Math.sqrt(direction[0] * direction[0] + direction[1] * direction[1]), direction[2]);
   }
 
   /// The unit vector of the sphere's point `b`, along the east, north and up of the point `a`.
   static double[] direction(Points these, int a, Points those, int b) {
     double from = these.coordinate(a, 0);
     double to = those.coordinate(b, 0);
-    double turn = shorterTurn(these.coordinate(a, 1), those.coordinate(b, 1));
-    double halfTurn = sine(turn / 2);
-    double sag = 2 * cosine(to) * halfTurn * halfTurn;
-    double east = cosine(to) * sine(turn);
+    double longitudeStep = longitudeDifference(these.coordinate(a, 1), those.coordinate(b, 1));
+    double halfStepSine = sine(longitudeStep / 2);
+    double sag = 2 * cosine(to) * halfStepSine * halfStepSine;
+    double east = cosine(to) * sine(longitudeStep);
     double north = sine(to - from) + sine(from) * sag;
     double up = cosine(to - from) - cosine(from) * sag;
     return new double[] {east, north, up};
@@ -57,10 +59,10 @@ record ReferenceGeometry(Space space) {
     for (int point = 0; point < points.size(); point++) {
       int at = point * STRIDE;
       if (space == Space.GEO) {
-        double ring = EARTH_METRES * cosine(points.coordinate(point, 0));
-        vectors[at] = ring * cosine(points.coordinate(point, 1));
-        vectors[at + 1] = ring * sine(points.coordinate(point, 1));
-        vectors[at + 2] = EARTH_METRES * sine(points.coordinate(point, 0));
+        double parallelRadius = EARTH_RADIUS_METRES * cosine(points.coordinate(point, 0));
+        vectors[at] = parallelRadius * cosine(points.coordinate(point, 1));
+        vectors[at + 1] = parallelRadius * sine(points.coordinate(point, 1));
+        vectors[at + 2] = EARTH_RADIUS_METRES * sine(points.coordinate(point, 0));
       } else {
         System.arraycopy(points.coordinates(), points.offset(point), vectors, at, space.axes());
       }
@@ -76,18 +78,20 @@ record ReferenceGeometry(Space space) {
   /// The straight distance between the vectors of two points that are this far apart.
   double chord(double distance) {
     return space == Space.GEO
-        ? 2 * EARTH_METRES * Math.sin(Math.min(distance / EARTH_METRES, Math.PI) / 2)
+        ? 2 * EARTH_RADIUS_METRES * Math.sin(Math.min(distance / EARTH_RADIUS_METRES, Math.PI) / 2)
         : distance;
   }
 
   /// The inverse of [#chord].
   double arc(double chord) {
-    return space == Space.GEO ? 2 * EARTH_METRES * Math.asin(chord / (2 * EARTH_METRES)) : chord;
+    return space == Space.GEO
+        ? 2 * EARTH_RADIUS_METRES * Math.asin(chord / (2 * EARTH_RADIUS_METRES))
+        : chord;
   }
 
   /// The derivative of [#arc].
   double arcSlope(double chord) {
-    double sine = space == Space.GEO ? chord / (2 * EARTH_METRES) : 0;
+    double sine = space == Space.GEO ? chord / (2 * EARTH_RADIUS_METRES) : 0;
     return 1 / Math.sqrt(1 - sine * sine);
   }
 
@@ -110,7 +114,7 @@ record ReferenceGeometry(Space space) {
   }
 
   /// Measures from the antimeridian when crossing it, where the plain difference would be rounded.
-  private static double shorterTurn(double from, double to) {
+  private static double longitudeDifference(double from, double to) {
     double meridian = Math.copySign(180, to);
     return Math.abs(to - from) <= 180 ? to - from : (to - meridian) - (from + meridian);
   }

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// The verifier's own test for a point in some polygons, boundaries included: it counts the edges
-/// of each polygon that pass above the point. Edges are filed under the strips of x that they span.
+/// of each polygon that pass above the point. Edges are indexed by the strips of x that they span.
 final class ReferencePointInPolygon {
-  private static final int STRIPS = 256;
+  private static final int MAX_STRIPS = 256;
 
   /// From left to right.
   private record Edge(int polygon, double leftX, double leftY, double rightX, double rightY) {
@@ -57,7 +57,7 @@ final class ReferencePointInPolygon {
     }
     double[] xs =
         edges.stream().mapToDouble(edge -> edge.leftX + 0.0).sorted().distinct().toArray();
-    borders = new double[Math.min(STRIPS, xs.length)];
+    borders = new double[Math.min(MAX_STRIPS, xs.length)];
     Arrays.setAll(borders, border -> xs[border * xs.length / borders.length]);
     edgesByStrip = Stream.<List<Edge>>generate(ArrayList::new).limit(borders.length + 1L).toList();
     for (Edge edge : edges) {
@@ -69,7 +69,7 @@ final class ReferencePointInPolygon {
     return borders.length == 0;
   }
 
-  boolean holds(double x, double y) {
+  boolean contains(double x, double y) {
     int enclosing = -1;
     for (Edge edge : edgesByStrip.get(strip(x))) {
       if (x < edge.leftX || x > edge.rightX) {

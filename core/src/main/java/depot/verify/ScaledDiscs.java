@@ -1,6 +1,6 @@
 package depot.verify;
 
-import static depot.verify.ReferenceGeometry.EARTH_METRES;
+import static depot.verify.ReferenceGeometry.EARTH_RADIUS_METRES;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -30,7 +30,7 @@ final class ScaledDiscs {
   /// 1e13. A kernel is of the order of 1.
   static final double KERNEL_ERROR = 1e-9;
 
-  /// A disc that has no meaning, or whose kernel is not proved.
+  /// A disc that is out of range, or whose kernel is not proved.
   static final class InvalidDiscException extends Exception {
     InvalidDiscException(String message) {
       super(message);
@@ -38,14 +38,14 @@ final class ScaledDiscs {
   }
 
   private final SolidDiscs discs;
-  private final ReferenceGeometry ruler;
+  private final ReferenceGeometry geometry;
   private final RadialSpline[] kernels;
   private final double[] scales;
 
   /// @param threads for the proof of any kernels that the certificate brings with it
   ScaledDiscs(Certificate certificate, int threads) throws InvalidDiscException {
     discs = certificate.discs();
-    ruler = new ReferenceGeometry(certificate.rows().space());
+    geometry = new ReferenceGeometry(certificate.rows().space());
     kernels = new RadialSpline[discs.count()];
     scales = new double[discs.count()];
     Map<Double, RadialSpline> bySize = new HashMap<>();
@@ -106,17 +106,18 @@ final class ScaledDiscs {
     return "the disc at " + Verifier.text(discs.centres(), disc);
   }
 
-  /// The weight that new sites must take from the discs, rounded down. Fixed depots take the rest.
+  /// The weight that new sites must take from the discs, rounded down. Fixed depots account for the
+  /// rest.
   double totalWeight(@Nullable Points fixed) {
-    Points depots = fixed == null ? Points.of(ruler.space()) : fixed;
+    Points depots = fixed == null ? Points.of(geometry.space()) : fixed;
     VantagePointTree.Search search =
-        new VantagePointTree(ruler.vectors(depots), 2 * ruler.chordError())
-        .new Search(ruler.vectors(centres()));
+        new VantagePointTree(geometry.vectors(depots), 2 * geometry.chordError())
+        .new Search(geometry.vectors(centres()));
     double total = 0;
     for (int disc = 0; disc < count(); disc++) {
       double taken = 0;
-      for (int depot : search.within(disc, ruler.chord(supportRadius(disc)))) {
-        double distance = ruler.distance(centres(), disc, depots, depot);
+      for (int depot : search.within(disc, geometry.chord(supportRadius(disc)))) {
+        double distance = geometry.distance(centres(), disc, depots, depot);
         taken += kernels[disc].at(distance / scales[disc]) + KERNEL_ERROR;
       }
       total += weight(disc) * Math.max(0, 1 - taken);
@@ -125,8 +126,8 @@ final class ScaledDiscs {
   }
 
   private double scale(int disc, double size, double ballRadius) throws InvalidDiscException {
-    boolean geo = ruler.space() == Space.GEO;
-    double sine = (size + 1) * ballRadius / EARTH_METRES;
+    boolean geo = geometry.space() == Space.GEO;
+    double sine = (size + 1) * ballRadius / EARTH_RADIUS_METRES;
     if (geo
         ? sine > MAX_SINE
         : !(ballRadius >= ReferenceGeometry.MIN_LENGTH
@@ -135,7 +136,7 @@ final class ScaledDiscs {
           "%s is out of range: its size is %s, and the bound plus its hole is %s"
               .formatted(name(disc), size, ballRadius));
     }
-    return geo ? EARTH_METRES * Math.asin(sine) / (size + 1) : ballRadius;
+    return geo ? EARTH_RADIUS_METRES * Math.asin(sine) / (size + 1) : ballRadius;
   }
 
   private static List<DiscKernel> provedKernels(@Nullable String kernelTables, int threads)

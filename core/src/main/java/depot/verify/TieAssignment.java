@@ -15,53 +15,55 @@ import org.jspecify.annotations.Nullable;
 /// way of breaking the ties.
 final class TieAssignment {
   /// Some drops that may go to any of `sites`, of which `held[i]` are now with site `sites[i]`.
-  private record Lot(List<Integer> sites, long[] held) {}
+  private record TiedDrops(List<Integer> sites, long[] held) {}
 
-  /// A step of a path, on which drops of a lot move to its site number `to`. They come from its
-  /// site number `from`, making room there for the step before; on the first step they are new.
-  private record Move(Lot lot, int from, int to, @Nullable Move before) {
+  /// A step of a path, on which drops of a group move to its site number `to`. They come from its
+  /// site number `from`, freeing capacity there for the step before; on the first step they are
+  /// new.
+  private record Move(TiedDrops group, int from, int to, @Nullable Move before) {
     int site() {
-      return lot.sites.get(to);
+      return group.sites.get(to);
     }
   }
 
-  private final long[] room;
-  private final Map<Integer, List<Lot>> lotsBySite = new HashMap<>();
+  private final long[] spareCapacity;
+  private final Map<Integer, List<TiedDrops>> groupsBySite = new HashMap<>();
 
   TieAssignment(long[] statedDrops) {
-    room = statedDrops.clone();
+    spareCapacity = statedDrops.clone();
   }
 
-  /// Whether there is room for these drops, beside all those placed before.
+  /// Assigns these drops, and returns whether the sites had capacity for them beside all those
+  /// assigned before.
   boolean place(List<Integer> sites, long drops) {
-    var lot = new Lot(sites, new long[sites.size()]);
-    sites.forEach(site -> lotsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(lot));
+    var group = new TiedDrops(sites, new long[sites.size()]);
+    sites.forEach(site -> groupsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(group));
     long left = drops;
     while (left > 0) {
-      Move last = pathToRoom(lot);
+      Move last = findAugmentingPath(group);
       if (last == null) {
         return false;
       }
-      left -= shift(last, left);
+      left -= augment(last, left);
     }
     return true;
   }
 
-  private @Nullable Move pathToRoom(Lot lot) {
+  private @Nullable Move findAugmentingPath(TiedDrops group) {
     var reached = new HashSet<Integer>();
     var frontier = new ArrayDeque<Move>();
-    for (int to = 0; to < lot.sites.size(); to++) {
-      frontier.add(new Move(lot, -1, to, null));
+    for (int to = 0; to < group.sites.size(); to++) {
+      frontier.add(new Move(group, -1, to, null));
     }
     while (!frontier.isEmpty()) {
       Move move = frontier.remove();
-      if (room[move.site()] > 0) {
+      if (spareCapacity[move.site()] > 0) {
         return move;
       }
       if (!reached.add(move.site())) {
         continue;
       }
-      for (Lot other : lotsBySite.getOrDefault(move.site(), List.of())) {
+      for (TiedDrops other : groupsBySite.getOrDefault(move.site(), List.of())) {
         int from = other.sites.indexOf(move.site());
         for (int to = 0; other.held[from] > 0 && to < other.sites.size(); to++) {
           frontier.add(new Move(other, from, to, move));
@@ -71,16 +73,16 @@ final class TieAssignment {
     return null;
   }
 
-  private long shift(Move last, long wanted) {
-    long amount = Math.min(wanted, room[last.site()]);
+  private long augment(Move last, long wanted) {
+    long amount = Math.min(wanted, spareCapacity[last.site()]);
     for (Move move = last; move.before != null; move = move.before) {
-      amount = Math.min(amount, move.lot.held[move.from]);
+      amount = Math.min(amount, move.group.held[move.from]);
     }
-    room[last.site()] -= amount;
+    spareCapacity[last.site()] -= amount;
     for (Move move = last; move != null; move = move.before) {
-      move.lot.held[move.to] += amount;
+      move.group.held[move.to] += amount;
       if (move.before != null) {
-        move.lot.held[move.from] -= amount;
+        move.group.held[move.from] -= amount;
       }
     }
     return amount;

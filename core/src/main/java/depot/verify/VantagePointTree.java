@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /// Yianilos's vantage-point tree, which prunes by the triangle inequality alone.
 ///
-/// The node over slots `[from, to)` has its vantage in the first. The nearer half of the rest
+/// The node over slots `[from, to)` has its vantage point in the first. The nearer half of the rest
 /// follows, and then the farther half.
 final class VantagePointTree {
   private static final int LEAF_SIZE = 6;
@@ -14,11 +14,11 @@ final class VantagePointTree {
   private final int[] pointAtSlot;
   private final double[] vectorAtSlot;
   private final double[] median;
-  private final double tie;
+  private final double tieTolerance;
 
-  /// @param tie chords that differ by no more than this, and rounding, are equal
-  VantagePointTree(double[] vectors, double tie) {
-    this.tie = tie;
+  /// @param tieTolerance chords that differ by no more than this, and rounding, are equal
+  VantagePointTree(double[] vectors, double tieTolerance) {
+    this.tieTolerance = tieTolerance;
     Integer[] order =
         IntStream.range(0, vectors.length / ReferenceGeometry.STRIDE)
             .boxed()
@@ -35,8 +35,8 @@ final class VantagePointTree {
                     + i % ReferenceGeometry.STRIDE]);
   }
 
-  /// Sorting leaves the farthest point of each half last, and a point on the rim makes a good
-  /// vantage.
+  /// Sorting leaves the farthest point of each half last, and an outermost point makes a good
+  /// vantage point.
   private void build(double[] vectors, Integer[] order, int from, int to, double[] chords) {
     if (to - from <= LEAF_SIZE) {
       return;
@@ -64,7 +64,7 @@ final class VantagePointTree {
     private final double[] queries;
     private int query;
     private int excluded;
-    private double reach;
+    private double searchRadius;
     private boolean shrinks;
     private int[] points = new int[8];
     private double[] chords = new double[8];
@@ -76,17 +76,17 @@ final class VantagePointTree {
 
     /// The nearest point and all that tie with it, in no particular order.
     ///
-    /// @param excluded a point to pass over, or -1
+    /// @param excluded a point to skip, or -1
     int[] nearest(int query, int excluded) {
       this.query = query;
       this.excluded = excluded;
-      reach = Double.POSITIVE_INFINITY;
+      searchRadius = Double.POSITIVE_INFINITY;
       shrinks = true;
       found = 0;
       visit(0, pointAtSlot.length);
       int kept = 0;
       for (int i = 0; i < found; i++) {
-        if (chords[i] <= reach) {
+        if (chords[i] <= searchRadius) {
           points[kept++] = points[i];
         }
       }
@@ -97,7 +97,7 @@ final class VantagePointTree {
     int[] within(int query, double limit) {
       this.query = query;
       excluded = -1;
-      reach = limit * (1 + ReferenceGeometry.ROUNDING) + tie;
+      searchRadius = limit * (1 + ReferenceGeometry.RELATIVE_ERROR) + tieTolerance;
       shrinks = false;
       found = 0;
       visit(0, pointAtSlot.length);
@@ -115,21 +115,26 @@ final class VantagePointTree {
       int middle = middle(from, to);
       boolean inside = chord < median[from];
       visit(inside ? from + 1 : middle, inside ? middle : to);
-      if (Math.abs(chord - median[from]) <= reach + ReferenceGeometry.ROUNDING * chord) {
+      if (Math.abs(chord - median[from])
+          <= searchRadius + ReferenceGeometry.RELATIVE_ERROR * chord) {
         visit(inside ? middle : from + 1, inside ? to : middle);
       }
     }
 
     private double consider(int slot) {
       double chord = Math.sqrt(ReferenceGeometry.squaredChord(queries, query, vectorAtSlot, slot));
-      if (chord <= reach && pointAtSlot[slot] != excluded) {
+      if (chord <= searchRadius && pointAtSlot[slot] != excluded) {
         if (found == points.length) {
           points = Arrays.copyOf(points, 2 * found);
           chords = Arrays.copyOf(chords, 2 * found);
         }
         points[found] = pointAtSlot[slot];
         chords[found++] = chord;
-        reach = shrinks ? Math.min(reach, chord * (1 + ReferenceGeometry.ROUNDING) + tie) : reach;
+        searchRadius =
+            shrinks
+                ? Math.min(
+                    searchRadius, chord * (1 + ReferenceGeometry.RELATIVE_ERROR) + tieTolerance)
+                : searchRadius;
       }
       return chord;
     }

@@ -24,13 +24,13 @@ import java.util.stream.IntStream;
 public final class Verifier {
   /// A planner chooses the nearest site by chords of its own, so sites tie when their chords are
   /// within the errors of both programs: on the Earth, a tenth of a micrometre.
-  private static final int ERRORS_IN_A_TIE = 5;
+  private static final int TIE_TOLERANCE_CHORD_ERRORS = 5;
 
-  /// A closed ball lies in any larger open one. This much larger is well clear of rounding.
-  private static final double JUST_OVER = 1 + 1e-9;
+  /// A closed ball lies in any larger open one. This factor is far above the rounding error.
+  private static final double OPEN_BALL_FACTOR = 1 + 1e-9;
 
   private final Plan plan;
-  private final ReferenceGeometry ruler;
+  private final ReferenceGeometry geometry;
   private final VantagePointTree sites;
   private final ReferencePointInPolygon within;
   private final ReferencePointInPolygon exclude;
@@ -40,26 +40,29 @@ public final class Verifier {
   private final CoverageCheck coverage;
   private final CertificateCheck certificate;
 
-  /// One for each thread that has been here at once.
-  private final Queue<NearestSiteCounts> idleTallies = new ConcurrentLinkedQueue<>();
+  /// A pool of counters, which grows to one for each concurrent caller.
+  private final Queue<NearestSiteCounts> idleCounters = new ConcurrentLinkedQueue<>();
 
   public Verifier(Plan plan) {
     this.plan = plan;
-    ruler = new ReferenceGeometry(plan.space());
-    sites = new VantagePointTree(ruler.vectors(plan.sites()), ERRORS_IN_A_TIE * ruler.chordError());
+    geometry = new ReferenceGeometry(plan.space());
+    sites =
+        new VantagePointTree(
+            geometry.vectors(plan.sites()), TIE_TOLERANCE_CHORD_ERRORS * geometry.chordError());
     coverage = new CoverageCheck(plan);
     certificate = certificateCheck(plan);
     Scope scope = plan.question().scope();
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
     Points none = Points.of(plan.space());
-    Plan.SiteStatistics service = plan.service();
+    Plan.SiteStatistics statistics = plan.statistics();
     certificateRows = new ClaimedDrops(plan.certificate().rows());
     sitesAtDrops =
         new ClaimedDrops(
             plan.question().siting() instanceof Siting.AtDrops ? plan.newSites() : none);
     farthestDrop =
-        new ClaimedDrops(service == null ? none : Points.of(plan.space(), service.farthestDrop()));
+        new ClaimedDrops(
+            statistics == null ? none : Points.of(plan.space(), statistics.farthestDrop()));
   }
 
   /// Takes some drops of a partition, one at each point.
@@ -79,15 +82,15 @@ public final class Verifier {
   /// Takes the drops that another verifier of the same plan has seen. They do not count towards
   /// filling solid discs: for those, one verifier must see the drops itself.
   public void accept(PartialVerification other) {
-    var tally = new NearestSiteCounts(plan.sites().size());
-    other.served().forEach(tally::add);
-    idleTallies.add(tally);
-    other.drops().forEach(coverage::addServed);
+    var counter = new NearestSiteCounts(plan.sites().size());
+    other.served().forEach(counter::add);
+    idleCounters.add(counter);
+    other.drops().forEach(coverage::addDrops);
     other.leftOut().forEach(coverage::addLeftOut);
-    certificateRows.crossOff(other.rowsSeen());
-    sitesAtDrops.crossOff(other.sitesSeen());
-    farthestDrop.crossOff(other.farthestSeen());
-    certificate.acceptHeavyBall(other.heavyBall());
+    certificateRows.markSeen(other.rowsSeen());
+    sitesAtDrops.markSeen(other.sitesSeen());
+    farthestDrop.markSeen(other.farthestSeen());
+    certificate.acceptOverweightBall(other.heavyBall());
   }
 
   /// What has been seen so far, for another verifier to finish with.
@@ -95,15 +98,15 @@ public final class Verifier {
     return new PartialVerification(
         groups().entrySet().stream()
             .map(it ->
-                new PartialVerification.Served(
+                new PartialVerification.NearestSiteGroup(
                     it.getKey(), it.getValue().drops(), it.getValue().radius()))
             .toList(),
-        coverage.served(),
-        coverage.leftOut(),
+        coverage.dropCounts(),
+        coverage.leftOutCounts(),
         certificateRows.matched(),
         sitesAtDrops.matched(),
         farthestDrop.matched(),
-        certificate.heavyBallAtDrop());
+        certificate.overweightBallAtDrop());
   }
 
   /// @param partitions all that exist, empty or not; the plan must cover each in its scope, or say
@@ -113,37 +116,38 @@ public final class Verifier {
     Map<List<Integer>, NearestSiteCounts.Group> groups = groups();
     double radius =
         groups.values().stream().mapToDouble(NearestSiteCounts.Group::radius).max().orElse(0);
-    var faults = new VerificationErrors();
-    coverage.report(partitions, faults);
-    checkRadius(radius, faults);
-    Plan.SiteStatistics service = plan.service();
-    if (service != null && !plan.sites().isEmpty()) {
-      checkFarthestDrop(service, faults);
-      new SiteCheck(service, groups).report(faults);
+    var errors = new VerificationErrors();
+    coverage.report(partitions, errors);
+    checkRadius(radius, errors);
+    Plan.SiteStatistics statistics = plan.statistics();
+    if (statistics != null && !plan.sites().isEmpty()) {
+      checkFarthestDrop(statistics, errors);
+      new SiteStatisticsCheck(statistics, groups).report(errors);
     }
     sitesAtDrops
         .unmatched()
         .forEach(site ->
-            faults.require(
+            errors.require(
                 false, "the site at %s is not at a covered drop", text(plan.newSites(), site)));
-    checkRows(faults);
-    new QuestionConformanceCheck(plan).report(faults);
-    certificate.objections(threads).forEach(objection -> faults.require(false, "%s", objection));
+    checkRows(errors);
+    new QuestionConformanceCheck(plan).report(errors);
+    certificate.objections(threads).forEach(objection -> errors.require(false, "%s", objection));
     return new VerificationResult(
-        coverage.served().values().stream().mapToLong(drops -> drops).sum(),
+        coverage.dropCounts().values().stream().mapToLong(drops -> drops).sum(),
         radius,
-        faults.lines());
+        errors.lines());
   }
 
-  /// The faults in the suspects that a plan's document lists. They follow from the plan, so it does
+  /// The errors in the suspects that a plan's document lists. They follow from the plan, so it does
   /// not hold them, and checking them needs no drops.
   public static List<String> checkSuspects(Plan plan, List<SuspectSite> stated) {
-    var faults = new VerificationErrors();
-    new SuspectCheck(plan, stated).report(faults);
-    return faults.lines();
+    var errors = new VerificationErrors();
+    new SuspectCheck(plan, stated).report(errors);
+    return errors.lines();
   }
 
-  /// To need m sites for a radius is for m − 1 to leave some drop beyond it.
+  /// A radius needs m sites if every m − 1 sites leave some drop beyond it, so that claim is
+  /// checked as a lower bound for k = m − 1.
   static CertificateCheck certificateCheck(Plan plan) {
     Question question = plan.question();
     Certificate stated = plan.certificate();
@@ -151,7 +155,7 @@ public final class Verifier {
         switch (question.kind()) {
           case PLAN -> stated;
           case FEWEST ->
-              stated.withBound(plan.leastSites() > 0 ? question.radius() * JUST_OVER : 0);
+              stated.withBound(plan.leastSites() > 0 ? question.radius() * OPEN_BALL_FACTOR : 0);
           case SCORE -> stated.withBound(0);
         };
     int k = question.kind() == Question.Kind.FEWEST ? plan.leastSites() - 1 : question.k();
@@ -168,94 +172,94 @@ public final class Verifier {
           "partition %s is of space %s, but the plan is of space %s"
               .formatted(partition, places.space(), plan.space()));
     }
-    if (!coverage.concerns(partition)) {
+    if (!coverage.includes(partition)) {
       return;
     }
     int[] inArea =
-        IntStream.range(0, places.size()).filter(place -> admits(places, place)).toArray();
+        IntStream.range(0, places.size()).filter(place -> isInArea(places, place)).toArray();
     long kept = IntStream.of(inArea).mapToLong(counts).sum();
     coverage.addLeftOut(
         partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept);
-    serve(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
+    assignToSites(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
   }
 
   private Map<List<Integer>, NearestSiteCounts.Group> groups() {
     var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
-    idleTallies.forEach(tally -> tally.addTo(groups));
+    idleCounters.forEach(counter -> counter.addTo(groups));
     return groups;
   }
 
-  private boolean admits(Points places, int place) {
+  private boolean isInArea(Points places, int place) {
     int xAxis = plan.space() == Space.GEO ? 1 : 0;
     double x = places.coordinate(place, xAxis);
     double y = places.coordinate(place, 1 - xAxis);
-    return (within.isEmpty() || within.holds(x, y)) && !exclude.holds(x, y);
+    return (within.isEmpty() || within.contains(x, y)) && !exclude.contains(x, y);
   }
 
-  private void serve(int partition, Points places, IntToLongFunction counts) {
-    NearestSiteCounts idle = idleTallies.poll();
-    NearestSiteCounts tally = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
-    double[] vectors = ruler.vectors(places);
+  private void assignToSites(int partition, Points places, IntToLongFunction counts) {
+    NearestSiteCounts idle = idleCounters.poll();
+    NearestSiteCounts counter = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
+    double[] vectors = geometry.vectors(places);
     certificate.accept(places, vectors);
     VantagePointTree.Search search = sites.new Search(vectors);
     long drops = 0;
     for (int place = 0; place < places.size(); place++) {
       int[] nearest = search.nearest(place, -1);
-      tally.add(nearest, leastDistance(places, place, nearest), counts.applyAsLong(place));
+      counter.add(nearest, minDistance(places, place, nearest), counts.applyAsLong(place));
       drops += counts.applyAsLong(place);
     }
-    idleTallies.add(tally);
-    coverage.addServed(partition, drops);
-    certificateRows.crossOff(places);
-    sitesAtDrops.crossOff(places);
-    Plan.SiteStatistics service = plan.service();
-    if (service != null && service.farthestPartition() == partition) {
-      farthestDrop.crossOff(places);
+    idleCounters.add(counter);
+    coverage.addDrops(partition, drops);
+    certificateRows.markSeen(places);
+    sitesAtDrops.markSeen(places);
+    Plan.SiteStatistics statistics = plan.statistics();
+    if (statistics != null && statistics.farthestPartition() == partition) {
+      farthestDrop.markSeen(places);
     }
   }
 
-  private double leastDistance(Points places, int place, int[] candidates) {
+  private double minDistance(Points places, int place, int[] candidates) {
     double least = Double.POSITIVE_INFINITY;
     for (int site : candidates) {
-      least = Math.min(least, ruler.distance(places, place, plan.sites(), site));
+      least = Math.min(least, geometry.distance(places, place, plan.sites(), site));
     }
     return least;
   }
 
-  private void checkRadius(double radius, VerificationErrors faults) {
-    faults.require(
-        VerificationErrors.covers(plan.radius(), radius),
+  private void checkRadius(double radius, VerificationErrors errors) {
+    errors.require(
+        VerificationErrors.isAtLeast(plan.radius(), radius),
         "the radius is %s, but a drop is %s from its nearest site",
         plan.radius(),
         radius);
-    faults.require(
-        plan.service() == null || VerificationErrors.isTight(plan.radius(), radius),
+    errors.require(
+        plan.statistics() == null || VerificationErrors.isAtMostRoundedUp(plan.radius(), radius),
         "the radius is %s, but no drop is over %s from its nearest site",
         plan.radius(),
         radius);
   }
 
-  private void checkFarthestDrop(Plan.SiteStatistics service, VerificationErrors faults) {
-    Points drop = Points.of(plan.space(), service.farthestDrop());
-    faults.require(
+  private void checkFarthestDrop(Plan.SiteStatistics statistics, VerificationErrors errors) {
+    Points drop = Points.of(plan.space(), statistics.farthestDrop());
+    errors.require(
         farthestDrop.unmatched().findAny().isEmpty(),
         "the farthest drop %s is not a covered drop of partition %s",
         text(drop, 0),
-        service.farthestPartition());
-    double distance = leastDistance(drop, 0, sites.new Search(ruler.vectors(drop)).nearest(0, -1));
-    faults.require(
-        VerificationErrors.isTight(plan.radius(), distance),
+        statistics.farthestPartition());
+    double distance = minDistance(drop, 0, sites.new Search(geometry.vectors(drop)).nearest(0, -1));
+    errors.require(
+        VerificationErrors.isAtMostRoundedUp(plan.radius(), distance),
         "the farthest drop %s is only %s from its nearest site",
         text(drop, 0),
         distance);
   }
 
-  private void checkRows(VerificationErrors faults) {
+  private void checkRows(VerificationErrors errors) {
     Points rows = plan.certificate().rows();
     certificateRows
         .unmatched()
         .forEach(row ->
-            faults.require(
+            errors.require(
                 false, "the certificate's row %s is not a covered drop", text(rows, row)));
   }
 }

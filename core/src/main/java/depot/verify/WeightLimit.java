@@ -13,22 +13,22 @@ import java.util.stream.IntStream;
 /// centre's vector in space, where the chord between two centres is a straight line. No coordinates
 /// are involved, and so the bound holds at the poles as anywhere.
 final class WeightLimit {
-  /// A certificate with discs must survive weights that are a millionth higher. One that fails by
-  /// half of that is rejected, so that the search never has to decide a tie.
+  /// A certificate with discs must still hold with weights that are a millionth higher. One that
+  /// fails by half of that is rejected, so that the search never has to decide a tie.
   private static final double REQUIRED_MARGIN = 5e-7;
 
   /// The limits near one point.
   ///
   /// @param discs those that may put weight there
-  /// @param throughout no centre within the given reach of the point has a lower limit
+  /// @param throughout no centre within the given radius of the point has a lower limit
   /// @param atPoint the certificate is false, or lacks its margin, if the ball there holds more
-  record Local(int[] discs, long throughout, long atPoint) {}
+  record LocalLimit(int[] discs, long throughout, long atPoint) {}
 
   private final ScaledDiscs discs;
-  private final ReferenceGeometry ruler;
+  private final ReferenceGeometry geometry;
   private final double[] centres;
   private final double vectorError;
-  private final Local withoutDiscs;
+  private final LocalLimit withoutDiscs;
   private final double limit;
   private final double[] supportChords;
   private final double[] maxWeights;
@@ -48,15 +48,15 @@ final class WeightLimit {
     this.discs = discs;
     this.centres = centres;
     this.vectorError = vectorError;
-    ruler = new ReferenceGeometry(discs.centres().space());
-    limit = (rowTotal + discTotal) / k * (1 - ReferenceGeometry.ROUNDING);
+    geometry = new ReferenceGeometry(discs.centres().space());
+    limit = (rowTotal + discTotal) / k * (1 - ReferenceGeometry.RELATIVE_ERROR);
     // Without discs, weights are integers and the limit is exact.
     long allowed = discs.count() == 0 ? Math.floorDiv(rowTotal - 1, k) : integerBelow(limit);
-    withoutDiscs = new Local(new int[0], allowed, allowed);
+    withoutDiscs = new LocalLimit(new int[0], allowed, allowed);
     supportChords = new double[discs.count()];
     maxWeights = new double[discs.count()];
     maxCurvatures = new double[discs.count()];
-    Arrays.setAll(supportChords, disc -> ruler.chord(discs.supportRadius(disc)));
+    Arrays.setAll(supportChords, disc -> geometry.chord(discs.supportRadius(disc)));
     Arrays.setAll(maxWeights, disc -> discs.weight(disc) * discs.kernel(disc).max());
     Arrays.setAll(maxCurvatures, disc -> discs.weight(disc) * maxCurvature(disc));
   }
@@ -66,18 +66,19 @@ final class WeightLimit {
   }
 
   /// @param candidates all the discs that reach a centre in the region, or more
-  Local near(CentreRegion region, int[] candidates) {
+  LocalLimit near(CentreRegion region, int[] candidates) {
     return candidates.length == 0
         ? withoutDiscs
-        : near(region.middle(), region.reach(), candidates);
+        : near(region.middle(), region.boundingRadius(), candidates);
   }
 
-  /// @param candidates all the discs that reach a centre within `reach` of the vector, or more
-  Local near(double[] vector, double reach, int[] candidates) {
+  /// @param candidates all the discs that reach a centre within `regionRadius` of the vector, or
+  ///   more
+  LocalLimit near(double[] vector, double regionRadius, int[] candidates) {
     if (candidates.length == 0) {
       return withoutDiscs;
     }
-    double step = reach + vectorError;
+    double step = regionRadius + vectorError;
     var reaching = new int[candidates.length];
     int count = 0;
     double value = 0;
@@ -92,7 +93,7 @@ final class WeightLimit {
       double y = vector[1] - centres[at + 1];
       double z = vector[2] - centres[at + 2];
       double chord = Math.sqrt(x * x + y * y + z * z);
-      if (chord - step > supportChords[disc] * (1 + ReferenceGeometry.ROUNDING)) {
+      if (chord - step > supportChords[disc] * (1 + ReferenceGeometry.RELATIVE_ERROR)) {
         continue;
       }
       reaching[count++] = disc;
@@ -100,10 +101,10 @@ final class WeightLimit {
       maxWeight += maxWeights[disc];
       if (chord < supportChords[disc]) {
         RadialSpline kernel = discs.kernel(disc);
-        double t = ruler.arc(chord) / discs.scale(disc);
+        double t = geometry.arc(chord) / discs.scale(disc);
         value += discs.weight(disc) * kernel.at(t);
         double slope =
-            discs.weight(disc) * kernel.slopeAt(t) * ruler.arcSlope(chord) / discs.scale(disc);
+            discs.weight(disc) * kernel.slopeAt(t) * geometry.arcSlope(chord) / discs.scale(disc);
         double perUnit = chord == 0 ? 0 : slope / chord;
         gradientX += perUnit * x;
         gradientY += perUnit * y;
@@ -115,7 +116,7 @@ final class WeightLimit {
     double upper =
         Math.min(maxWeight, value + gradient * step + curvature * step * step / 2)
             + maxWeight * (ScaledDiscs.KERNEL_ERROR + count * Math.ulp(1.0));
-    return new Local(
+    return new LocalLimit(
         count == candidates.length ? candidates : Arrays.copyOf(reaching, count),
         integerBelow(limit - upper),
         integerBelow(limit * (1 - REQUIRED_MARGIN) - value));
@@ -128,12 +129,14 @@ final class WeightLimit {
     RadialSpline kernel = discs.kernel(disc);
     double scale = discs.scale(disc);
     double chord = supportChords[disc];
-    double slope = ruler.arcSlope(chord);
+    double slope = geometry.arcSlope(chord);
     double bend =
-        ruler.space() == Space.GEO
+        geometry.space() == Space.GEO
             ? chord
                 * Math.pow(slope, 3)
-                / (4 * ReferenceGeometry.EARTH_METRES * ReferenceGeometry.EARTH_METRES)
+                / (4
+                    * ReferenceGeometry.EARTH_RADIUS_METRES
+                    * ReferenceGeometry.EARTH_RADIUS_METRES)
             : 0;
     return (kernel.maxCurvature(0, kernel.end()) * slope * slope
             + kernel.maxSlope(0, kernel.end()) * bend * scale)

@@ -100,7 +100,7 @@ class PlannerTest {
     partitions.add(Points.of(Space.EUCLIDEAN_2, 1_000, 0.5));
     Plan plan = issued(ask(drops(partitions), question(1, 0, 0.1, Siting.AT_DROPS, false)));
     assertThat(plan.radius()).isGreaterThan(998);
-    assertThat(requireNonNull(plan.service()).farthestPartition()).isEqualTo(8);
+    assertThat(requireNonNull(plan.statistics()).farthestPartition()).isEqualTo(8);
   }
 
   @Test
@@ -114,7 +114,7 @@ class PlannerTest {
   void oneRoundGivesAnUpperBoundAndNoFiguresForSites() {
     List<Points> partitions = partitions(Workload.named("courier", 200_000, 20, 3));
     Plan plan = issued(ask(drops(partitions), question(20, 0, 0.1, Siting.ANYWHERE, true)));
-    assertThat(plan.service()).isNull();
+    assertThat(plan.statistics()).isNull();
     assertThat(plan.factor()).isLessThanOrEqualTo(2.1);
     assertThat(plan.radius())
         .isGreaterThan(
@@ -150,7 +150,8 @@ class PlannerTest {
     double radius = Shapes.radius(all, plan.sites());
     assertThat(plan.radius()).isBetween(radius, radius * (1 + 1e-6));
     assertThat(plan.factor()).isBetween(1.0, plan.question().guaranteedFactor());
-    assertThat(Arrays.stream(requireNonNull(plan.service()).drops()).sum()).isEqualTo(all.size());
+    assertThat(Arrays.stream(requireNonNull(plan.statistics()).drops()).sum())
+        .isEqualTo(all.size());
     assertThat(Shapes.radius(plan.certificate().rows(), all)).isZero();
   }
 

@@ -31,7 +31,7 @@ class CertificateCheckTest {
       var rows = new Points(Space.euclidean(axes), near);
       long[] weights = random.longs(size, 1, 6).toArray();
       int k = 1 + random.nextInt(3);
-      double best = BruteForce.bestBound(rows, weights, k);
+      double best = BruteForceBalls.bestBound(rows, weights, k);
 
       assertProvesExactly(best, margin, rows, weights, k);
       assertProvesExactly(best / 4, margin, new Points(rows.space(), far), weights, k);
@@ -58,7 +58,7 @@ class CertificateCheckTest {
       int k = 1 + random.nextInt(3);
 
       assertProvesExactly(
-          BruteForce.bestBound(rows.build(), weights, k), 1e-6, rows.build(), weights, k);
+          BruteForceBalls.bestBound(rows.build(), weights, k), 1e-6, rows.build(), weights, k);
     }
   }
 
@@ -80,7 +80,7 @@ class CertificateCheckTest {
       }
       long[] weights = random.longs(rows.size(), 1, 6).toArray();
       int k = 1 + random.nextInt(3);
-      double best = metres * BruteForce.bestBound(plane.build(), weights, k);
+      double best = metres * BruteForceBalls.bestBound(plane.build(), weights, k);
 
       assertProvesExactly(best, 1e-6, rows.build(), weights, k);
     }

@@ -142,8 +142,9 @@ class SolidDiscsTest {
               Points.of(centres.space()), new long[0], bound, solid, Certificate.Centres.ANYWHERE);
       var scaled = new ScaledDiscs(certificate, 1);
       double heaviest = heaviestOf(scatter(geo, 1.6 * bound, 150_000, random), scaled);
-      assertThat(new HeavyBallSearch(certificate, scaled, 0, heaviest, 1).run(2)).isPresent();
-      assertThat(new HeavyBallSearch(certificate, scaled, 0, heaviest * 1.01, 1).run(2)).isEmpty();
+      assertThat(new AllCentresBallCheck(certificate, scaled, 0, heaviest, 1).run(2)).isPresent();
+      assertThat(new AllCentresBallCheck(certificate, scaled, 0, heaviest * 1.01, 1).run(2))
+          .isEmpty();
     }
   }
 
@@ -188,12 +189,12 @@ class SolidDiscsTest {
   }
 
   private static double heaviestOf(Points centres, ScaledDiscs discs) {
-    var ruler = new ReferenceGeometry(centres.space());
+    var geometry = new ReferenceGeometry(centres.space());
     double heaviest = 0;
     for (int centre = 0; centre < centres.size(); centre++) {
       double weight = 0;
       for (int disc = 0; disc < discs.count(); disc++) {
-        double distance = ruler.distance(centres, centre, discs.centres(), disc);
+        double distance = geometry.distance(centres, centre, discs.centres(), disc);
         weight += discs.weight(disc) * discs.kernel(disc).at(distance / discs.scale(disc));
       }
       heaviest = Math.max(heaviest, weight);
@@ -210,7 +211,7 @@ class SolidDiscsTest {
       points.add(
           geo
               ? new double[] {
-                90 - Math.toDegrees(distance / ReferenceGeometry.EARTH_METRES),
+                90 - Math.toDegrees(distance / ReferenceGeometry.EARTH_RADIUS_METRES),
                 Math.toDegrees(angle)
               }
               : new double[] {distance * Math.cos(angle), distance * Math.sin(angle)},

@@ -161,12 +161,12 @@ class VerifierTest {
   @EnumSource(Space.class)
   void theTreeAndTheRulerAgreeWithAScanByThePlannersFormula(Space space) {
     var random = new SplittableRandom(4);
-    var ruler = new ReferenceGeometry(space);
+    var geometry = new ReferenceGeometry(space);
     Points sites = clustered(space, 500, random);
     Points drops = clustered(space, 2_000, random);
     var search =
-        new VantagePointTree(ruler.vectors(sites), 2 * ruler.chordError())
-        .new Search(ruler.vectors(drops));
+        new VantagePointTree(geometry.vectors(sites), 2 * geometry.chordError())
+        .new Search(geometry.vectors(drops));
 
     for (int drop : IntStream.range(0, drops.size()).toArray()) {
       double[] distances =
@@ -178,7 +178,7 @@ class VerifierTest {
           .contains(
               IntStream.range(0, sites.size()).filter(site -> distances[site] == least).toArray());
       for (int site = drop % 10; site < sites.size(); site += 10) {
-        assertThat(ruler.distance(drops, drop, sites, site))
+        assertThat(geometry.distance(drops, drop, sites, site))
             .isCloseTo(distances[site], withinPercentage(2e-12));
       }
     }

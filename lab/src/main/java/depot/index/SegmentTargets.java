@@ -85,7 +85,7 @@ public final class SegmentTargets {
 
   private static void audits(Segment segment) {
     Points sites = FuzzSeeds.drops(segment.space(), 6);
-    AuditRequest.tally(sites).run(0, List.of(segment));
+    AuditRequest.counting(sites).run(0, List.of(segment));
     AuditRequest.beyond(sites, 0.1).run(0, List.of(segment));
     DropLookup.of(sites, List.of(segment));
   }

@@ -15,6 +15,6 @@ public final class InternalQuerySeeds {
     return List.of(
         new AreaQuery<>(area, new CountQuery(space)),
         new AreaQuery<>(area, new NetQuery(space, NestedGrid.FINEST, 9)),
-        new AreaQuery<>(area, new AuditQuery(AuditRequest.tally(FuzzSeeds.drops(space, 2)))));
+        new AreaQuery<>(area, new AuditQuery(AuditRequest.counting(FuzzSeeds.drops(space, 2)))));
   }
 }

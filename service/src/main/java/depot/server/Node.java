@@ -9,7 +9,7 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.membership.AddressAnnouncements;
 import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.LocalReplicas;
-import depot.cluster.membership.MembershipService;
+import depot.cluster.membership.MembershipTasks;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.Peers;
 import depot.cluster.tls.NodeTls;
@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
-    MembershipService.Parts parts = findCluster(transport, directory, tls);
+    MembershipTasks.Parts parts = findCluster(transport, directory, tls);
     NodeServices services =
         open(
             new NodeServices(
@@ -89,8 +89,8 @@ public final class Node implements AutoCloseable {
     if (self.has(NodeRole.PLANNER)) {
       services.startSchedule(settings.schedule()).ifPresent(probes::measure);
     }
-    MembershipService membership =
-        open(new MembershipService(parts, services, settings.directory(), settings.repairDelay()));
+    MembershipTasks membership =
+        open(new MembershipTasks(parts, services, settings.directory(), settings.repairDelay()));
     new ClusterRoutes(parts.cache(), membership).addTo(router);
     services.addTo(router, settings.maxSeconds());
     probes.measure(parts.cache(), membership.reports());
@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
     return Optional.of(tls.context());
   }
 
-  private MembershipService.Parts findCluster(
+  private MembershipTasks.Parts findCluster(
       HttpRpcTransport transport, NodeDirectory directory, Optional<SSLContext> tls)
       throws IOException, InterruptedException {
     var bootstrap =
@@ -149,7 +149,7 @@ public final class Node implements AutoCloseable {
             announcements::endpoint,
             state,
             () -> replicas.get(GroupAssignment.CATALOG));
-    return new MembershipService.Parts(
+    return new MembershipTasks.Parts(
         transport, peers, cache, replicas, state, catalog, announcements);
   }
 

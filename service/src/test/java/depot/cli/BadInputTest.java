@@ -1,6 +1,6 @@
 package depot.cli;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -104,7 +104,7 @@ class BadInputTest {
 
   @Test
   void aWholeFileWithoutItsLastLineBreakIsReadWithAWarning() throws IOException {
-    Run run =
+    CommandRun run =
         depot("plan", write("0.csv", "x,y~1.5,2.5~3.5,4.5"), "-k", 2, "--out", out()).exits(0);
 
     assertThat(run.out()).contains("for 2 drops");

@@ -38,10 +38,11 @@ class LostBatchesIT {
           assertThat(status.partitions().getFirst().replicas())
               .filteredOn(copy -> copy.detail().orElse("").contains(replicas.get(2)))
               .hasSize(2));
-      Run.depot("admin", "lost", replicas.get(2), "--accept-risk", "--url", cluster.url()).exits(0);
+      CommandRun.depot("admin", "lost", replicas.get(2), "--accept-risk", "--url", cluster.url())
+          .exits(0);
 
       assertThat(save(cluster, "other", 1)).isEqualTo(2);
-      Run.depot("verify", plan(cluster), "--url", cluster.url()).exits(0);
+      CommandRun.depot("verify", plan(cluster), "--url", cluster.url()).exits(0);
     }
   }
 
@@ -54,7 +55,7 @@ class LostBatchesIT {
 
   private Path plan(TestCluster cluster) {
     Path out = root.resolve("plan");
-    Run.depot(
+    CommandRun.depot(
             "plan",
             "-k",
             4,

@@ -46,15 +46,15 @@ class CheckpointDamageTest {
   }
 
   @Test
-  void aDonorWithholdsTheLastPieceAndReportsItsOwnDamage() throws IOException {
+  void aSourceWithholdsTheLastPieceAndReportsItsOwnDamage() throws IOException {
     var reports = new ArrayList<String>();
-    var donor = new CatchUpSource(replicaDir, reports::add);
-    donor.manifest();
+    var source = new CatchUpSource(replicaDir, reports::add);
+    source.manifest();
     assertThatThrownBy(
             () -> {
               for (long lent = 0; lent < FILE_BYTES; ) {
                 lent +=
-                    donor
+                    source
                         .piece(new PeerMethod.FileRange(TestGroup.GROUP, item.digest(), lent))
                         .size();
               }

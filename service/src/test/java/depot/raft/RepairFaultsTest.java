@@ -123,14 +123,14 @@ class RepairFaultsTest {
   }
 
   @Test
-  void aDonorWithASlowDiskDoesNotServeReplacedEntries() throws Exception {
+  void aSourceWithASlowDiskDoesNotServeReplacedEntries() throws Exception {
     try (var testGroup = new TestGroup(root, 3, 3)) {
-      Node donor = testGroup.node("a");
-      testGroup.makeLeader(donor);
+      Node source = testGroup.node("a");
+      testGroup.makeLeader(source);
       testGroup.write(2);
       testGroup.assertNothingLost();
-      testGroup.isolate(donor, true);
-      donor.replica().submit("uncommitted".getBytes(UTF_8), BRIEFLY).join();
+      testGroup.isolate(source, true);
+      source.replica().submit("uncommitted".getBytes(UTF_8), BRIEFLY).join();
       testGroup.write(3);
       Node leader = testGroup.leader();
       Node restarted = testGroup.node(leader.id().equals("b") ? "c" : "b");
@@ -138,12 +138,12 @@ class RepairFaultsTest {
       LogPosition acknowledged = lastOnDisk(restarted);
       leader.replica().submit("under-way".getBytes(UTF_8), BRIEFLY).join();
 
-      // The donor takes the leader's entries into memory, while its files still hold the old ones.
-      CompletableFuture<Void> slowDisk = delayNextTruncation(donor);
-      testGroup.isolate(donor, false);
+      // The source takes the leader's entries into memory, while its files still hold the old ones.
+      CompletableFuture<Void> slowDisk = delayNextTruncation(source);
+      testGroup.isolate(source, false);
       TestGroup.eventually(() ->
-          acknowledged.precedes(peerState(donor)) && peerState(donor).equals(peerState(leader)));
-      Callable<Path> powerLoss = donor.backUp();
+          acknowledged.precedes(peerState(source)) && peerState(source).equals(peerState(leader)));
+      Callable<Path> powerLoss = source.backUp();
       restarted.start();
       TestGroup.eventually(
           () -> restarted.phase().running() || lastOnDisk(restarted).precedes(acknowledged));

@@ -1,6 +1,6 @@
 package depot.server;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;

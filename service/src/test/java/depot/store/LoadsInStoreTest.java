@@ -23,7 +23,7 @@ class LoadsInStoreTest {
 
   @Test
   void aLoadIsOpenUntilItsLastBatchAndOutlivesACheckpoint() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       assertThatThrownBy(() -> save(rig, DAY, 0)).hasMessageContaining("no load 'day'");
       rig.store.openLoad(DAY);
       assertThat(rig.store.version()).isZero();
@@ -47,8 +47,8 @@ class LoadsInStoreTest {
 
   @Test
   void aRestoreNeedsAnEmptyPartitionAndHoldsOtherBatchesBackUntilItsIdsAreIn() throws IOException {
-    try (var old = new StoreRig(Space.GEO, StoreRig.TINY);
-        var fresh = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var old = new StoreFixture(Space.GEO, StoreFixture.TINY);
+        var fresh = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       old.offer("batch", ROW);
       assertThatThrownBy(() -> old.store.openLoad(RESTORE)).hasMessageContaining("has other drops");
       List<BackupReceipt> receipts = old.store.receipts(1, Optional.empty()).orElseThrow();
@@ -73,7 +73,7 @@ class LoadsInStoreTest {
   /// The backup may hold the same load, cut into other batches. Its rows would then count twice.
   @Test
   void aRestoreIsRefusedWhereALoadWasOpenedThoughItSavedNothing() throws IOException {
-    try (var fresh = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var fresh = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       fresh.store.openLoad(DAY);
       assertThatThrownBy(() -> fresh.store.openLoad(RESTORE)).hasMessageContaining("new cluster");
     }
@@ -81,8 +81,8 @@ class LoadsInStoreTest {
 
   @Test
   void aLoadThatWasCompletedAfterTheBackupsVersionIsRestoredOpen() throws IOException {
-    try (var old = new StoreRig(Space.GEO, StoreRig.TINY);
-        var fresh = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var old = new StoreFixture(Space.GEO, StoreFixture.TINY);
+        var fresh = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       old.store.openLoad(DAY);
       for (int index = 0; index < 3; index++) {
         save(old, DAY, index);
@@ -99,14 +99,14 @@ class LoadsInStoreTest {
 
   @Test
   void pagesOfReceiptsHoldEveryBatchOnceAcrossRunsAndMerges() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       rig.store.openLoad(RESTORE);
       save(rig, RESTORE, 0);
       var expected = new ArrayList<>(rig.store.receipts(1, Optional.empty()).orElseThrow());
       for (int page = 0; page < 4; page++) {
         List<BackupReceipt> some =
             IntStream.range(page * 9_000, (page + 1) * 9_000)
-                .mapToObj(id -> new BackupReceipt(StoreRig.key("" + id, ROW), 1))
+                .mapToObj(id -> new BackupReceipt(StoreFixture.key("" + id, ROW), 1))
                 .toList();
         rig.store.restore("r", some, List.of());
         expected.addAll(some);
@@ -116,7 +116,7 @@ class LoadsInStoreTest {
       }
       rig.store.closeLoad("r");
       rig.offer("in the tail", ROW);
-      expected.add(new BackupReceipt(StoreRig.key("in the tail", ROW), 1));
+      expected.add(new BackupReceipt(StoreFixture.key("in the tail", ROW), 1));
       long version = rig.store.version();
       rig.offer("after the version", ROW);
 
@@ -133,9 +133,9 @@ class LoadsInStoreTest {
     }
   }
 
-  private static void save(StoreRig rig, LoadManifest load, int index) throws IOException {
+  private static void save(StoreFixture rig, LoadManifest load, int index) throws IOException {
     var batch = new LoadBatch(load.id(), index, 1, "sender");
-    var key = new BatchKey(batch.batchId(), StoreRig.key("", ROW).content());
+    var key = new BatchKey(batch.batchId(), StoreFixture.key("", ROW).content());
     rig.store.save(new BatchPart(key, 0, 1), Optional.of(batch), ROW);
   }
 }

@@ -1,6 +1,6 @@
 package depot.store;
 
-import static depot.store.StoreRig.TINY;
+import static depot.store.StoreFixture.TINY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
@@ -30,7 +30,7 @@ class PartitionStoreTest {
   void agreesWithAPlainListOfBatches(@ForAll long seed, @ForAll Space space) throws IOException {
     var script = new SplittableRandom(seed);
     var pinned = new TreeSet<Long>();
-    try (var rig = new StoreRig(space, TINY)) {
+    try (var rig = new StoreFixture(space, TINY)) {
       for (int step = 0; step < 250; step++) {
         switch (script.nextInt(20)) {
           case 0, 1 -> pinned.add(pinAndCheck(rig));
@@ -56,16 +56,19 @@ class PartitionStoreTest {
     }
   }
 
-  private static long pinAndCheck(StoreRig rig) {
+  private static long pinAndCheck(StoreFixture rig) {
     long drops = rig.batches.stream().mapToLong(Points::size).sum();
     assertThat(rig.store.pin())
         .isEqualTo(
             new Coverage.Entry(
-                StoreRig.PARTITION, rig.batches.size(), drops, rig.digestAt(rig.batches.size())));
+                StoreFixture.PARTITION,
+                rig.batches.size(),
+                drops,
+                rig.digestAt(rig.batches.size())));
     return rig.batches.size();
   }
 
-  private static void offerAgain(StoreRig rig, SplittableRandom script) throws IOException {
+  private static void offerAgain(StoreFixture rig, SplittableRandom script) throws IOException {
     if (!rig.batches.isEmpty()) {
       int version = 1 + script.nextInt(rig.batches.size());
       Points same = rig.batches.get(version - 1);
@@ -79,7 +82,7 @@ class PartitionStoreTest {
   @Test
   void readersSeeTheirVersionWhileBatchesAndMergesGoOn() throws Exception {
     var done = new AtomicBoolean();
-    try (var rig = new StoreRig(Space.GEO, TINY);
+    try (var rig = new StoreFixture(Space.GEO, TINY);
         var threads = Executors.newCachedThreadPool()) {
       Callable<Void> reader =
           () -> {
@@ -112,19 +115,19 @@ class PartitionStoreTest {
 
   @Test
   void aLeaseOutlivesItsFilesAndItsStore() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, TINY)) {
       rig.add(rig.draw(random, 100));
       try (SnapshotLease lease = rig.store.read(1).orElseThrow()) {
         rig.store.close();
-        assertThat(StoreRig.filesIn(rig.scratch)).isEmpty();
-        assertThat(StoreRig.count(lease.snapshot().segments())).isEqualTo(rig.expected(1));
+        assertThat(StoreFixture.filesIn(rig.scratch)).isEmpty();
+        assertThat(StoreFixture.count(lease.snapshot().segments())).isEqualTo(rig.expected(1));
       }
     }
   }
 
   @Test
   void aCheckpointIsUntouchedByWhatComesAfter() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, TINY)) {
       addMany(rig, 25);
       Path checkpoint = rig.checkpoint();
       addMany(rig, 100);
@@ -138,7 +141,7 @@ class PartitionStoreTest {
   @Test
   void pinningEveryVersionKeepsTheFilesBounded() throws IOException {
     var fewPins = new StoreSettings(40, 6, 2, TINY.idleAfter(), 10, TINY.pinLifetime(), 0);
-    try (var rig = new StoreRig(Space.GEO, fewPins)) {
+    try (var rig = new StoreFixture(Space.GEO, fewPins)) {
       addMany(rig, 8);
       long longSearch = rig.store.pin().version();
       for (int batch = 0; batch < 2000; batch++) {
@@ -149,7 +152,7 @@ class PartitionStoreTest {
         }
         assertThat(rig.store.liveRuns()).isLessThan(15);
       }
-      assertThat(StoreRig.filesIn(rig.scratch)).hasSizeLessThan(45);
+      assertThat(StoreFixture.filesIn(rig.scratch)).hasSizeLessThan(45);
       assertThat(rig.read(longSearch)).contains(rig.expected(longSearch));
       assertThat(rig.read(1990)).contains(rig.expected(1990));
       assertThat(rig.read(1001)).isEmpty();
@@ -161,7 +164,7 @@ class PartitionStoreTest {
     for (long freeBytes : List.of(0L, 1L << 20)) {
       var settings =
           new StoreSettings(40, 6, 2, TINY.idleAfter(), 10, TINY.pinLifetime(), freeBytes);
-      try (var rig = new StoreRig(Space.GEO, settings)) {
+      try (var rig = new StoreFixture(Space.GEO, settings)) {
         addMany(rig, 50);
         rig.store.pin();
         addMany(rig, 150);
@@ -175,7 +178,7 @@ class PartitionStoreTest {
 
   @Test
   void aPlanAfterABackfillDoesNotDoubleTheDisk() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, TINY)) {
       for (int batch = 0; batch < 20; batch++) {
         rig.add(rig.draw(random, 50));
       }
@@ -192,7 +195,7 @@ class PartitionStoreTest {
 
   @Test
   void aMergeWaitsForRoom() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, TINY)) {
       for (int batch = 0; batch < 5; batch++) {
         rig.add(rig.draw(random, 50));
       }
@@ -203,14 +206,14 @@ class PartitionStoreTest {
 
   @Test
   void aBatchInPartsCountsOnceAndOnlyWhenWhole() throws IOException {
-    try (var rig = new StoreRig(Space.EUCLIDEAN_3, TINY)) {
+    try (var rig = new StoreFixture(Space.EUCLIDEAN_3, TINY)) {
       var parts = new ArrayList<Points>();
       for (int part = 0; part < 3; part++) {
         parts.add(rig.draw(random, 70));
       }
       Points whole = parts.stream().reduce(Points::concat).orElseThrow();
-      BatchKey key = StoreRig.key("large", whole);
-      BatchKey rival = StoreRig.key("large", parts.getFirst());
+      BatchKey key = StoreFixture.key("large", whole);
+      BatchKey rival = StoreFixture.key("large", parts.getFirst());
       for (int index : List.of(2, 0, 0)) {
         assertThat(rig.store.save(new BatchPart(key, index, 3), parts.get(index)))
             .isEqualTo(new SaveResult.Incomplete());
@@ -228,22 +231,23 @@ class PartitionStoreTest {
       assertThat(rig.store.save(new BatchPart(rival, 0, 3), parts.getFirst()))
           .isEqualTo(new SaveResult.Conflict(2));
       assertThat(rig.read(rig.store.pin().version())).contains(rig.expected(2));
-      assertThat(StoreRig.filesIn(rig.scratch)).noneMatch(file -> file.toString().endsWith("part"));
+      assertThat(StoreFixture.filesIn(rig.scratch))
+          .noneMatch(file -> file.toString().endsWith("part"));
     }
   }
 
   @Test
   void abandonedPartsAreForgotten() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, TINY)) {
       for (int batch = 0; batch < 400; batch++) {
         Points drops = rig.draw(random, 3);
-        rig.store.save(new BatchPart(StoreRig.key("" + batch, drops), 0, 2), drops);
+        rig.store.save(new BatchPart(StoreFixture.key("" + batch, drops), 0, 2), drops);
       }
-      assertThat(StoreRig.filesIn(rig.scratch)).hasSize(256);
+      assertThat(StoreFixture.filesIn(rig.scratch)).hasSize(256);
     }
   }
 
-  private void addMany(StoreRig rig, int batches) throws IOException {
+  private void addMany(StoreFixture rig, int batches) throws IOException {
     for (int batch = 0; batch < batches; batch++) {
       rig.add(rig.draw(random, 1 + random.nextInt(5)));
       rig.compactFully();
@@ -252,10 +256,10 @@ class PartitionStoreTest {
 
   @Test
   void everyVersionsDigestOutlivesMergesAndARestart() throws IOException {
-    try (var rig = new StoreRig(Space.EUCLIDEAN_2, StoreRig.TINY)) {
+    try (var rig = new StoreFixture(Space.EUCLIDEAN_2, StoreFixture.TINY)) {
       for (int batch = 1; batch <= 50; batch++) {
         Points drops = Points.of(rig.space, batch, 0);
-        rig.store.save(new BatchPart(StoreRig.key("" + batch, drops), 0, 1), drops);
+        rig.store.save(new BatchPart(StoreFixture.key("" + batch, drops), 0, 1), drops);
         rig.batches.add(drops);
         if (batch == 45) {
           rig.compactFully();

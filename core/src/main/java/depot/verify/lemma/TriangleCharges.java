@@ -20,9 +20,8 @@ import java.util.stream.IntStream;
 /// allowances. Edges of triangles that still come out negative are tried again in a finer box and
 /// on a finer grid.
 ///
-/// An instance is one box of (r, ρ) with its grid of angles. An edge is numbered `from · (angles +
-/// 1)
-/// + span`: it runs anticlockwise from the angle `from` over `span` steps.
+/// An instance is one box of (r, ρ) with its grid of angles. The edge that runs anticlockwise from
+/// the angle `from` over `span` steps has the number `from·(angles+1)+span`.
 final class TriangleCharges {
   private static final double FIRST_WIDTH = 0.125;
   private static final int FIRST_ANGLES = 48;

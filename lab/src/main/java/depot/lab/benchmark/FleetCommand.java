@@ -20,7 +20,7 @@ import picocli.CommandLine.ScopeType;
     name = "fleet",
     description = "Times plans on many machines, and verifies them there from the seed.",
     mixinStandardHelpOptions = true,
-    subcommands = {FleetPlans.class, FleetVerifyShare.class, FleetVerifyMerge.class})
+    subcommands = {FleetPlansCommand.class, FleetShareCommand.class, FleetVerdictCommand.class})
 public final class FleetCommand {
   @Option(names = "--workload", scope = ScopeType.INHERIT)
   private String workload = "courier";

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `lab/run load`: the suite's clients and checker, for a cluster that is given faults by another
-/// tool.
+/// `lab/run traffic`: the suite's clients and checker, for a cluster that is given faults by
+/// another tool.
 @Command(
-    name = "load",
+    name = "traffic",
     description = {
       "Sends traffic to a running, empty cluster, and checks what clients saw against every promise.",
       "End your faults before the time is up: from then on the cluster has 60 s to recover.",

@@ -41,12 +41,12 @@ public final class QueryTargets {
   static List<FuzzTarget> all() {
     return List.of(
         new FuzzTarget(
-            "survey",
+            "query",
             IllegalArgumentException.class,
             QueryTargets::answer,
             () -> QUERIES.stream().map(PartitionQuery::encode).toList()),
         new FuzzTarget(
-            "survey-result",
+            "query-result",
             IllegalArgumentException.class,
             input -> merge(FuzzSeeds.choice(input, QUERIES), FuzzSeeds.rest(input)),
             () ->
@@ -70,14 +70,14 @@ public final class QueryTargets {
               known,
               new ZOrderRange(points.select(0), points.select(1))));
       queries.add(new AncestryQuery(space, List.of(known, Coverage.NONE)));
-      queries.add(new AuditQuery(AuditRequest.tally(points)));
+      queries.add(new AuditQuery(AuditRequest.counting(points)));
       queries.add(new AuditQuery(AuditRequest.beyond(points, 0.5)));
       queries.add(new NearestDropsQuery(points, 0.5));
       queries.add(new DropLookupQuery(points.concat(FuzzSeeds.extremes(space))));
       var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
       var area = new Area(space, List.of(), List.of(triangle));
       queries.add(new AreaQuery<>(area, new CountQuery(space)));
-      queries.add(new AreaQuery<>(area, new AuditQuery(AuditRequest.tally(points))));
+      queries.add(new AreaQuery<>(area, new AuditQuery(AuditRequest.counting(points))));
     }
     for (Space space : Space.values()) {
       queries.add(new DensityQuery(space, 0.25, 16));

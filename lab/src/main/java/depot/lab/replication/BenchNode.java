@@ -78,8 +78,8 @@ public final class BenchNode {
       case "running" -> replicas.stream().filter(it -> it.status().phase().running()).count();
       case "leading" -> led().size();
       case "terms" -> replicas.stream().mapToLong(it -> it.status().term()).sum();
-      case "load" ->
-          load(
+      case "write" ->
+          writeFor(
               Integer.parseInt(words[1]),
               Integer.parseInt(words[2]),
               Duration.ofSeconds(Long.parseLong(words[3])));
@@ -94,7 +94,7 @@ public final class BenchNode {
   }
 
   /// Returns how many commands were committed, in the groups that this node leads.
-  private long load(int bytes, int inFlight, Duration length) {
+  private long writeFor(int bytes, int inFlight, Duration length) {
     List<Replica> led = led();
     var done = new AtomicLong();
     var turn = new AtomicInteger();

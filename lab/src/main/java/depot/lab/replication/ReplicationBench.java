@@ -107,9 +107,9 @@ public final class ReplicationBench implements Callable<Integer> {
       }
       System.out.printf("start: %d ms%n", millisUntilSettled(children));
       idle();
-      load(64, 1);
-      load(8 << 10, 64);
-      load(1_000_000, 6);
+      measureWrites(64, 1);
+      measureWrites(8 << 10, 64);
+      measureWrites(1_000_000, 6);
       catchUp();
       idle();
       for (String signal : List.of("KILL", "STOP")) {
@@ -176,16 +176,16 @@ public final class ReplicationBench implements Callable<Integer> {
     children.removeLast().process.destroyForcibly().waitFor();
     millisUntilSettled(children);
     System.out.print("with one node dead, ");
-    load(1_000_000, 6);
+    measureWrites(1_000_000, 6);
     children.add(start(NODES - 1));
     System.out.printf("it runs again after %d ms; then ", millisUntilSettled(children));
-    load(64, 1);
+    measureWrites(64, 1);
   }
 
-  private void load(int bytes, int inFlight) throws IOException {
+  private void measureWrites(int bytes, int inFlight) throws IOException {
     long terms = children.getFirst().ask("terms");
     double rate =
-        total(children, "load " + bytes + " " + inFlight + " " + seconds) / (double) seconds;
+        total(children, "write " + bytes + " " + inFlight + " " + seconds) / (double) seconds;
     long peakKibibytes = 0;
     for (Child child : children) {
       peakKibibytes = Math.max(peakKibibytes, child.status("VmHWM"));

@@ -53,11 +53,11 @@ public final class TreeShapeBenchmark implements Runnable {
     List<PartitionSnapshot> snapshots = GeneratedDrops.holdings(workload);
     Net net = answer(snapshots, new NetQuery(space, NestedGrid.FINEST, cells));
     int[] sites = IntStream.range(0, SITES).map(site -> site * (net.size() / SITES)).toArray();
-    var tally = new AuditQuery(AuditRequest.tally(net.points().select(sites)));
+    var audit = new AuditQuery(AuditRequest.counting(net.points().select(sites)));
     compareFanIns(
         "net of " + net.size(), space, snapshots, new NetQuery(space, net.level(), cells));
-    compareFanIns("tally", space, snapshots, tally);
-    compareHedging(space, snapshots, tally);
+    compareFanIns("counting audit", space, snapshots, audit);
+    compareHedging(space, snapshots, audit);
   }
 
   private void compareFanIns(

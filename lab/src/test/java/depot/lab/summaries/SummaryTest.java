@@ -34,7 +34,7 @@ class SummaryTest {
     assertThat(DropLookup.of(sample.points(), all).cardinality())
         .isEqualTo(sample.points().size())
         .isBetween(1, BUDGET);
-    assertThat(AuditRequest.tally(sample.points()).run(0, all).radius())
+    assertThat(AuditRequest.counting(sample.points()).run(0, all).radius())
         .isLessThanOrEqualTo(Rounding.radiusUp(sample.error()));
   }
 }

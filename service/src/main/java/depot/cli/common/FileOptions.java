@@ -74,7 +74,7 @@ public final class FileOptions {
       DropFiles files, int threads, String work, Terminal terminal, Consumer<DropFiles.Chunk> sink)
       throws IOException {
     LongConsumer meter = terminal.meter(work, files.bytes(), "bytes");
-    var degrees = new DegreeCheck();
+    var degrees = new LatLonAsPlaneWarning();
     Consumer<DropFiles.Chunk> metered =
         sink.andThen(chunk -> {
           degrees.add(chunk.drops());

@@ -37,7 +37,7 @@ public final class PlanSummaryText {
                 sites(plan),
                 count(plan.coverage().drops(), "drop"),
                 count(plan.coverage().entries().size(), "partition")));
-    Plan.SiteStatistics service = plan.service();
+    Plan.SiteStatistics service = plan.statistics();
     String farthest =
         service == null
             ? "an upper bound, from one round"

@@ -150,7 +150,7 @@ public final class NodeCommand implements Callable<Integer> {
           "How long a node may be silent before it is replaced (default: ${DEFAULT-VALUE}).")
   private int repairSeconds = 30;
 
-  @Mixin private CredentialOptions credentials;
+  @Mixin private NodeSecretOptions credentials;
   @Mixin private TlsOptions tls;
 
   @Option(

@@ -89,7 +89,7 @@ public final class VerifyCommand implements Callable<Integer> {
     var faults = new ArrayList<>(expected.differencesFrom(plan.question()));
     var notes = new ArrayList<String>();
     if (source instanceof ClusterPlanSource cluster) {
-      ArchiveCheck check = ArchiveCheck.of(plan, cluster.connection(), threads);
+      PlanFreshnessCheck check = PlanFreshnessCheck.of(plan, cluster.connection(), threads);
       faults.addAll(check.faults());
       notes.addAll(check.notes());
     }

@@ -114,7 +114,7 @@ public final class PlanArchive {
   }
 
   public Plan read(PlanListing listing) throws ArchiveUnavailableException {
-    return load(listing, PlanBody.Extent.WHOLE)
+    return fetchBody(listing, PlanBody.Extent.WHOLE)
         .plan()
         .published(listing.id(), listing.publishedAt());
   }
@@ -186,16 +186,16 @@ public final class PlanArchive {
   private PlanBody front(PlanListing listing) throws ArchiveUnavailableException {
     CachedFront cached = lastRead;
     if (cached == null || !cached.key().equals(listing.header().body())) {
-      cached = new CachedFront(listing.header().body(), load(listing, PlanBody.Extent.FRONT));
+      cached = new CachedFront(listing.header().body(), fetchBody(listing, PlanBody.Extent.FRONT));
       lastRead = cached;
     }
     return cached.front();
   }
 
-  private PlanBody load(PlanListing listing, PlanBody.Extent extent)
+  private PlanBody fetchBody(PlanListing listing, PlanBody.Extent extent)
       throws ArchiveUnavailableException {
     return bodies
-        .load(listing, extent)
+        .fetch(listing, extent)
         .orElseThrow(() ->
             new ArchiveUnavailableException(
                 "none of the nodes that hold plan %s, %s, can serve it"

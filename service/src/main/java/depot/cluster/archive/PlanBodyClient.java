@@ -142,7 +142,7 @@ final class PlanBodyClient {
   }
 
   /// Reads from this node if it is a holder, else from the first holder that has an intact copy.
-  Optional<PlanBody> load(PlanListing listing, PlanBody.Extent extent) {
+  Optional<PlanBody> fetch(PlanListing listing, PlanBody.Extent extent) {
     return read(listing, extent, UnaryOperator.identity());
   }
 

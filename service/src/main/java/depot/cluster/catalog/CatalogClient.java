@@ -90,8 +90,8 @@ public final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Optional<byte[]> submit(String ledger, byte[] command, Duration timeout) {
-    Optional<Verdict> verdict = commit(ledger, command, timeout);
+  public Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
+    Optional<Verdict> verdict = commit(table, command, timeout);
     Optional<String> refusal = verdict.flatMap(Verdict::refusal);
     if (refusal.isPresent()) {
       throw new IllegalStateException("the catalog refused: " + refusal.get());
@@ -115,8 +115,8 @@ public final class CatalogClient implements Catalog {
         .orElse(new Outcome.Accepted());
   }
 
-  private Optional<Verdict> commit(String ledger, byte[] body, Duration timeout) {
-    byte[] command = JsonCodec.encode(new Command(cache.map().identity(), ledger, body));
+  private Optional<Verdict> commit(String table, byte[] body, Duration timeout) {
+    byte[] command = JsonCodec.encode(new Command(cache.map().identity(), table, body));
     try {
       state.validate(command, cache.map().formatLevel());
     } catch (IllegalArgumentException invalid) {

@@ -30,8 +30,8 @@ public final class CatalogState implements StateMachine {
   /// @param ledger the name of a [CatalogTable], or [#MAP]
   /// @param time when the leader received it
   record Command(String identity, String ledger, byte[] body, LeaderTime time) {
-    Command(String identity, String ledger, byte[] body) {
-      this(identity, ledger, body, LeaderTime.NONE);
+    Command(String identity, String table, byte[] body) {
+      this(identity, table, body, LeaderTime.NONE);
     }
   }
 

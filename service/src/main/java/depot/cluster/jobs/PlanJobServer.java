@@ -3,8 +3,8 @@ package depot.cluster.jobs;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
+import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
-import depot.cluster.rpc.PackedMessage;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
@@ -35,7 +35,7 @@ public final class PlanJobServer {
           MessageCodec.packed(Poll.class)
               .as(
                   message -> message.header().withJson(message.copyOfPayload()),
-                  poll -> PackedMessage.of(poll.withJson(new byte[0]), poll.question().json())),
+                  poll -> HeaderAndPayload.of(poll.withJson(new byte[0]), poll.question().json())),
           MessageCodec.json(PollReply.class));
 
   static final RpcMethod<RpcMethod.Empty, OpenRequest[]> LIST =

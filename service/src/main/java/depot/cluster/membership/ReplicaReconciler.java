@@ -35,7 +35,7 @@ final class ReplicaReconciler {
   private long hostedEpoch;
 
   ReplicaReconciler(
-      MembershipService.Parts parts, PartitionLifecycle partitions, NodeReporter reports) {
+      MembershipTasks.Parts parts, PartitionLifecycle partitions, NodeReporter reports) {
     this.cache = parts.cache();
     this.replicas = parts.replicas();
     this.catalogState = parts.state();

@@ -3,8 +3,8 @@ package depot.cluster.partition;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
-import depot.cluster.rpc.PackedMessage;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
@@ -23,12 +23,12 @@ public final class DropExporter {
   /// A page with fewer places is the last.
   public static final int PAGE_PLACES = 65_536;
 
-  private static final RpcMethod<PageRequest, PackedMessage<ReadStatus>> READ_PAGE =
+  private static final RpcMethod<PageRequest, HeaderAndPayload<ReadStatus>> READ_PAGE =
       new RpcMethod<>(
           "partition.page",
           MessageCodec.json(PageRequest.class),
           MessageCodec.packed(ReadStatus.class));
-  private static final RpcMethod<ReceiptsRequest, PackedMessage<ReadStatus>> READ_RECEIPTS =
+  private static final RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> READ_RECEIPTS =
       new RpcMethod<>(
           "partition.receipts",
           MessageCodec.json(ReceiptsRequest.class),
@@ -89,7 +89,7 @@ public final class DropExporter {
     boolean gone = !replicas.isEmpty();
     for (String node : peers.select(() -> replicas)) {
       var reply = peers.tryCall(node, READ_PAGE, request, Timeouts.SLOW_CALL);
-      ReadStatus status = reply.map(PackedMessage::header).orElse(ReadStatus.UNAVAILABLE);
+      ReadStatus status = reply.map(HeaderAndPayload::header).orElse(ReadStatus.UNAVAILABLE);
       if (status == ReadStatus.FOUND) {
         return new Outcome.Page(
             Segment.open(MemorySegment.ofBuffer(reply.orElseThrow().payload())));
@@ -124,7 +124,7 @@ public final class DropExporter {
             peers
                 .tryCall(node, READ_RECEIPTS, request, Timeouts.SLOW_CALL)
                 .filter(reply -> reply.header() == ReadStatus.FOUND)
-                .map(PackedMessage::copyOfPayload));
+                .map(HeaderAndPayload::copyOfPayload));
   }
 
   private ReplicaSelector select(int partition) {
@@ -135,7 +135,7 @@ public final class DropExporter {
     return topology.map().replicas(partition).stream().map(Member::id).toList();
   }
 
-  private PackedMessage<ReadStatus> servePage(PageRequest request) {
+  private HeaderAndPayload<ReadStatus> servePage(PageRequest request) {
     Space space = topology.map().space();
     Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
     Optional<Segment> page =
@@ -144,15 +144,15 @@ public final class DropExporter {
             request.version(),
             snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES));
     if (page.isPresent()) {
-      return PackedMessage.of(ReadStatus.FOUND, page.get().bytes().asByteBuffer());
+      return HeaderAndPayload.of(ReadStatus.FOUND, page.get().bytes().asByteBuffer());
     }
     boolean compacted = host.hasCompacted(request.partition(), request.version());
     return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);
   }
 
-  private PackedMessage<ReadStatus> serveReceipts(ReceiptsRequest request) {
+  private HeaderAndPayload<ReadStatus> serveReceipts(ReceiptsRequest request) {
     return host.receipts(request.partition(), request.version(), request.after())
-        .map(page -> PackedMessage.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
+        .map(page -> HeaderAndPayload.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
   }
 
@@ -164,7 +164,7 @@ public final class DropExporter {
             snapshot -> snapshot.digests().applyAsLong(request.version())));
   }
 
-  private static PackedMessage<ReadStatus> noPage(ReadStatus status) {
-    return PackedMessage.of(status, new byte[0]);
+  private static HeaderAndPayload<ReadStatus> noPage(ReadStatus status) {
+    return HeaderAndPayload.of(status, new byte[0]);
   }
 }

@@ -104,7 +104,7 @@ public final class JsonCodec {
         bytes, type, JSON.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
   }
 
-  /// Plain JSON with no format byte, for the header of a [PackedMessage].
+  /// Plain JSON with no format byte, for the header of a [HeaderAndPayload].
   static byte[] toJson(Object value) {
     return JSON.writeValueAsBytes(value);
   }

@@ -17,8 +17,9 @@ public record MessageCodec<T>(Function<T, byte[]> encoder, Function<byte[], T> d
     return new MessageCodec<>(JsonCodec::encode, bytes -> JsonCodec.decode(bytes, type));
   }
 
-  public static <H> MessageCodec<PackedMessage<H>> packed(Class<H> header) {
-    return new MessageCodec<>(PackedMessage::bytes, bytes -> PackedMessage.decode(bytes, header));
+  public static <H> MessageCodec<HeaderAndPayload<H>> packed(Class<H> header) {
+    return new MessageCodec<>(
+        HeaderAndPayload::bytes, bytes -> HeaderAndPayload.decode(bytes, header));
   }
 
   /// The same bytes, for a type that converts to this one and back.

@@ -18,13 +18,13 @@ import org.slf4j.LoggerFactory;
 public final class NodeTls implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(NodeTls.class);
 
-  private record Loaded(TlsIdentity identity, SSLContext context) {}
+  private record Current(TlsIdentity identity, SSLContext context) {}
 
   private final TlsFiles files;
   private final String host;
   private final InstantSource clock;
   private final PeriodicTask reloading;
-  private volatile Loaded loaded;
+  private volatile Current current;
   private volatile Optional<String> problem = Optional.empty();
 
   /// @param host the name that peers dial
@@ -35,23 +35,23 @@ public final class NodeTls implements AutoCloseable {
     this.host = host;
     this.clock = clock;
     TlsIdentity identity = TlsIdentity.read(files);
-    loaded = new Loaded(identity, identity.contextFor(host));
+    current = new Current(identity, identity.contextFor(host));
     Duration delay = Timing.Disk.TLS_RELOAD_DELAY;
     reloading = PeriodicTask.withFixedDelay(Threads.virtual("tls"), delay, delay, this::checkFiles);
   }
 
   public SSLContext context() {
-    return new ReloadableSslContext(() -> loaded.context());
+    return new ReloadableSslContext(() -> current.context());
   }
 
   /// Of the certificate in use.
   public Instant expiry() {
-    return loaded.identity().expiry();
+    return current.identity().expiry();
   }
 
   /// When the first of the certificates of its issuers expires.
   public Instant issuersExpiry() {
-    return loaded.identity().issuersExpiry();
+    return current.identity().issuersExpiry();
   }
 
   /// What an operator must fix, as of the last check of the files.
@@ -70,8 +70,8 @@ public final class NodeTls implements AutoCloseable {
   private Optional<String> reload() {
     try {
       TlsIdentity identity = TlsIdentity.read(files);
-      if (!identity.equals(loaded.identity())) {
-        loaded = new Loaded(identity, identity.contextFor(host));
+      if (!identity.equals(current.identity())) {
+        current = new Current(identity, identity.contextFor(host));
         log.info("Loaded new TLS files; {} is valid until {}", files.certificate(), expiry());
       }
       return Optional.empty();

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
-import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
@@ -106,7 +106,7 @@ public final class AggregationTree {
   }
 
   /// Only the root retries: retries at every level would multiply.
-  private <R> PackedMessage<TreeResponse.Header> answerParent(
+  private <R> HeaderAndPayload<TreeResponse.Header> answerParent(
       TreeRequest<R> request, Deadline deadline) {
     return new ScatterGather<>(caller, fanIn, request, 0, deadline).run().pack(request.operation());
   }

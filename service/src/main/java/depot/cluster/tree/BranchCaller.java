@@ -1,8 +1,8 @@
 package depot.cluster.tree;
 
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
-import depot.cluster.rpc.PackedMessage;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
@@ -31,7 +31,8 @@ record BranchCaller(
     PartitionAccess partitions,
     QueryExecutor executor,
     QueryResultCache cache) {
-  static final RpcMethod<PackedMessage<TreeRequest.Header>, PackedMessage<TreeResponse.Header>>
+  static final RpcMethod<
+          HeaderAndPayload<TreeRequest.Header>, HeaderAndPayload<TreeResponse.Header>>
       GATHER =
           new RpcMethod<>(
               "tree.gather",

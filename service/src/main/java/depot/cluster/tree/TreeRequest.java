@@ -1,6 +1,6 @@
 package depot.cluster.tree;
 
-import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.HeaderAndPayload;
 import java.util.List;
 
 /// The message that travels down the tree. Its payload is the encoded query, if there is one.
@@ -27,7 +27,7 @@ record TreeRequest<R>(
   }
 
   /// @throws IllegalArgumentException if the query is malformed
-  static TreeRequest<?> unpack(PackedMessage<Header> message) {
+  static TreeRequest<?> unpack(HeaderAndPayload<Header> message) {
     Header header = message.header();
     return new TreeRequest<>(
         TreeOperation.of(header.kind(), message.copyOfPayload()),
@@ -36,8 +36,8 @@ record TreeRequest<R>(
         header.depth());
   }
 
-  PackedMessage<Header> pack() {
-    return PackedMessage.of(
+  HeaderAndPayload<Header> pack() {
+    return HeaderAndPayload.of(
         new Header(operation.kind(), owner, tasks, depth), operation.encodedQuery());
   }
 }

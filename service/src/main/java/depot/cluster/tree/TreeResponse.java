@@ -3,7 +3,7 @@ package depot.cluster.tree;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import depot.cluster.rpc.PackedMessage;
+import depot.cluster.rpc.HeaderAndPayload;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.query.CoveredResult;
@@ -37,7 +37,7 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
   }
 
   /// @throws IllegalArgumentException if the message is not a response to this operation
-  static <R> TreeResponse<R> unpack(TreeOperation<R> operation, PackedMessage<Header> message) {
+  static <R> TreeResponse<R> unpack(TreeOperation<R> operation, HeaderAndPayload<Header> message) {
     Header header = message.header();
     var servedBy = new HashMap<Integer, String>();
     header.partitions().forEach(served -> servedBy.put(served.entry().partition(), served.node()));
@@ -49,12 +49,12 @@ record TreeResponse<R>(CoveredResult<R> covered, Map<Integer, String> servedBy, 
         header.bytesMoved());
   }
 
-  PackedMessage<Header> pack(TreeOperation<R> operation) {
+  HeaderAndPayload<Header> pack(TreeOperation<R> operation) {
     List<Served> partitions =
         covered.coverage().entries().stream()
             .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.partition()))))
             .toList();
-    return PackedMessage.of(
+    return HeaderAndPayload.of(
         new Header(partitions, covered.coverage().openLoads(), bytesMoved),
         operation.encodeResult(covered.result()));
   }

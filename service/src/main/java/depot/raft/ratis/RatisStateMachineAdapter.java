@@ -111,7 +111,7 @@ public final class RatisStateMachineAdapter extends BaseStateMachine {
     return senders;
   }
 
-  /// Whether what Ratis loaded has passed [RunningReplica#requireLoaded].
+  /// Whether the log that Ratis read has passed [RunningReplica#requireLogMatches].
   boolean logChecked() {
     return logChecked;
   }

@@ -83,7 +83,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     RatisStateMachineAdapter adapter =
         adapters.apply(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
     if (!adapter.logChecked()) {
-      throw new IOException("the log that was loaded has not been checked yet");
+      throw new IOException("the log that was read at start has not been checked yet");
     }
     adapter.voteRequests().incrementAndGet();
     if (!request.getPreVote()) {

@@ -34,7 +34,7 @@ public final class RunningReplica {
   /// @param syncedIndex the last entry that this run may have acknowledged
   /// @param confirmed the most advanced entry that this run is known to have acknowledged or
   ///   applied
-  /// @param logChecked whether the run passed [RunningReplica#requireLoaded]
+  /// @param logChecked whether the run passed [RunningReplica#requireLogMatches]
   public record FinalState(long term, long syncedIndex, LogPosition confirmed, boolean logChecked) {
     /// The highest term and entry that the replica may have voted in or acknowledged. The log, read
     /// again, may end too early, or be an older one that is longer. The term of the last synced
@@ -75,7 +75,7 @@ public final class RunningReplica {
   /// replica asks for no vote until this has passed.
   ///
   /// @throws IOException if it has found less than was there when they were last checked
-  public void requireLoaded(RecoveryTarget checked) throws IOException {
+  public void requireLogMatches(RecoveryTarget checked) throws IOException {
     LogPosition last = checked.entry();
     if (division.getInfo().getCurrentTerm() < checked.term()
         || !(last.equals(adapter.checkpoint().position()) || log().contains(last.toRatis()))) {

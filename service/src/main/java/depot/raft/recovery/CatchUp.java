@@ -28,7 +28,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /// Brings a stopped replica's disk up to a peer's: the missing entries if the peer still has them
-/// and they are few, else its checkpoint first. That peer, the *donor*, need not lead or even run.
+/// and they are few, else its checkpoint first. That peer, the *source*, need not lead or even run.
 ///
 /// This is safe without a leader because a log that is ahead in Raft's order holds every committed
 /// entry of one that is behind. No step removes a committed entry, so a crash in the middle loses
@@ -42,12 +42,12 @@ public final class CatchUp {
   private static final int MAX_CHECKPOINT_COPIES = 3;
 
   /// The peer can't supply what is needed. Any other failure is this replica's own.
-  public static final class DonorException extends IOException {
-    DonorException(String message) {
+  public static final class SourceException extends IOException {
+    SourceException(String message) {
       super(message);
     }
 
-    DonorException(IOException cause) {
+    SourceException(IOException cause) {
       super(cause.getMessage(), cause);
     }
   }
@@ -55,7 +55,7 @@ public final class CatchUp {
   private final PeerClient peerClient;
   private final Semaphore transfers;
   private final StoredReplica stored;
-  private final String donor;
+  private final String source;
   private final String group;
   private final Runnable onProgress;
 
@@ -65,31 +65,31 @@ public final class CatchUp {
       PeerClient peerClient,
       Semaphore transfers,
       StoredReplica stored,
-      String donor,
+      String source,
       Runnable onProgress) {
     this.onProgress = onProgress;
     this.peerClient = peerClient;
     this.transfers = transfers;
     this.stored = stored;
-    this.donor = donor;
+    this.source = source;
     this.group = stored.replicaDir().group();
   }
 
   public void reach(LogPosition target) throws IOException, InterruptedException {
     if (target.precedes(stored.checkpointPosition())) {
-      throw new DonorException("the log of %s ends at entry %d".formatted(donor, target.index()));
+      throw new SourceException("the log of %s ends at entry %d".formatted(source, target.index()));
     }
     if (!stored.hasValidCheckpoint() || checkpointIsCheaper()) {
       copyCheckpoint();
     }
-    // The first attempt fails if this log's tail was never committed; the second if the donor's
+    // The first attempt fails if this log's tail was never committed; the second if the source's
     // log is trimmed beyond this checkpoint.
     for (int copied = 0;
         !copyEntries(stored.log(), stored.log().last(), target)
             && !copyEntries(stored.log(), stored.checkpointPosition(), target);
         copied++) {
       if (copied == MAX_CHECKPOINT_COPIES) {
-        throw new DonorException(donor + " trims its log faster than it can be copied");
+        throw new SourceException(source + " trims its log faster than it can be copied");
       }
       copyCheckpoint();
     }
@@ -110,12 +110,12 @@ public final class CatchUp {
               .filter(item -> !held.contains(item.digest()))
               .mapToLong(CheckpointManifest.Item::bytes)
               .sum();
-    } catch (DonorException noCheckpoint) {
+    } catch (SourceException noCheckpoint) {
       return false;
     }
   }
 
-  /// @return false if the donor's log doesn't continue from `start`
+  /// @return false if the source's log doesn't continue from `start`
   private boolean copyEntries(StoredLog log, LogPosition start, LogPosition target)
       throws IOException, InterruptedException {
     int waits = 0;
@@ -124,9 +124,9 @@ public final class CatchUp {
       try {
         AppendEntriesRequestProto reply =
             ask(PeerMethod.ENTRIES, new PeerMethod.EntriesAfter(group, at));
-        LogPosition donorLast = LogPosition.of(TermIndex.valueOf(reply.getPreviousLog()));
-        if (!log.last().precedes(donorLast)) {
-          throw new DonorException("the log of %s now ends at %s".formatted(donor, donorLast));
+        LogPosition sourceLast = LogPosition.of(TermIndex.valueOf(reply.getPreviousLog()));
+        if (!log.last().precedes(sourceLast)) {
+          throw new SourceException("the log of %s now ends at %s".formatted(source, sourceLast));
         }
         if (reply.getEntriesCount() > 0) {
           onProgress.run();
@@ -134,7 +134,7 @@ public final class CatchUp {
           at = LogPosition.of(reply.getEntriesList().getLast());
           continue;
         }
-      } catch (DonorException e) {
+      } catch (SourceException e) {
         if (e.getCause() instanceof PeerRefusedException) {
           return false;
         }
@@ -143,8 +143,8 @@ public final class CatchUp {
         transfers.release();
       }
       if (++waits > MAX_FLUSH_WAITS) {
-        throw new DonorException(
-            "%s has no entry after %s, though it reported %s".formatted(donor, at, target));
+        throw new SourceException(
+            "%s has no entry after %s, though it reported %s".formatted(source, at, target));
       }
       Thread.sleep(FLUSH_WAIT);
     }
@@ -154,7 +154,7 @@ public final class CatchUp {
   private void copyCheckpoint() throws IOException, InterruptedException {
     CheckpointManifest manifest = ask(PeerMethod.MANIFEST, group);
     if (stored.hasValidCheckpoint() && !stored.checkpointPosition().precedes(manifest.position())) {
-      throw new DonorException(donor + " has neither the entries nor a newer checkpoint");
+      throw new SourceException(source + " has neither the entries nor a newer checkpoint");
     }
     onProgress.run();
     Files.createDirectories(stored.replicaDir().incoming());
@@ -165,10 +165,10 @@ public final class CatchUp {
     stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
     Path files = Checkpoint.begin(stored.replicaDir().directory());
     for (CheckpointManifest.Item item : manifest.items()) {
-      Path source = local.get(item.digest());
+      Path localCopy = local.get(item.digest());
       Files.createLink(
           files.resolve(item.name()),
-          source != null && item.describes(source) ? source : download(item));
+          localCopy != null && item.describes(localCopy) ? localCopy : download(item));
     }
     stored.install(manifest);
   }
@@ -182,7 +182,7 @@ public final class CatchUp {
     var copied = new StoredLog(Files.createDirectories(staging), start);
     LogPosition own = stored.checkpointPosition();
     if (!copyEntries(copied, start, own) || !copied.contains(own)) {
-      throw new DonorException("the log of %s does not reach entry %s".formatted(donor, own));
+      throw new SourceException("the log of %s does not reach entry %s".formatted(source, own));
     }
     copied.truncateFrom(stored.log().firstIndex());
     stored.prependLog(LogFile.all(staging));
@@ -217,7 +217,7 @@ public final class CatchUp {
     try {
       ByteString piece = ask(PeerMethod.FILE, range).getValue();
       if (piece.isEmpty()) {
-        throw new DonorException("%s has nothing at %s".formatted(donor, range));
+        throw new SourceException("%s has nothing at %s".formatted(source, range));
       }
       piece.newInput().transferTo(Channels.newOutputStream(out));
     } finally {
@@ -225,11 +225,11 @@ public final class CatchUp {
     }
   }
 
-  private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws DonorException {
+  private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws SourceException {
     try {
-      return peerClient.call(donor, call, request, Timing.Raft.BULK_CALL);
+      return peerClient.call(source, call, request, Timing.Raft.BULK_CALL);
     } catch (IOException e) {
-      throw new DonorException(e);
+      throw new SourceException(e);
     }
   }
 }

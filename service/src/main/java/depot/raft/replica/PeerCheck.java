@@ -5,8 +5,8 @@ import depot.raft.ratis.SharedRatisServer;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
+import depot.raft.storage.ReplacedFiles;
 import depot.raft.storage.ReplicaDirectory;
-import depot.raft.storage.SetAside;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ final class PeerCheck {
 
   private void check(boolean leaderless) {
     try {
-      List<Path> setAside = SetAside.list(replicaDir);
+      List<Path> setAside = ReplacedFiles.list(replicaDir);
       mayHaveFilesAside = !setAside.isEmpty();
       if (!leaderless && setAside.isEmpty()) {
         return;
@@ -63,7 +63,7 @@ final class PeerCheck {
           ratisServer.peerStateCollector.ask(replicaDir.group(), replica.peerState().referrals());
       PeerState own = replica.peerState();
       if (allMembersCaughtUp(own, answers) || replicaDir.freeBytes() < MIN_FREE_BYTES) {
-        SetAside.delete(setAside);
+        ReplacedFiles.delete(setAside);
       }
       // The peer that is ahead refuses to vote for a shorter log, and may be unable to become a
       // candidate itself: it may be the only one that holds its own removal.

@@ -215,7 +215,7 @@ public final class ReplicaLifecycle implements Replica {
     handle.stopAnswering();
     var running = new RunningReplica(ratisServer, adapter);
     try {
-      running.requireLoaded(checked);
+      running.requireLogMatches(checked);
       RatisInternals.allowEviction(running.log(), checked.entry().index());
       handle.showRunning(running);
       RatisWatchdog watchdog = running.newWatchdog();

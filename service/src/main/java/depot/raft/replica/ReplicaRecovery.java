@@ -106,17 +106,17 @@ final class ReplicaRecovery {
     for (Map.Entry<String, PeerState> holder : gate.holders()) {
       LogPosition theirs = holder.getValue().last();
       if (!stored.hasValidCheckpoint() || stored.log().last().precedes(theirs)) {
-        String donor = holder.getKey();
-        Blocked copying = blocked(ReplicaStatus.Phase.COPYING, "copying from " + donor);
+        String source = holder.getKey();
+        Blocked copying = blocked(ReplicaStatus.Phase.COPYING, "copying from " + source);
         try {
           new CatchUp(
                   ratisServer.peerClient,
                   ratisServer.transfers,
                   stored,
-                  donor,
+                  source,
                   () -> handle.show(copying))
               .reach(theirs);
-        } catch (CatchUp.DonorException e) {
+        } catch (CatchUp.SourceException e) {
           refusals.add(e.getMessage());
         } catch (IOException e) {
           ownFailure = Optional.of(e);

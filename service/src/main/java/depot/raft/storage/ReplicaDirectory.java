@@ -27,7 +27,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 /// GROUP/checkpoint-*/    see Checkpoint; `unfinished/` while one is being made
 /// GROUP/incoming/        files copied from a peer, named by digest
 /// GROUP/UUID/current/    Ratis's log, and its term and vote; the UUID is the group's id
-/// GROUP/replaced-*       see SetAside; there may be more beside the log
+/// GROUP/replaced-*       see ReplacedFiles; there may be more beside the log
 /// GROUP/damaged          see RepairMarkers, also for `must-reach-*`
 /// GROUP/retired          all that is left of a discarded replica: the members to ask instead
 /// ```

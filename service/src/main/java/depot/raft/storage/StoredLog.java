@@ -145,7 +145,7 @@ public final class StoredLog {
     Set<LogFile> kept = validFiles.stream().map(ValidFile::file).collect(Collectors.toSet());
     for (LogFile file : LogFile.all(directory).reversed()) {
       if (!kept.contains(file)) {
-        SetAside.move(file.path());
+        ReplacedFiles.move(file.path());
       }
     }
     DurableFiles.sync(directory);
@@ -175,7 +175,7 @@ public final class StoredLog {
     LogFile fresh = LogFile.write(directory, kept);
     DurableFiles.sync(directory);
     if (content.corrupt() || content.entries().size() > count) {
-      SetAside.move(old.path());
+      ReplacedFiles.move(old.path());
     } else if (!fresh.equals(old)) {
       Files.delete(old.path());
     }
@@ -206,7 +206,7 @@ public final class StoredLog {
     while (!validFiles.isEmpty() && last().index() >= index) {
       ValidFile valid = validFiles.getLast();
       if (valid.file.first() >= index) {
-        SetAside.move(valid.file.path());
+        ReplacedFiles.move(valid.file.path());
         validFiles.removeLast();
         DurableFiles.sync(directory);
       } else {

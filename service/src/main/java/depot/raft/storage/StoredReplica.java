@@ -184,7 +184,7 @@ public final class StoredReplica {
       log.forgetBeforeCheckpoint();
       log.setLeftoversAside();
       checkpoint.orElseThrow().deletePredecessors(replicaDir.directory());
-      SetAside.delete(SetAside.list(replicaDir));
+      ReplacedFiles.delete(ReplacedFiles.list(replicaDir));
     }
     log.normalize();
   }
@@ -236,7 +236,7 @@ public final class StoredReplica {
     checkpointDamage = Optional.empty();
     log = continuation;
     for (Checkpoint replaced : finished.predecessors(replicaDir.directory())) {
-      SetAside.move(replaced.directory());
+      ReplacedFiles.move(replaced.directory());
     }
     log.normalize();
   }

@@ -84,14 +84,14 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
   public static final PeerMethod<LeaderNotice, Boolean> LOG_TRIMMED =
       of("Overtaken", json(LeaderNotice.class), json(Boolean.class));
 
-  /// The reply holds the entries, and the donor's last position in place of the previous one.
+  /// The reply holds the entries, and the source's last position in place of the previous one.
   public static final PeerMethod<EntriesAfter, AppendEntriesRequestProto> ENTRIES =
       of(
           "Entries",
           json(EntriesAfter.class),
           proto(AppendEntriesRequestProto.getDefaultInstance()));
 
-  /// The bytes of log between a position and the donor's checkpoint.
+  /// The bytes of log between a position and the source's checkpoint.
   public static final PeerMethod<EntriesAfter, Long> BACKLOG =
       of("Backlog", json(EntriesAfter.class), json(Long.class));
 

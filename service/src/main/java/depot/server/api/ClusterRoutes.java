@@ -5,7 +5,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.ClusterStatus;
-import depot.cluster.membership.MembershipService;
+import depot.cluster.membership.MembershipTasks;
 import depot.cluster.membership.NodeAdministration;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -18,9 +18,9 @@ public final class ClusterRoutes {
   record NodeStateReply(String node, String standing) {}
 
   private final Topology topology;
-  private final MembershipService membership;
+  private final MembershipTasks membership;
 
-  public ClusterRoutes(Topology topology, MembershipService membership) {
+  public ClusterRoutes(Topology topology, MembershipTasks membership) {
     this.topology = topology;
     this.membership = membership;
   }

@@ -3,7 +3,7 @@ package depot.cli.drops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.cli.common.ExitCode;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
@@ -77,7 +77,8 @@ class IngestIT {
     String id = interrupt(hash(first).substring(0, 32), first, 0, 3);
     var open = new OpenLoad(partition, id, 1000, 200);
     assertThat(cluster.status().openLoads()).contains(open);
-    assertThat(Run.depot("status", "--url", cluster.url()).out()).contains(id, "200 of 1,000 rows");
+    assertThat(CommandRun.depot("status", "--url", cluster.url()).out())
+        .contains(id, "200 of 1,000 rows");
     assertThat(plan().openLoads()).containsExactly(open);
 
     for (String option : List.of("--parallel=2", "--load=" + id)) {
@@ -110,14 +111,15 @@ class IngestIT {
     Files.write(night.resolve(partition + ".csv"), DropCsv.write(rows(50)));
     Files.write(night.resolve(other + ".csv"), DropCsv.write(rows(70)));
 
-    Run run =
-        Run.depot("ingest", night, "--load=monday", "--url", cluster.url()).exits(ExitCode.FAILED);
+    CommandRun run =
+        CommandRun.depot("ingest", night, "--load=monday", "--url", cluster.url())
+            .exits(ExitCode.FAILED);
 
     assertThat(run.err())
         .contains("not saved", partition + ".csv has other rows than load 'monday'");
     assertThat(run.out()).contains("Saved 70 new rows from 1 file");
     assertThat(held()).isEqualTo(50);
-    Run.depot("ingest", night, "--load=x", "--partition", partition, "--url", cluster.url())
+    CommandRun.depot("ingest", night, "--load=x", "--partition", partition, "--url", cluster.url())
         .complains("one at a time");
   }
 
@@ -130,7 +132,7 @@ class IngestIT {
         .doesNotContain("Saved");
     assertThat(held()).isEqualTo(500);
 
-    Run tuesday = ingest(round, "--load=tuesday").exits(0);
+    CommandRun tuesday = ingest(round, "--load=tuesday").exits(0);
     assertThat(tuesday.out()).contains("Saved 500 new rows");
     assertThat(tuesday.err()).contains("has exactly the rows of load", "count again");
     assertThat(ingest(round, "--load=tuesday").exits(0).out()).contains("No row was new");
@@ -178,18 +180,18 @@ class IngestIT {
   void aLoadWhoseFileIsGoneIsClosedAsItStands() throws IOException {
     Points day = rows(300);
     interrupt("gone", day, 0);
-    assertThat(Run.depot("loads", "--url", cluster.url()).out())
+    assertThat(CommandRun.depot("loads", "--url", cluster.url()).out())
         .contains("'gone': open, 100 of 300");
 
     for (int run = 0; run < 2; run++) {
-      assertThat(Run.depot("loads", "--close=gone", "--url", cluster.url()).exits(0).out())
+      assertThat(CommandRun.depot("loads", "--close=gone", "--url", cluster.url()).exits(0).out())
           .contains("closed as it stood, 100 of 300 rows");
     }
 
     assertThat(plan()).returns(100L, Coverage::drops).returns(List.of(), Coverage::openLoads);
     assertThatThrownBy(() -> loads.save(partition, "gone", 1, batch(day, 1)))
         .hasMessageContaining("was closed");
-    Run.depot("loads", "--close=never", "--url", cluster.url()).complains("no load 'never'");
+    CommandRun.depot("loads", "--close=never", "--url", cluster.url()).complains("no load 'never'");
     assertThat(ingest(day, "--load=gone").exits(0).out()).contains("Saved 200 new rows");
     assertThat(held()).isEqualTo(300);
   }
@@ -200,7 +202,7 @@ class IngestIT {
     interrupt("both", day);
     Path file = Files.write(root.resolve("day.csv"), DropCsv.write(day));
 
-    List<CompletableFuture<Run>> runs =
+    List<CompletableFuture<CommandRun>> runs =
         Stream.generate(() ->
                 CompletableFuture.supplyAsync(
                     () -> ingest(file, "--load=both"), Thread::startVirtualThread))
@@ -233,7 +235,8 @@ class IngestIT {
               root.resolve("night.csv"),
               "lat,lon,region\n40,-74,%s\n4%s,-80,%s\n".formatted(partition, night, other));
       for (long expected : List.of(2L, 0L)) {
-        Run run = Run.depot("ingest", file, "--partition-column=region", "--url", cluster.url());
+        CommandRun run =
+            CommandRun.depot("ingest", file, "--partition-column=region", "--url", cluster.url());
         assertThat(newRows(run.exits(0))).isEqualTo(expected);
       }
     }
@@ -251,8 +254,8 @@ class IngestIT {
             "lat,lon,region\n40,-74,%s\n41,-75,%s\n42,-76,%s\n"
                 .formatted(partition, other, partition));
 
-    Run run =
-        Run.depot(
+    CommandRun run =
+        CommandRun.depot(
             "ingest", grown, "--partition-column=region", "--load=night", "--url", cluster.url());
 
     assertThat(run.exits(ExitCode.FAILED).err()).contains("Finish that load first");
@@ -296,16 +299,16 @@ class IngestIT {
     return hasher.finish();
   }
 
-  private Run ingest(Points rows, Object... more) throws IOException {
+  private CommandRun ingest(Points rows, Object... more) throws IOException {
     return ingest(Files.write(root.resolve("f.csv"), DropCsv.write(rows)), more);
   }
 
-  private Run ingest(Path file, Object... more) {
+  private CommandRun ingest(Path file, Object... more) {
     var usual = Stream.<Object>of("ingest", "--partition", partition, "--url", cluster.url(), file);
-    return Run.depot(Stream.concat(usual, Stream.of(more)).toArray());
+    return CommandRun.depot(Stream.concat(usual, Stream.of(more)).toArray());
   }
 
-  private static long newRows(Run run) {
+  private static long newRows(CommandRun run) {
     Matcher count = Pattern.compile("([\\d,]+) new row").matcher(run.out());
     assertThat(count.find()).as(run.out()).isTrue();
     return Long.parseLong(count.group(1).replace(",", ""));
@@ -319,7 +322,7 @@ class IngestIT {
 
   private Coverage plan() throws IOException {
     Path out = root.resolve("plan");
-    Run.depot(
+    CommandRun.depot(
             "plan",
             "--url",
             cluster.url(),

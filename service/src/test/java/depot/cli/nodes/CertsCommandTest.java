@@ -2,7 +2,7 @@ package depot.cli.nodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.client.tls.Pem;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,8 +72,8 @@ class CertsCommandTest {
     assertThat(text("ca.crt")).isEqualTo("its key is kept elsewhere");
   }
 
-  private Run certs(String... arguments) {
-    return Run.depot(
+  private CommandRun certs(String... arguments) {
+    return CommandRun.depot(
         Stream.concat(Stream.of("certs", "--dir", directory), Stream.of(arguments)).toArray());
   }
 

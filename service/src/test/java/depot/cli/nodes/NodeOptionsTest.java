@@ -3,7 +3,7 @@ package depot.cli.nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.jobs.NightlySchedule;
 import depot.server.NodeSettings;
@@ -60,7 +60,8 @@ class NodeOptionsTest {
 
   @Test
   void aBadFileGetsOneLine() throws IOException {
-    Run.depot("node", "--config", directory.resolve("absent")).complains("absent", "no such file");
+    CommandRun.depot("node", "--config", directory.resolve("absent"))
+        .complains("absent", "no such file");
     node("prot = 1").complains("depot.conf", "line 3", "unknown setting 'prot'");
     node("port = 1\nport = 2").complains("line 4 repeats 'port'");
     node("secret-file = " + directory).complains(directory + " is a directory");
@@ -78,14 +79,14 @@ class NodeOptionsTest {
   void anErrorMessageNeverQuotesASecret() throws IOException {
     Path secret = file("secret", SECRET);
     Path twoLines = file("two", SECRET + "\n" + SECRET);
-    for (Run run :
-        new Run[] {
+    for (CommandRun run :
+        new CommandRun[] {
           node(SECRET),
           node("secret = " + SECRET),
           node("secret-file = " + twoLines),
           node("admin-token-file = " + secret),
           node("secret-file = %1$s\ningest-token-file = %1$s".formatted(secret)),
-          Run.depot("status", "--url", "http://127.0.0.1:1", "--token-file", twoLines)
+          CommandRun.depot("status", "--url", "http://127.0.0.1:1", "--token-file", twoLines)
         }) {
       run.complains("depot");
       assertThat(run.err()).doesNotContain(SECRET);
@@ -118,8 +119,8 @@ class NodeOptionsTest {
     return command.settings();
   }
 
-  private Run node(String lines) throws IOException {
-    return Run.depot("node", "--config", config(lines));
+  private CommandRun node(String lines) throws IOException {
+    return CommandRun.depot("node", "--config", config(lines));
   }
 
   private Path config(String lines) throws IOException {

@@ -2,7 +2,7 @@ package depot.cli.plans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,11 +34,11 @@ class DoubtfulInputTest {
             List.of("score", sites, drops, "--out", out),
             List.of("score", out, drops, "--out", out),
             List.of("score", sites, drops, "--rejects", sites))) {
-      Run.depot(arguments.toArray()).complains("it is an input");
+      CommandRun.depot(arguments.toArray()).complains("it is an input");
       assertThat(sites).hasContent(DROPS);
     }
-    Run.depot("plan", drops, "-k=1", "--seconds=0", "--out", root).exits(0);
-    Run.depot("plan", drops, "-k=1", "--seconds=0", "--out", root).exits(0);
+    CommandRun.depot("plan", drops, "-k=1", "--seconds=0", "--out", root).exits(0);
+    CommandRun.depot("plan", drops, "-k=1", "--seconds=0", "--out", root).exits(0);
   }
 
   @Test
@@ -66,7 +66,7 @@ class DoubtfulInputTest {
         new ArrayList<Object>(
             List.of("plan", file, "-k=1", "--seconds=0", "--out", root.resolve("plan")));
     arguments.addAll(List.of(more));
-    List<String> lines = Run.depot(arguments.toArray()).exits(0).err().lines().toList();
+    List<String> lines = CommandRun.depot(arguments.toArray()).exits(0).err().lines().toList();
     return String.join("\n", lines.stream().filter(line -> line.startsWith("warning")).toList());
   }
 }

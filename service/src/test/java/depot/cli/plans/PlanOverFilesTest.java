@@ -1,6 +1,6 @@
 package depot.cli.plans;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.formats.DropCsv;
@@ -106,7 +106,7 @@ class PlanOverFilesTest {
 
     assertBrackets(plan(2_000, "--seconds 0"), 501);
     assertBrackets(plan(2_000, "--one-round --seconds 0"), 501);
-    assertThat(PlanFiles.read(out).service()).isNull();
+    assertThat(PlanFiles.read(out).statistics()).isNull();
   }
 
   @ParameterizedTest
@@ -176,7 +176,7 @@ class PlanOverFilesTest {
 
     Plan plan = plan(2, BRIEFLY);
     assertBrackets(plan, 50);
-    assertThat(plan.service()).extracting("farthestPartition").isEqualTo(5);
+    assertThat(plan.statistics()).extracting("farthestPartition").isEqualTo(5);
   }
 
   @Test

@@ -1,6 +1,6 @@
 package depot.cli.plans;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.client.ClusterConnection;

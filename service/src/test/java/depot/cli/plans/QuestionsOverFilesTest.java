@@ -1,9 +1,9 @@
 package depot.cli.plans;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import java.io.IOException;
@@ -130,11 +130,11 @@ class QuestionsOverFilesTest {
         .contains("leave out all 20003 drops");
   }
 
-  private Run within(Path polygons) {
+  private CommandRun within(Path polygons) {
     return plan("-k", 3, "--within", polygons);
   }
 
-  private Run plan(Object... options) {
+  private CommandRun plan(Object... options) {
     return depot(
         Stream.concat(Stream.of("plan", drops, "--seconds", 0.2, "--out", out), Stream.of(options))
             .toArray());

@@ -1,9 +1,9 @@
 package depot.cli.plans;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
@@ -122,11 +122,11 @@ class VerifyOnClusterIT {
     return out;
   }
 
-  private Run verify(Path out, Object... options) {
+  private CommandRun verify(Path out, Object... options) {
     return run(Stream.of("verify", out), options);
   }
 
-  private Run run(Stream<Object> command, Object... options) {
+  private CommandRun run(Stream<Object> command, Object... options) {
     Stream<Object> rest = Stream.concat(Stream.of("--url", cluster.url()), Stream.of(options));
     return depot(Stream.concat(command, rest).toArray());
   }

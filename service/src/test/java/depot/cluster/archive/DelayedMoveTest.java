@@ -84,14 +84,14 @@ class DelayedMoveTest {
     assertEveryHolderHasTheBody();
   }
 
-  private Optional<byte[]> submit(String ledger, byte[] command, Duration timeout) {
+  private Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
     String json = new String(command, UTF_8);
     if (delayNextMove && json.contains("move-body")) {
       delayNextMove = false;
       delayedMove = command;
       return Optional.empty();
     }
-    Optional<byte[]> reply = catalog.submit(ledger, command, timeout);
+    Optional<byte[]> reply = catalog.submit(table, command, timeout);
     if (json.contains("held-by")) {
       beforeNextListArrives.getAndSet(() -> {}).run();
     }

@@ -16,7 +16,7 @@ public final class FakeCatalog implements Catalog {
   private Instant timeOfDay = Instant.parse("2027-01-04T02:00:00Z");
 
   @Override
-  public synchronized Optional<byte[]> submit(String ledger, byte[] command, Duration timeout) {
+  public synchronized Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
     advance(Duration.ofNanos(1_000));
     chain.apply(command, now());
     byte[] saved = chain.save();

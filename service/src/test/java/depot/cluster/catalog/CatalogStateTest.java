@@ -1,7 +1,7 @@
 package depot.cluster.catalog;
 
-import static depot.cluster.catalog.Maps.node;
-import static depot.cluster.catalog.Maps.nodes;
+import static depot.cluster.catalog.TestClusterMaps.node;
+import static depot.cluster.catalog.TestClusterMaps.nodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -53,7 +53,7 @@ class CatalogStateTest {
   @BeforeEach
   void found() throws IOException {
     state.restore(checkpoint);
-    state.apply(CatalogState.founding(Maps.founding(nodes(3), 4)));
+    state.apply(CatalogState.founding(TestClusterMaps.founding(nodes(3), 4)));
   }
 
   @Test
@@ -82,7 +82,7 @@ class CatalogStateTest {
 
   @Test
   void aSecondFoundingAndAnotherClustersCommandsAreRefused() {
-    MapChange.Found first = Maps.founding(nodes(3), 4);
+    MapChange.Found first = TestClusterMaps.founding(nodes(3), 4);
     var second = new MapChange.Found("other", first.charter(), first.founders());
 
     assertThat(apply("other", "map", JsonCodec.encode(second)).refusal()).isPresent();
@@ -145,13 +145,13 @@ class CatalogStateTest {
   @Test
   void anUnknownFileInACheckpointIsNotDropped() throws IOException {
     state.checkpoint(checkpoint);
-    Files.write(checkpoint.resolve("later-ledger"), new byte[1]);
+    Files.write(checkpoint.resolve("later-table"), new byte[1]);
 
     assertThatThrownBy(() -> state.restore(checkpoint)).isInstanceOf(UnknownFormatException.class);
   }
 
-  private static byte[] entry(String ledger, byte[] body) {
-    return JsonCodec.encode(new Command("identity", ledger, body));
+  private static byte[] entry(String table, byte[] body) {
+    return JsonCodec.encode(new Command("identity", table, body));
   }
 
   private static byte[] plain(String json) {
@@ -200,8 +200,8 @@ class CatalogStateTest {
     return apply("identity", "map", JsonCodec.encode(change));
   }
 
-  private Verdict apply(String identity, String ledger, byte[] body) {
+  private Verdict apply(String identity, String table, byte[] body) {
     return JsonCodec.decode(
-        state.apply(JsonCodec.encode(new Command(identity, ledger, body))), Verdict.class);
+        state.apply(JsonCodec.encode(new Command(identity, table, body))), Verdict.class);
   }
 }

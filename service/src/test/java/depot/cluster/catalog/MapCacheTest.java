@@ -29,8 +29,8 @@ class MapCacheTest {
 
   @Test
   void aChangeReachesAThousandNodesInAFewRoundsOfSmallMessages() {
-    List<Member> nodes = Maps.nodes(1000);
-    CatalogMap map = Maps.formed(nodes, 300);
+    List<Member> nodes = TestClusterMaps.nodes(1000);
+    CatalogMap map = TestClusterMaps.formed(nodes, 300);
     List<MapCache> caches = nodes.stream().map(this::cache).toList();
     caches.forEach(cache -> cache.adopt(map));
     var random = new Random(1);
@@ -38,7 +38,7 @@ class MapCacheTest {
         caches.stream().map(cache -> new GossipPartners(cache, random)).toList();
     gossips.forEach(GossipPartners::round);
     links.clear();
-    CatalogMap changed = Maps.away(map, "n7");
+    CatalogMap changed = TestClusterMaps.away(map, "n7");
     caches.getFirst().adopt(changed);
     bytesMoved = 0;
 
@@ -57,14 +57,14 @@ class MapCacheTest {
 
   @Test
   void aChangeReachesLiveNodesThoughMostOfTheirPartnersAreDead() {
-    List<Member> nodes = Maps.nodes(200);
-    CatalogMap map = Maps.formed(nodes, 60);
+    List<Member> nodes = TestClusterMaps.nodes(200);
+    CatalogMap map = TestClusterMaps.formed(nodes, 60);
     List<MapCache> living = nodes.subList(100, 120).stream().map(this::cache).toList();
     living.forEach(cache -> cache.adopt(map));
     var random = new Random(1);
     List<GossipPartners> gossips =
         living.stream().map(cache -> new GossipPartners(cache, random)).toList();
-    living.getFirst().adopt(Maps.away(map, "n7"));
+    living.getFirst().adopt(TestClusterMaps.away(map, "n7"));
 
     IntStream.range(0, 400).forEach(_ -> gossips.forEach(GossipPartners::round));
 
@@ -73,9 +73,9 @@ class MapCacheTest {
 
   @Test
   void aNodeWithoutAMapIsGivenOneByWhoeverCallsIt() {
-    MapCache emptied = cache(Maps.node(0, 0));
-    MapCache other = cache(Maps.node(1, 1));
-    other.adopt(Maps.formed(Maps.nodes(3), 2));
+    MapCache emptied = cache(TestClusterMaps.node(0, 0));
+    MapCache other = cache(TestClusterMaps.node(1, 1));
+    other.adopt(TestClusterMaps.formed(TestClusterMaps.nodes(3), 2));
 
     other.exchange(emptied.self().endpoint());
 
@@ -84,8 +84,8 @@ class MapCacheTest {
 
   @Test
   void aMapOutlivesARestartUnlessItIsDamaged() throws IOException {
-    MapCache cache = cache(Maps.node(0, 0));
-    cache.adopt(Maps.formed(Maps.nodes(3), 2));
+    MapCache cache = cache(TestClusterMaps.node(0, 0));
+    cache.adopt(TestClusterMaps.formed(TestClusterMaps.nodes(3), 2));
     cache.save();
     assertThat(cache(cache.self()).map().since(0)).isEqualTo(cache.map().since(0));
 
@@ -97,8 +97,8 @@ class MapCacheTest {
 
   @Test
   void anUpdateThatLeavesAGapOrIsForeignIsIgnored() {
-    CatalogMap map = Maps.formed(Maps.nodes(4), 2);
-    CatalogMap later = Maps.away(Maps.away(map, "n0"), "n1");
+    CatalogMap map = TestClusterMaps.formed(TestClusterMaps.nodes(4), 2);
+    CatalogMap later = TestClusterMaps.away(TestClusterMaps.away(map, "n0"), "n1");
     var foreign = new CatalogMap.Update("other", map.config(), 1, 0, 99, List.of(), List.of());
 
     assertThat(map.updatedBy(later.since(map.epoch() + 1))).isSameAs(map);

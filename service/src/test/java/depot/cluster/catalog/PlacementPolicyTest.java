@@ -1,10 +1,10 @@
 package depot.cluster.catalog;
 
-import static depot.cluster.catalog.Maps.away;
-import static depot.cluster.catalog.Maps.formed;
-import static depot.cluster.catalog.Maps.node;
-import static depot.cluster.catalog.Maps.nodes;
-import static depot.cluster.catalog.Maps.settled;
+import static depot.cluster.catalog.TestClusterMaps.away;
+import static depot.cluster.catalog.TestClusterMaps.formed;
+import static depot.cluster.catalog.TestClusterMaps.node;
+import static depot.cluster.catalog.TestClusterMaps.nodes;
+import static depot.cluster.catalog.TestClusterMaps.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,7 +33,7 @@ class PlacementPolicyTest {
 
   @Test
   void nothingIsPlacedUntilEnoughNodesHaveJoined() {
-    CatalogMap map = Maps.founding(nodes(4), 6).firstMap();
+    CatalogMap map = TestClusterMaps.founding(nodes(4), 6).firstMap();
 
     assertThat(PlacementPolicy.next(map)).isEmpty();
     assertThat(PlacementPolicy.next(new MapChange.Join(node(3, 3)).applyTo(map))).hasSize(6);
@@ -224,9 +224,9 @@ class PlacementPolicyTest {
     }
   }
 
-  private static int spread(CatalogMap map, ToIntFunction<String> load) {
-    IntSummaryStatistics loads =
-        map.membersWith(NodeRole.DATA).stream().map(Member::id).mapToInt(load).summaryStatistics();
-    return loads.getMax() - loads.getMin();
+  private static int spread(CatalogMap map, ToIntFunction<String> count) {
+    IntSummaryStatistics counts =
+        map.membersWith(NodeRole.DATA).stream().map(Member::id).mapToInt(count).summaryStatistics();
+    return counts.getMax() - counts.getMin();
   }
 }

@@ -32,7 +32,7 @@ class ForeignDiskIT {
   void aForeignDiskNeverReplacesTheClustersData() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, PARTITIONS)) {
       liveAndBeEmptied(cluster);
-      var deliveries = new Deliveries(cluster, PARTITIONS);
+      var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
       restartAndCheck(cluster, deliveries, A, B, C);
 
       // One foreign disk is set aside, untouched.
@@ -79,7 +79,7 @@ class ForeignDiskIT {
   }
 
   private void liveAndBeEmptied(TestCluster cluster) throws IOException {
-    var deliveries = new Deliveries(cluster, PARTITIONS);
+    var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
     for (int round = 0; round < 20; round++) {
       deliveries.saveRound();
     }
@@ -93,8 +93,8 @@ class ForeignDiskIT {
     }
   }
 
-  private static void restartAndCheck(TestCluster cluster, Deliveries deliveries, String... nodes)
-      throws IOException {
+  private static void restartAndCheck(
+      TestCluster cluster, AcknowledgedBatches deliveries, String... nodes) throws IOException {
     cluster.start(nodes);
     cluster.awaitHealthy();
     deliveries.saveRound();

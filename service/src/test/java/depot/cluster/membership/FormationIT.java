@@ -105,7 +105,7 @@ class FormationIT {
     assertRefused(depot("up", "--nodes", "1", "--dir", directory.toString()), "--single-copy");
 
     try (var cluster = TestCluster.up(directory, 1, 2, "--single-copy")) {
-      var deliveries = new Deliveries(cluster, 2);
+      var deliveries = new AcknowledgedBatches(cluster, 2);
       deliveries.saveRound();
       cluster.down();
       assertRefused(

@@ -30,7 +30,7 @@ class RepairIT {
   @Test
   void aDeadNodeIsReplacedDeletesItsReplicasOnItsReturnAndCanBeRemoved() throws IOException {
     try (var cluster = TestCluster.up(directory, 5, PARTITIONS, "--", "--repair-after", "5")) {
-      var deliveries = new Deliveries(cluster, PARTITIONS);
+      var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
@@ -71,7 +71,7 @@ class RepairIT {
   @Test
   void aRestartWaitsForADeadPeerUntilItIsDeclaredLostAndANewNodeTakesItsPlace() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, PARTITIONS)) {
-      var deliveries = new Deliveries(cluster, PARTITIONS);
+      var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
       deliveries.saveRound();
       String url = cluster.url().toString();
       assertThat(depot("admin", "lost", "node-02", "--accept-risk", "--url", url).err())

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapChange;
-import depot.cluster.catalog.Maps;
+import depot.cluster.catalog.TestClusterMaps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ReplacementTimerTest {
   private long seconds;
-  private CatalogMap map = Maps.formed(Maps.nodes(4), 1);
+  private CatalogMap map = TestClusterMaps.formed(TestClusterMaps.nodes(4), 1);
   private final ReplacementTimer watch =
       new ReplacementTimer(Duration.ofSeconds(30), () -> Duration.ofSeconds(seconds).toNanos());
 
@@ -36,7 +36,7 @@ class ReplacementTimerTest {
   void aPeerThatJoinsAgainGetsTimeToAnswer() {
     review(27, 27);
     map = review(30, 30).getFirst().applyTo(map);
-    map = new MapChange.Join(Maps.node(1, 1)).applyTo(map);
+    map = new MapChange.Join(TestClusterMaps.node(1, 1)).applyTo(map);
 
     assertThat(review(31, 31)).isEmpty();
     assertThat(review(34, 34)).hasSize(1);

@@ -60,7 +60,7 @@ class ReplicaReconcilerTest {
     replicas.host(GROUP, members, state);
     var peers = network.peersOf("n3");
     var parts =
-        new MembershipService.Parts(
+        new MembershipTasks.Parts(
             rpc,
             peers,
             cache,

@@ -34,9 +34,9 @@ class MessageCodecTest {
     var codec = MessageCodec.packed(String.class);
     FormatSamples.checkBinary(
         "packed message",
-        PackedMessage.class,
+        HeaderAndPayload.class,
         codec::decode,
-        read -> codec.encode(PackedMessage.of((String) read.header(), read.payload())));
+        read -> codec.encode(HeaderAndPayload.of((String) read.header(), read.payload())));
     for (byte[] bytes : List.of(new byte[3], new byte[] {0, 0, 0, 1}, new byte[] {-1, 0, 0, 0})) {
       assertThatIllegalArgumentException().isThrownBy(() -> codec.decode(bytes));
     }

@@ -3,10 +3,10 @@ package depot.cluster.tls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.cli.Shell;
 import depot.client.tls.TlsErrorMessages;
-import depot.cluster.AbandonedCall;
+import depot.cluster.CallCancellationCheck;
 import depot.cluster.TestCluster;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.RpcEndpoint;
@@ -73,7 +73,7 @@ class NodeTlsTest {
     node(ours.certificate(), ours.key(), directory.resolve("absent")).complains("no such file");
     node(issuedAfter(Duration.ofDays(-2))).complains("has expired");
     node(issuedAfter(Duration.ofDays(2))).complains("is not valid yet");
-    Run.depot("node", "--dir", directory, "--seeds", HOST, "--tls-key-file", ours.key())
+    CommandRun.depot("node", "--dir", directory, "--seeds", HOST, "--tls-key-file", ours.key())
         .complains("all three");
   }
 
@@ -178,12 +178,12 @@ class NodeTlsTest {
         .issue(HostNames.parse(HOST), 1);
   }
 
-  private Run node(TlsFiles files) {
+  private CommandRun node(TlsFiles files) {
     return node(files.certificate(), files.key(), files.authorities());
   }
 
-  private Run node(Path certificate, Path key, Path authorities) {
-    return Run.depot(
+  private CommandRun node(Path certificate, Path key, Path authorities) {
+    return CommandRun.depot(
         "node",
         "--dir=" + directory,
         "--seeds=" + HOST,
@@ -203,7 +203,8 @@ class NodeTlsTest {
         var caller =
             new HttpRpcTransport(
                 "cluster", "caller", Optional.empty(), Optional.of(tls.context()))) {
-      AbandonedCall.check(ports.transport, caller, new RpcEndpoint("node", HOST, ports.api.port()));
+      CallCancellationCheck.check(
+          ports.transport, caller, new RpcEndpoint("node", HOST, ports.api.port()));
     }
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.cli.Shell;
 import depot.cli.local.ClusterFile;
 import depot.client.tls.Pem;
@@ -138,12 +138,15 @@ class SecuredClusterIT {
   void aClientWithTheWrongAuthorityOrSchemeGetsOneLine() throws IOException, InterruptedException {
     String url = cluster.node(NODE).url();
     String plain = url.replace("https", "http");
-    assertThat(Run.depot("status", "--url", url, "--ca-file", theirs.authorities()).exits(1).err())
+    assertThat(
+            CommandRun.depot("status", "--url", url, "--ca-file", theirs.authorities())
+                .exits(1)
+                .err())
         .isEqualToIgnoringNewLines(
             "depot: cannot use %s: its certificate is not from a CA that is trusted here"
                 .formatted(url));
-    Run.depot("status", "--url", plain).complains("use https://");
-    Run.depot("status", "--url", plain, "--ca-file", ours.authorities())
+    CommandRun.depot("status", "--url", plain).complains("use https://");
+    CommandRun.depot("status", "--url", plain, "--ca-file", ours.authorities())
         .complains("needs https://");
     String status = String.join(" ", TestCluster.command("status", "--url", url));
     assertThat(
@@ -170,12 +173,12 @@ class SecuredClusterIT {
   @Test
   void aRenewedCertificateIsServedWithoutARestart() throws IOException, InterruptedException {
     TlsFiles files = TlsFiles.in(directory.resolve(HOST));
-    Run.depot("certs", "--dir", directory, HOST, "--days", 1).exits(0);
+    CommandRun.depot("certs", "--dir", directory, HOST, "--days", 1).exits(0);
     var nodes = new ArrayList<Process>();
     try {
       String address = startNode(nodes, "renewed", HOST + ":1", options(files));
       awaitLog("renewed", "listens at");
-      Run.depot("certs", "--dir", directory, HOST, "--renew").exits(0);
+      CommandRun.depot("certs", "--dir", directory, HOST, "--renew").exits(0);
       awaitLog("renewed", "Loaded new TLS files");
       Pem renewed = Pem.read(files.certificate());
       String reply =
@@ -212,7 +215,7 @@ class SecuredClusterIT {
             "--url=" + cluster.url(NODE),
             "--ca-file=" + secrets.resolve("ca.crt"),
             "--token-file=" + secrets.resolve(duty + "-token"));
-    Run.depot(Stream.concat(Stream.of(arguments), access).toArray()).exits(0);
+    CommandRun.depot(Stream.concat(Stream.of(arguments), access).toArray()).exits(0);
   }
 
   /// Returns its address.

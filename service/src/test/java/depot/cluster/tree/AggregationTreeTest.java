@@ -45,7 +45,7 @@ class AggregationTreeTest {
   private static final int PARTITIONS = 150;
   private static final int FAN_IN = 4;
   private static final AuditQuery QUERY =
-      new AuditQuery(AuditRequest.tally(Points.of(Space.EUCLIDEAN_2, 0.2, 0.2, 0.7, 0.9)));
+      new AuditQuery(AuditRequest.counting(Points.of(Space.EUCLIDEAN_2, 0.2, 0.2, 0.7, 0.9)));
   private static final List<PartitionSnapshot> SNAPSHOTS =
       IntStream.range(0, PARTITIONS).mapToObj(AggregationTreeTest::snapshot).toList();
   private static final Coverage CUT =

@@ -113,7 +113,7 @@ class QueryResultCacheTest {
   }
 
   private AuditQuery tally() {
-    return new AuditQuery(AuditRequest.tally(points(20)));
+    return new AuditQuery(AuditRequest.counting(points(20)));
   }
 
   private Segment segment(int drops) {

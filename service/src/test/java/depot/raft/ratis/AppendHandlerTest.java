@@ -105,11 +105,11 @@ class AppendHandlerTest {
 
   /// Ratis stands for election on its own thread, however long the replica's thread stalls.
   @Test
-  void noVoteIsAskedForUntilTheLoadedLogHasBeenChecked() throws IOException {
+  void noVoteIsAskedForUntilTheStoredLogHasBeenChecked() throws IOException {
     AtomicLong asked = replica.adapter().voteRequests();
     await().during(Timing.Raft.MAX_ELECTION_TIMEOUT).until(() -> asked.get() == 0);
 
-    replica.requireLoaded(new RecoveryTarget(1, LogPosition.GENESIS));
+    replica.requireLogMatches(new RecoveryTarget(1, LogPosition.GENESIS));
 
     await().until(() -> asked.get() > 0);
   }

@@ -45,7 +45,7 @@ class RunningReplicaTest {
     try (var server = new SharedRatisServer(settings, new PeerClient(settings, network), network)) {
       var replica = new RunningReplica(server, adapter);
       await().until(() -> replica.leader().isPresent());
-      assertThatIOException().isThrownBy(() -> replica.requireLoaded(checked));
+      assertThatIOException().isThrownBy(() -> replica.requireLogMatches(checked));
       RunningReplica.FinalState ended = replica.stop();
 
       var reread = new StoredReplica(directory);

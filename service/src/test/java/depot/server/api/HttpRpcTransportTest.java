@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import depot.cluster.AbandonedCall;
+import depot.cluster.CallCancellationCheck;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
@@ -155,7 +155,7 @@ class HttpRpcTransportTest {
 
   @Test
   void aHandlerLearnsThatItsCallWasAbandoned() {
-    AbandonedCall.check(callee, caller, endpoint);
+    CallCancellationCheck.check(callee, caller, endpoint);
   }
 
   @Test

@@ -247,7 +247,7 @@ class HttpServerTest {
           127.0.0.1:7400,    ,                           ,            200
           [::1]:7400,        ,                           ,            200
           localhost:7400,    http://localhost:7400,      ,            200
-          node7:7400,        ,                           ,            200
+          depot7:7400,       ,                           ,            200
           Depot.Example,     https://depot.example,      ,            200
           127.0.0.1:7400,    https://depot.example,      ,            200
           127.0.0.1:7400,    https://proxy.example,      same-origin, 200

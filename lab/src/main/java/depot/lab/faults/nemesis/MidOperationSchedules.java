@@ -40,7 +40,7 @@ final class MidOperationSchedules {
     inject(context, "during-compaction", all);
   }
 
-  /// An emptied disk is filled from a peer's checkpoint. The donor may fail too.
+  /// An emptied disk is filled from a peer's checkpoint. The source may fail too.
   static void duringSnapshotInstallation(FaultContext context)
       throws IOException, InterruptedException {
     FaultyMachine victim = context.damageable();

@@ -26,7 +26,7 @@ final class OldDiskSchedules {
   static void oldCopyFromALoss(FaultContext before) throws IOException, InterruptedException {
     FaultyMachine lost = Procedures.peerOf(before, before.damageable());
     before.faultLog().inject("old-copy-from-a-loss", lost);
-    var copies = CopyCount.take(before);
+    var copies = CopyCountCheck.take(before);
     lost.kill();
     ReplicaMoveSchedules.sendAdminCommand(before, lost, "lost?acceptRisk=true");
     // A node saves its map once a second.

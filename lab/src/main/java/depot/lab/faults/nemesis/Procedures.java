@@ -34,7 +34,7 @@ final class Procedures {
     for (FaultyMachine machine : context.rig().machines()) {
       context.faultLog().inject("rolling-restart", machine);
       machine.stop();
-      var copies = CopyCount.take(context);
+      var copies = CopyCountCheck.take(context);
       machine.start();
       awaitHealthy(context, copies);
     }
@@ -44,7 +44,7 @@ final class Procedures {
   static void diskReplacement(FaultContext context) throws IOException, InterruptedException {
     for (FaultyMachine machine : context.rig().machines()) {
       context.faultLog().inject("disk-replacement", machine);
-      var copies = CopyCount.take(context);
+      var copies = CopyCountCheck.take(context);
       machine.kill();
       machine.disk().wipe();
       machine.start();
@@ -62,7 +62,7 @@ final class Procedures {
         context,
         added + " to join",
         status -> status.nodes().stream().anyMatch(it -> it.id().equals(added.id())));
-    var copies = CopyCount.take(context);
+    var copies = CopyCountCheck.take(context);
     admin(context, "remove", old);
     context.rig().destroy(old);
     // Removal alone promises that every copy is elsewhere.
@@ -79,7 +79,7 @@ final class Procedures {
         context,
         added + " to join",
         status -> status.nodes().stream().anyMatch(it -> it.id().equals(added.id())));
-    var copies = CopyCount.take(context);
+    var copies = CopyCountCheck.take(context);
     admin(context, "drain", drained);
     drained.kill();
     drained.disk().wipe();
@@ -93,7 +93,7 @@ final class Procedures {
   static void lostForGood(FaultContext context) throws IOException, InterruptedException {
     FaultyMachine gone = dispensable(context);
     context.faultLog().inject("lost-for-good", gone);
-    var copies = CopyCount.take(context);
+    var copies = CopyCountCheck.take(context);
     context.rig().destroy(gone);
     FaultyMachine restarted = peerOf(context, gone);
     restarted.kill();
@@ -111,7 +111,7 @@ final class Procedures {
     FaultyMachine second = peerOf(context, first);
     context.faultLog().inject("two-disks-gone", List.of(first, second));
     second.kill();
-    var copies = CopyCount.take(context);
+    var copies = CopyCountCheck.take(context);
     first.kill();
     first.disk().wipe();
     second.disk().wipe();
@@ -133,7 +133,7 @@ final class Procedures {
   static void majorityDown(FaultContext context) throws IOException, InterruptedException {
     List<FaultyMachine> down = context.allBut(List.of(context.any(context.rig().machines())));
     context.faultLog().inject("majority-down", down);
-    var copies = CopyCount.take(context);
+    var copies = CopyCountCheck.take(context);
     down.forEach(FaultyMachine::kill);
     context.waitSeconds(2, 4);
     context.rig().restore();
@@ -192,7 +192,7 @@ final class Procedures {
   }
 
   /// Returns the first status that says `healthy`, after counting the copies on the disks.
-  static ClusterStatus awaitHealthy(FaultContext context, CopyCount copies)
+  static ClusterStatus awaitHealthy(FaultContext context, CopyCountCheck copies)
       throws IOException, InterruptedException {
     ClusterStatus status = await(context, "a healthy cluster", it -> it.state().equals("healthy"));
     fail(copies.check(status));

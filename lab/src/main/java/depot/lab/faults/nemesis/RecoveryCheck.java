@@ -33,7 +33,7 @@ public final class RecoveryCheck {
   private static final long MAX_CATALOG_LAG = 4;
 
   private final ClusterConnection operator;
-  private final Optional<CopyCount> copies;
+  private final Optional<CopyCountCheck> copies;
   private final ClientTraffic traffic;
   private final long endNanos = System.nanoTime() + LIMIT.toNanos();
 
@@ -52,11 +52,11 @@ public final class RecoveryCheck {
 
   /// Each status that says `healthy` is checked against the rig's disks.
   RecoveryCheck(FaultyCluster rig, ClientTraffic traffic) throws IOException {
-    this(rig.operator(), Optional.of(new CopyCount(rig)), traffic);
+    this(rig.operator(), Optional.of(new CopyCountCheck(rig)), traffic);
   }
 
   private RecoveryCheck(
-      ClusterConnection operator, Optional<CopyCount> copies, ClientTraffic traffic) {
+      ClusterConnection operator, Optional<CopyCountCheck> copies, ClientTraffic traffic) {
     this.operator = operator;
     this.copies = copies;
     this.traffic = traffic;

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 class HistoryCheckerTest {
-  private final Story story = new Story();
+  private final HistoryBuilder story = new HistoryBuilder();
   private final Plan sound = story.plan(1, 2, 10);
 
   @Test
@@ -60,7 +60,8 @@ class HistoryCheckerTest {
     ObjectNode plan = PlanJson.toTree(story.plan(1, 2, 10));
     plan.putArray("only").add(0).add(1);
     assertThat(story.ask(plan).broken()).contains(NEVER_WRONG);
-    assertThat(new Story().get("latest", 200, plan.toString()).broken()).contains(NEVER_WRONG);
+    assertThat(new HistoryBuilder().get("latest", 200, plan.toString()).broken())
+        .contains(NEVER_WRONG);
   }
 
   @Test
@@ -86,7 +87,8 @@ class HistoryCheckerTest {
   @Test
   void findsABadBatchAcceptedAndAGoodOneRefused() {
     assertThat(story.save(0, "d", Double.NaN, 2).broken()).containsExactly(NEVER_WRONG);
-    assertThat(new Story().put(0, "d", 1, 400, "{}").broken()).containsExactly(NEVER_WRONG);
+    assertThat(new HistoryBuilder().put(0, "d", 1, 400, "{}").broken())
+        .containsExactly(NEVER_WRONG);
   }
 
   @Test
@@ -218,7 +220,8 @@ class HistoryCheckerTest {
   void findsAPlanThatChangedOrVanished() {
     assertThat(story.ask(sound).get("1", story.plan(1, 2, 10)).broken())
         .containsExactly(SAVED_ONCE);
-    assertThat(new Story().ask(sound).get("1", 404, "{}").broken()).containsExactly(SAVED_ONCE);
+    assertThat(new HistoryBuilder().ask(sound).get("1", 404, "{}").broken())
+        .containsExactly(SAVED_ONCE);
   }
 
   @Test

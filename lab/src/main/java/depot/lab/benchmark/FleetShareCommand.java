@@ -22,7 +22,7 @@ import picocli.CommandLine.ParentCommand;
     name = "share",
     description = "Makes one share of the drops again, and holds every recorded plan against it.",
     mixinStandardHelpOptions = true)
-final class FleetVerifyShare implements Callable<Integer> {
+final class FleetShareCommand implements Callable<Integer> {
   record Findings(Map<Long, PartialVerification> byPlan) {
     static final String ENDING = ".evidence";
   }

@@ -11,13 +11,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Saves batches in rounds, and checks that the cluster still has every one, and every plan.
-final class Deliveries {
+final class AcknowledgedBatches {
   private final TestCluster cluster;
   private final int partitions;
   private int rounds;
   private long lastPlan;
 
-  Deliveries(TestCluster cluster, int partitions) {
+  AcknowledgedBatches(TestCluster cluster, int partitions) {
     this.cluster = cluster;
     this.partitions = partitions;
   }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-class AuditRequestTest {
+class AuditTest {
   @Property(seed = "1", tries = 200)
   void findsTheRadiusThatAScanFinds(@ForAll long seed) {
     var random = new SplittableRandom(seed);
@@ -22,12 +22,12 @@ class AuditRequestTest {
     double radius = Shapes.radius(drops, sites);
     double beyond = radius * random.nextDouble(0.99);
 
-    AuditResult tally = run(AuditRequest.tally(sites), drops, random);
+    AuditResult audit = run(AuditRequest.counting(sites), drops, random);
     AuditResult worst = run(AuditRequest.beyond(sites, beyond), drops, random);
 
-    assertThat(tally.radius()).isCloseTo(radius, withinPercentage(4e-6));
+    assertThat(audit.radius()).isCloseTo(radius, withinPercentage(4e-6));
     assertThat(worst.radius()).isCloseTo(radius, withinPercentage(4e-6));
-    assertThat(tally.findings().stream().mapToLong(AuditResult.Finding::drops).sum())
+    assertThat(audit.findings().stream().mapToLong(AuditResult.Finding::drops).sum())
         .isEqualTo(drops.size());
     for (AuditResult.Finding finding : worst.findings()) {
       var drop = new Points(drops.space(), finding.drop());
@@ -38,7 +38,7 @@ class AuditRequestTest {
 
   /// Random sites in a plain cloud leave no ties, so each site's figures are unique.
   @Property(seed = "2", tries = 40)
-  void talliesEachSiteAsAScanDoes(@ForAll long seed) {
+  void countsEachSiteAsAScanDoes(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     Space space = Shapes.anySpace(random);
     var drops = new Points(space, random.doubles(30_000L * space.axes(), -90, 90).toArray());
@@ -52,7 +52,7 @@ class AuditRequestTest {
       radii[site] = Math.max(radii[site], drops.distance(drop, sites, site));
     }
     for (AuditResult.Finding finding :
-        run(AuditRequest.tally(sites), drops.concat(drops), random).findings()) {
+        run(AuditRequest.counting(sites), drops.concat(drops), random).findings()) {
       assertThat(finding.drops()).isEqualTo(counts[finding.site()]);
       assertThat(finding.distance()).isEqualTo(radii[finding.site()]);
       counts[finding.site()] = 0;
@@ -69,12 +69,12 @@ class AuditRequestTest {
     Points sites = both.select(random.ints(2_000, 0, both.size()).toArray());
     double radius = Shapes.radius(drops, sites);
 
-    AuditResult tally = run(AuditRequest.tally(sites), drops, random);
+    AuditResult audit = run(AuditRequest.counting(sites), drops, random);
     AuditResult worst = run(AuditRequest.beyond(sites, radius / 2), drops, random);
 
-    assertThat(tally.radius()).isCloseTo(radius, withinPercentage(4e-6));
+    assertThat(audit.radius()).isCloseTo(radius, withinPercentage(4e-6));
     assertThat(worst.radius()).isCloseTo(radius, withinPercentage(4e-6));
-    assertThat(tally.findings().stream().mapToLong(AuditResult.Finding::drops).sum())
+    assertThat(audit.findings().stream().mapToLong(AuditResult.Finding::drops).sum())
         .isEqualTo(drops.size());
   }
 

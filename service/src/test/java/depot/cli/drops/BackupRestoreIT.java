@@ -3,7 +3,7 @@ package depot.cli.drops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
-class BackupManifestIT {
+class BackupRestoreIT {
   /// More than one page, and than one batch.
   private static final Points MANY =
       Points.of(Space.GEO, new SplittableRandom(1).doubles(140_000, -90, 90).toArray());
@@ -48,12 +48,13 @@ class BackupManifestIT {
       client.save(0, "many", MANY);
       client.save(2, "once", REPEATED);
       client.save(2, "twice", REPEATED);
-      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
-      Run.depot("ingest", BackupManifest.fileOf(backup, 2), "--url", old.url())
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+      CommandRun.depot("ingest", BackupManifest.fileOf(backup, 2), "--url", old.url())
           .complains("depot restore");
-      Run.depot("backup", "--url", old.url(), "--out", backup).complains("not empty");
-      Run.depot("restore", backup, "--url", old.url()).complains("has drops already");
-      Run.depot("restore", backup, "--url", old.url(), "--resume").complains("nothing to resume");
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).complains("not empty");
+      CommandRun.depot("restore", backup, "--url", old.url()).complains("has drops already");
+      CommandRun.depot("restore", backup, "--url", old.url(), "--resume")
+          .complains("nothing to resume");
       assertThat(old.status().partitions())
           .map(group -> group.version().orElseThrow())
           .containsExactly(1L, 0L, 2L);
@@ -66,16 +67,16 @@ class BackupManifestIT {
       Path last = BackupManifest.fileOf(backup, 2);
       String intact = Files.readString(last);
       Files.writeString(last, intact.replace("40.7", "41.7"));
-      Run.depot("restore", backup, "--url", fresh.url()).complains("2.csv has changed");
+      CommandRun.depot("restore", backup, "--url", fresh.url()).complains("2.csv has changed");
       Files.writeString(last, intact);
-      Run.depot("restore", directory, "--url", fresh.url())
+      CommandRun.depot("restore", directory, "--url", fresh.url())
           .complains("backup.json", "no such file");
 
-      Run.depot("restore", backup, "--url", fresh.url()).exits(0);
-      Run.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
+      CommandRun.depot("restore", backup, "--url", fresh.url()).exits(0);
+      CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
 
       Path again = directory.resolve("again");
-      Run.depot("backup", "--url", fresh.url(), "--out", again).exits(0);
+      CommandRun.depot("backup", "--url", fresh.url(), "--out", again).exits(0);
       assertThat(rows(again, 0)).isEqualTo(rows(MANY));
       assertThat(rows(again, 1)).isEmpty();
       assertThat(rows(again, 2)).isEqualTo(rows(REPEATED.concat(REPEATED)));
@@ -92,30 +93,31 @@ class BackupManifestIT {
     try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
         ClusterConnection connection = old.connect()) {
       new PartitionClient(connection).save(0, "batch", REPEATED);
-      Run.depot("ingest", file, "--url", old.url()).exits(0);
+      CommandRun.depot("ingest", file, "--url", old.url()).exits(0);
       var loads = new LoadClient(connection);
       loads.open(0, halfSaved);
       loads.save(0, "half", 1, REPEATED.select(1));
-      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
     }
 
     // The second round restores a backup of a cluster that was itself restored.
     for (int round = 0; round < 2; round++) {
       try (var fresh = TestCluster.up(directory.resolve("new" + round), 1, 1, "--single-copy");
           ClusterConnection connection = fresh.connect()) {
-        Run.depot("restore", backup, "--url", fresh.url()).exits(0);
+        CommandRun.depot("restore", backup, "--url", fresh.url()).exits(0);
         backup = directory.resolve("backup" + round);
-        Run.depot("backup", "--url", fresh.url(), "--out", backup).exits(0);
+        CommandRun.depot("backup", "--url", fresh.url(), "--out", backup).exits(0);
         assertThat(plan(fresh).openLoads()).containsExactly(new OpenLoad(0, "half", 2, 1));
 
         var client = new PartitionClient(connection);
         assertThat(client.save(0, "batch", REPEATED).drops()).isEqualTo(2);
         assertThatThrownBy(() -> client.save(0, "batch", MANY)).hasMessageContaining("HTTP 409");
-        assertThat(Run.depot("ingest", file, "--url", fresh.url()).exits(0).out())
+        assertThat(CommandRun.depot("ingest", file, "--url", fresh.url()).exits(0).out())
             .contains("No row was new");
         Path half = Files.write(directory.resolve("half.csv"), DropCsv.write(REPEATED));
         assertThat(
-                Run.depot("ingest", half, "--partition=0", "--load=half", "--url", fresh.url())
+                CommandRun.depot(
+                        "ingest", half, "--partition=0", "--load=half", "--url", fresh.url())
                     .exits(0)
                     .out())
             .contains("Saved 1 new row");
@@ -139,19 +141,19 @@ class BackupManifestIT {
       var loads = new LoadClient(connection);
       loads.open(1, new LoadManifest("day", 2, 1, sha256, false));
       loads.save(1, "day", 1, REPEATED.select(1));
-      Run.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
     }
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy");
         ClusterConnection connection = fresh.connect()) {
       var loads = new LoadClient(connection);
       loads.open(1, new LoadManifest("day", 2, 2, sha256, false));
-      Run.depot("restore", backup, "--url", fresh.url())
+      CommandRun.depot("restore", backup, "--url", fresh.url())
           .complains("load 'day'", "nothing was sent");
       assertThat(loads.listAll(OptionalInt.of(0))).isEmpty();
 
       loads.open(0, new LoadManifest("interrupted", 2, 2, sha256, true));
       loads.save(0, "interrupted", 0, REPEATED);
-      Run.depot("loads", "--close=interrupted", "--url", fresh.url()).complains("--resume");
+      CommandRun.depot("loads", "--close=interrupted", "--url", fresh.url()).complains("--resume");
       assertThatThrownBy(() -> loads.close(0, "interrupted")).hasMessageContaining("--resume");
       assertThat(loads.listOpen(OptionalInt.of(0))).hasSize(1);
     }
@@ -159,8 +161,9 @@ class BackupManifestIT {
 
   private Coverage plan(TestCluster cluster) throws IOException {
     Path out = directory.resolve("plan");
-    Run.depot("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out).exits(0);
-    Run.depot("verify", out, "--url", cluster.url()).exits(0);
+    CommandRun.depot("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out)
+        .exits(0);
+    CommandRun.depot("verify", out, "--url", cluster.url()).exits(0);
     return PlanFiles.read(out).coverage();
   }
 

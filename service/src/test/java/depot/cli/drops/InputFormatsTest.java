@@ -1,12 +1,12 @@
 package depot.cli.drops;
 
-import static depot.cli.Run.depot;
+import static depot.cli.CommandRun.depot;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.formats.DropCsv;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// The fixtures were written by DuckDB, Arrow and GeoPandas: see `parquet/make.py`.
-class FormatsTest {
+class InputFormatsTest {
   private static final Path FIXTURES =
       Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
   private static final Path CSV = FIXTURES.resolve("drops.csv");
@@ -139,7 +139,7 @@ class FormatsTest {
                 .getBytes(UTF_8));
     Path parquet = Files.copy(FIXTURES.resolve("dirty.parquet"), directory.resolve("1.parquet"));
     Path shapes = Files.copy(FIXTURES.resolve("geo-dirty.parquet"), directory.resolve("2.parquet"));
-    Run run = plan(2, csv, parquet, shapes, "--rejects", rejects(), "--threads", 1).exits(0);
+    CommandRun run = plan(2, csv, parquet, shapes, "--rejects", rejects(), "--threads", 1).exits(0);
     assertThat(run.out()).contains("Set 8 bad rows aside in " + rejects(), "for 5 drops");
     assertThat(Files.readString(rejects()).replace(directory + "/", ""))
         .isEqualTo(
@@ -196,7 +196,7 @@ class FormatsTest {
     plan(2, files).complains("may hold the same drops as");
   }
 
-  private Run plan(int k, Object... more) {
+  private CommandRun plan(int k, Object... more) {
     return depot(
         Stream.concat(Stream.of("plan", "-k", k, "--seconds", 0, "--out", out()), Stream.of(more))
             .toArray());

@@ -9,46 +9,49 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Checks that the solid discs are solid: that every point of each has a drop within its hole.
+/// Checks that drops fill a certificate's solid discs: that every point of a disc has a drop within
+/// the disc's *hole* radius.
 ///
 /// It sees each drop once, in any order, and keeps few. A tree of [CentreRegion]s covers the discs,
 /// and a leaf collects the drops near it. When a leaf is full, branch and bound tries to prove that
 /// they fill it. If they do, the leaf is *closed* and takes no more; otherwise it is halved. So
 /// drops are kept only around what is still empty. Nothing is rounded to a grid, and the check is
 /// exact up to the margin that a certificate must leave. Safe for any number of threads.
-final class HoleCheck {
+final class DiscSolidityCheck {
   private static final int LEAF_CAPACITY = 256;
 
   /// Halving a leaf that is this many times narrower than its hole would leave most of its drops in
   /// both halves. Such a leaf grows instead.
   private static final double MAX_LEAVES_PER_HOLE = 4;
 
-  /// Holes must survive being smaller by L/10⁶. Regions with a reach of a quarter of that decide.
-  private static final double FINEST_REACH_PER_BOUND = 2.5e-7;
+  /// A claim must still hold with a hole radius that is smaller by L/10⁶, for the lower bound L. So
+  /// regions need be no smaller than a quarter of that.
+  private static final double MIN_REGION_PER_BOUND = 2.5e-7;
 
   private final ScaledDiscs discs;
-  private final ReferenceGeometry ruler;
+  private final ReferenceGeometry geometry;
   private final double[] centres;
   private final double[] solidChords;
   private final double[] holeChords;
-  private final double finestReach;
+  private final double minRegionRadius;
   private final RegionNode root;
 
-  HoleCheck(ScaledDiscs discs, double lowerBound) {
+  DiscSolidityCheck(ScaledDiscs discs, double lowerBound) {
     this.discs = discs;
-    ruler = new ReferenceGeometry(discs.centres().space());
-    centres = ruler.vectors(discs.centres());
+    geometry = new ReferenceGeometry(discs.centres().space());
+    centres = geometry.vectors(discs.centres());
     int[] all = IntStream.range(0, discs.count()).toArray();
-    solidChords = IntStream.of(all).mapToDouble(it -> ruler.chord(discs.solidRadius(it))).toArray();
-    holeChords = IntStream.of(all).mapToDouble(it -> ruler.chord(discs.hole(it))).toArray();
-    finestReach = FINEST_REACH_PER_BOUND * lowerBound;
+    solidChords =
+        IntStream.of(all).mapToDouble(it -> geometry.chord(discs.solidRadius(it))).toArray();
+    holeChords = IntStream.of(all).mapToDouble(it -> geometry.chord(discs.hole(it))).toArray();
+    minRegionRadius = MIN_REGION_PER_BOUND * lowerBound;
     CentreRegion everywhere =
-        ruler.space() == Space.GEO
+        geometry.space() == Space.GEO
             ? LatLonRectangle.globe(0)
             : EuclideanBox.aboutOrigin(
                 Arrays.stream(centres).map(Math::abs).max().orElse(0) + discs.maxSupportRadius(),
                 0);
-    root = new RegionNode(new Claims(everywhere, all));
+    root = new RegionNode(new RegionClaims(everywhere, all));
   }
 
   /// Takes the vectors of some drops.
@@ -66,39 +69,39 @@ final class HoleCheck {
   }
 
   /// What the discs claim about one region.
-  private final class Claims {
+  private final class RegionClaims {
     final CentreRegion region;
     final double[] middle;
 
-    /// The region's reach, widened by the errors of the vectors.
-    final double reach;
+    /// The region's bounding radius, widened by the errors of the vectors.
+    final double boundingRadius;
 
-    /// The discs that touch the region, the smallest hole first. Any that a disc which contains the
-    /// whole region makes needless is left out.
+    /// The discs that touch the region, the smallest hole first. A disc is left out if one that
+    /// contains the whole region implies its claim.
     final int[] discs;
 
-    /// No point of the region is claimed to have a smaller hole than the first, or needs a drop
-    /// that is farther than the second. Both are chords.
+    /// The smallest and the largest hole radius of those discs, as chords.
     final double minHole;
 
     final double maxHole;
 
-    Claims(CentreRegion region, int[] candidates) {
+    RegionClaims(CentreRegion region, int[] candidates) {
       this.region = region;
       middle = region.middle();
-      reach = region.reach() * (1 + ReferenceGeometry.ROUNDING) + ruler.chordError();
+      boundingRadius =
+          region.boundingRadius() * (1 + ReferenceGeometry.RELATIVE_ERROR) + geometry.chordError();
       double containingHole = Double.POSITIVE_INFINITY;
       int containing = -1;
       var touching = new int[candidates.length];
       int count = 0;
       for (int disc : candidates) {
         double chord = chordToMiddle(centres, disc);
-        if (chord + reach < solidChords[disc] && holeChords[disc] < containingHole) {
+        if (chord + boundingRadius < solidChords[disc] && holeChords[disc] < containingHole) {
           containingHole = holeChords[disc];
           containing = disc;
         }
-        if (chord * (1 - ReferenceGeometry.ROUNDING) - reach
-            <= solidChords[disc] * (1 + ReferenceGeometry.ROUNDING)) {
+        if (chord * (1 - ReferenceGeometry.RELATIVE_ERROR) - boundingRadius
+            <= solidChords[disc] * (1 + ReferenceGeometry.RELATIVE_ERROR)) {
           touching[count++] = disc;
         }
       }
@@ -118,61 +121,62 @@ final class HoleCheck {
       maxHole = max;
     }
 
-    Claims half(boolean upper) {
-      return new Claims(region.half(upper), discs);
+    RegionClaims half(boolean upper) {
+      return new RegionClaims(region.half(upper), discs);
     }
 
-    /// Whether to halve it would gain nothing, or could not be done exactly.
-    boolean isFinest() {
+    /// Whether halving the region would gain nothing, or could not be done exactly.
+    boolean isIndivisible() {
       double largest = Math.max(Math.abs(middle[0]), Math.abs(middle[1]));
-      return region.reach() <= Math.max(finestReach, 8 * Math.ulp(largest) + ruler.chordError());
+      return region.boundingRadius()
+          <= Math.max(minRegionRadius, 8 * Math.ulp(largest) + geometry.chordError());
     }
 
     /// Those of some vectors that are within a chord of the middle, and a few that nearly are.
     int[] within(double chord, double[] vectors, int[] indices) {
-      double square = chord * chord * (1 + 4 * ReferenceGeometry.ROUNDING);
+      double square = chord * chord * (1 + 4 * ReferenceGeometry.RELATIVE_ERROR);
       var near = new int[indices.length];
       int count = 0;
       for (int index : indices) {
         near[count] = index;
-        count += squareToMiddle(vectors, index) <= square ? 1 : 0;
+        count += squaredChordToMiddle(vectors, index) <= square ? 1 : 0;
       }
       return count == indices.length ? indices : Arrays.copyOf(near, count);
     }
 
     /// A part of the region that is not proved to be filled by these drops, or null if there is
     /// none. The first disc of the result claims it.
-    @Nullable Claims findGap(double[] vectors, int[] drops) {
+    @Nullable RegionClaims findGap(double[] vectors, int[] drops) {
       if (discs.length == 0) {
         return null;
       }
       double square = Double.POSITIVE_INFINITY;
       for (int drop : drops) {
-        square = Math.min(square, squareToMiddle(vectors, drop));
+        square = Math.min(square, squaredChordToMiddle(vectors, drop));
       }
-      double nearest = Math.sqrt(square) * (1 + ReferenceGeometry.ROUNDING);
-      if (nearest + reach <= minHole * (1 - ReferenceGeometry.ROUNDING)) {
+      double nearest = Math.sqrt(square) * (1 + ReferenceGeometry.RELATIVE_ERROR);
+      if (nearest + boundingRadius <= minHole * (1 - ReferenceGeometry.RELATIVE_ERROR)) {
         return null;
       }
       for (int disc : discs) {
         if (nearest > holeChords[disc] && chordToMiddle(centres, disc) <= solidChords[disc]) {
-          return new Claims(region, new int[] {disc});
+          return new RegionClaims(region, new int[] {disc});
         }
       }
-      if (isFinest()) {
+      if (isIndivisible()) {
         return this;
       }
       // The nearest drop of any point of the region is among these.
-      int[] near = within(nearest + 2 * reach, vectors, drops);
-      Claims gap = half(false).findGap(vectors, near);
+      int[] near = within(nearest + 2 * boundingRadius, vectors, drops);
+      RegionClaims gap = half(false).findGap(vectors, near);
       return gap != null ? gap : half(true).findGap(vectors, near);
     }
 
     private double chordToMiddle(double[] vectors, int index) {
-      return Math.sqrt(squareToMiddle(vectors, index));
+      return Math.sqrt(squaredChordToMiddle(vectors, index));
     }
 
-    private double squareToMiddle(double[] vectors, int index) {
+    private double squaredChordToMiddle(double[] vectors, int index) {
       double x = vectors[index * ReferenceGeometry.STRIDE] - middle[0];
       double y = vectors[index * ReferenceGeometry.STRIDE + 1] - middle[1];
       double z = vectors[index * ReferenceGeometry.STRIDE + 2] - middle[2];
@@ -182,7 +186,7 @@ final class HoleCheck {
 
   /// A node of the tree: a leaf with its drops, the parent of two halves, or closed.
   private final class RegionNode {
-    private final Claims claims;
+    private final RegionClaims claims;
 
     /// Null for a leaf. Otherwise the halves that were open when last seen: none once it is closed.
     private volatile @Nullable List<RegionNode> children;
@@ -191,7 +195,7 @@ final class HoleCheck {
     private int heldCount;
     private int capacity = LEAF_CAPACITY;
 
-    RegionNode(Claims claims) {
+    RegionNode(RegionClaims claims) {
       this.claims = claims;
       children = claims.discs.length == 0 ? List.of() : null;
     }
@@ -205,7 +209,7 @@ final class HoleCheck {
       if (isClosed()) {
         return;
       }
-      int[] near = claims.within(claims.maxHole + claims.reach, vectors, drops);
+      int[] near = claims.within(claims.maxHole + claims.boundingRadius, vectors, drops);
       int taken = near.length > 0 && children == null ? addToLeaf(vectors, near) : 0;
       List<RegionNode> halves = children;
       if (taken < near.length && halves != null) {
@@ -217,7 +221,7 @@ final class HoleCheck {
       }
     }
 
-    @Nullable Claims findGap() {
+    @Nullable RegionClaims findGap() {
       List<RegionNode> halves = children;
       if (halves == null) {
         return claims.findGap(held, allHeld());
@@ -255,13 +259,14 @@ final class HoleCheck {
       int[] all = allHeld();
       var halves = new ArrayList<RegionNode>(2);
       if (claims.findGap(held, all) != null) {
-        if (claims.isFinest() || claims.reach * MAX_LEAVES_PER_HOLE < claims.maxHole) {
-          removeRepeats();
+        if (claims.isIndivisible()
+            || claims.boundingRadius * MAX_LEAVES_PER_HOLE < claims.maxHole) {
+          removeDuplicates();
           capacity = Math.max(capacity, 2 * heldCount);
           return;
         }
         for (boolean upper : new boolean[] {false, true}) {
-          Claims half = claims.half(upper);
+          RegionClaims half = claims.half(upper);
           if (half.findGap(held, all) != null) {
             halves.add(new RegionNode(half));
             halves.getLast().add(held, all);
@@ -272,8 +277,8 @@ final class HoleCheck {
       held = new double[0];
     }
 
-    /// Drops repeat at addresses, perhaps by the million.
-    private void removeRepeats() {
+    /// Millions of drops may have the same coordinates.
+    private void removeDuplicates() {
       var seen = new HashSet<List<Double>>();
       int kept = 0;
       for (int at = 0; at < heldCount * ReferenceGeometry.STRIDE; at += ReferenceGeometry.STRIDE) {

@@ -8,37 +8,37 @@ import java.nio.ByteBuffer;
 /// ```
 /// length of the header i32 | the header, as JSON | the payload, to the end
 /// ```
-public final class PackedMessage<H> {
+public final class HeaderAndPayload<H> {
   private final H header;
   private final byte[] bytes;
   private final int payloadOffset;
 
-  private PackedMessage(H header, byte[] bytes, int payloadOffset) {
+  private HeaderAndPayload(H header, byte[] bytes, int payloadOffset) {
     this.header = header;
     this.bytes = bytes;
     this.payloadOffset = payloadOffset;
   }
 
-  public static <H> PackedMessage<H> of(H header, byte[] payload) {
+  public static <H> HeaderAndPayload<H> of(H header, byte[] payload) {
     return of(header, ByteBuffer.wrap(payload));
   }
 
-  public static <H> PackedMessage<H> of(H header, ByteBuffer payload) {
+  public static <H> HeaderAndPayload<H> of(H header, ByteBuffer payload) {
     byte[] json = JsonCodec.toJson(header);
     int payloadOffset = Integer.BYTES + json.length;
     var bytes = new byte[payloadOffset + payload.remaining()];
     ByteBuffer.wrap(bytes).putInt(json.length).put(json).put(payload.duplicate());
-    return new PackedMessage<>(header, bytes, payloadOffset);
+    return new HeaderAndPayload<>(header, bytes, payloadOffset);
   }
 
-  static <H> PackedMessage<H> decode(byte[] bytes, Class<H> type) {
+  static <H> HeaderAndPayload<H> decode(byte[] bytes, Class<H> type) {
     int length = bytes.length < Integer.BYTES ? -1 : ByteBuffer.wrap(bytes).getInt();
     if (length < 0 || length > bytes.length - Integer.BYTES) {
       throw new IllegalArgumentException(
           "a message of %s bytes with a header of %s".formatted(bytes.length, length));
     }
     H header = JsonCodec.fromJson(bytes, Integer.BYTES, length, type);
-    return new PackedMessage<>(header, bytes, Integer.BYTES + length);
+    return new HeaderAndPayload<>(header, bytes, Integer.BYTES + length);
   }
 
   public H header() {

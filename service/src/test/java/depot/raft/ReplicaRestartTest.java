@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /// The schedules in which plain Ratis loses acknowledged entries or gives stale answers.
 @Execution(ExecutionMode.CONCURRENT)
-class ComingBackTest {
+class ReplicaRestartTest {
   @TempDir Path root;
 
   enum Loss {

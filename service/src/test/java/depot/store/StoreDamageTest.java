@@ -14,15 +14,15 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class DamageTest {
+class StoreDamageTest {
   private static final int PINNED = 2;
   private static final int BATCHES = 4;
 
   @Test
   void everyFlippedByteIsNoticedAndNoneChangesAnAnswer() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       Path checkpoint = fill(rig);
-      for (Path file : StoreRig.filesIn(checkpoint)) {
+      for (Path file : StoreFixture.filesIn(checkpoint)) {
         for (long offset = 0; offset < Files.size(file); offset++) {
           flip(file, offset);
           assertThatThrownBy(
@@ -47,7 +47,7 @@ class DamageTest {
 
   @Test
   void aCheckpointThatLacksAFileOrPartOfOneIsRefused() throws IOException {
-    try (var rig = new StoreRig(Space.GEO, StoreRig.TINY)) {
+    try (var rig = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
       Path checkpoint = fill(rig);
       Path run = checkpoint.resolve("0-4.flushed");
       byte[] whole = Files.readAllBytes(run);
@@ -60,12 +60,12 @@ class DamageTest {
       Files.write(run, whole);
       Files.delete(checkpoint.resolve(StoreManifest.FILE_NAME));
       assertThatThrownBy(() -> rig.restore(checkpoint)).isInstanceOf(IOException.class);
-      assertThat(StoreRig.filesIn(rig.scratch)).isEmpty();
+      assertThat(StoreFixture.filesIn(rig.scratch)).isEmpty();
     }
   }
 
   /// One run with all three sections, as a version inside it is pinned.
-  private static Path fill(StoreRig rig) throws IOException {
+  private static Path fill(StoreFixture rig) throws IOException {
     var random = new SplittableRandom(1);
     for (int batch = 1; batch <= BATCHES; batch++) {
       rig.add(rig.draw(random, 3));
@@ -76,7 +76,7 @@ class DamageTest {
     return rig.checkpoint();
   }
 
-  private static void requireRightOrRefused(StoreRig rig) throws IOException {
+  private static void requireRightOrRefused(StoreFixture rig) throws IOException {
     for (int version = 1; version <= BATCHES; version++) {
       Points batch = rig.batches.get(version - 1);
       assertThat(rig.offer("" + version, batch))

@@ -11,8 +11,8 @@ import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 
 /// Checks that a transport tells a handler when its caller is interrupted, and not before.
-public final class AbandonedCall {
-  private AbandonedCall() {}
+public final class CallCancellationCheck {
+  private CallCancellationCheck() {}
 
   public static void check(RpcTransport callee, RpcTransport caller, RpcEndpoint endpoint) {
     var signal = new CompletableFuture<BooleanSupplier>();

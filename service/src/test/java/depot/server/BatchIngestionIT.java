@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// Batches over HTTP into four real nodes, so that one always has to forward. Each test has
 /// partitions of its own.
 @SuppressWarnings("NullAway.Init")
-class IngestionIT {
+class BatchIngestionIT {
   @TempDir static Path root;
   private static TestCluster cluster;
   private static ClusterConnection connection;

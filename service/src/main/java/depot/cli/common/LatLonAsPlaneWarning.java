@@ -7,7 +7,7 @@ import java.util.Optional;
 /// Notices columns `x,y` that hold longitudes and latitudes, as GIS tools write them. Read as a
 /// plane, they give distances in degrees, which overstate those from east to west. Safe for any
 /// number of threads.
-final class DegreeCheck {
+final class LatLonAsPlaneWarning {
   private double maxX;
   private double maxY;
   private boolean hasFractions;

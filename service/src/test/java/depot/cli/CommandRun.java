@@ -8,8 +8,8 @@ import java.io.StringWriter;
 import java.util.Arrays;
 
 /// One command, run in this process from its arguments to its exit code.
-public record Run(int code, String out, String err) {
-  public static Run depot(Object... arguments) {
+public record CommandRun(int code, String out, String err) {
+  public static CommandRun depot(Object... arguments) {
     var out = new StringWriter();
     var err = new StringWriter();
     int code =
@@ -17,10 +17,10 @@ public record Run(int code, String out, String err) {
             new PrintWriter(out, true),
             new PrintWriter(err, true),
             Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
-    return new Run(code, out.toString(), err.toString());
+    return new CommandRun(code, out.toString(), err.toString());
   }
 
-  public Run exits(int expected) {
+  public CommandRun exits(int expected) {
     assertThat(code).as("the exit code after:%n%s%s", out, err).isEqualTo(expected);
     return this;
   }

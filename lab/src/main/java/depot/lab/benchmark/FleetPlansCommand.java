@@ -38,16 +38,16 @@ import tools.jackson.databind.json.JsonMapper;
     name = "plans",
     description = "Asks for plans while small batches arrive, and records both.",
     mixinStandardHelpOptions = true)
-final class FleetPlans implements Callable<Integer> {
+final class FleetPlansCommand implements Callable<Integer> {
   /// What one run of this command sent and was told. The times of all runs must be of one clock.
   ///
   /// @param askedNanos by the id of the plan
-  record Sitting(
+  record TrafficRecord(
       long trafficSeed,
       List<LiveTraffic.Write> writes,
       List<NewPlaceTraffic.SavedBatch> newPlaces,
       Map<Long, Long> askedNanos) {
-    static final String ENDING = ".sitting";
+    static final String ENDING = ".trafficRecord";
   }
 
   /// Longer than an election. A batch for a partition that has lost its majority is given up.
@@ -103,8 +103,10 @@ final class FleetPlans implements Callable<Integer> {
       }
       print(traffic.saved());
       Files.write(
-          Files.createDirectories(fleet.record).resolve("%x".formatted(seed) + Sitting.ENDING),
-          JsonCodec.encode(new Sitting(seed, traffic.saved(), newPlaces.saved(), askedNanos)));
+          Files.createDirectories(fleet.record)
+              .resolve("%x".formatted(seed) + TrafficRecord.ENDING),
+          JsonCodec.encode(
+              new TrafficRecord(seed, traffic.saved(), newPlaces.saved(), askedNanos)));
     }
     return 0;
   }

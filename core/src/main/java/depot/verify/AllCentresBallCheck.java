@@ -2,7 +2,7 @@ package depot.verify;
 
 import depot.geometry.Space;
 import depot.plan.Certificate;
-import depot.verify.CertificateCheck.HeavyBall;
+import depot.verify.CertificateCheck.OverweightBall;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
@@ -12,27 +12,27 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Branch and bound over every centre that a ball could have, in search of one that holds more than
-/// the allowed weight.
+/// Checks a certificate's weight limit for balls centred anywhere, by branch and bound over regions
+/// of centres.
 ///
-/// For a [CentreRegion] of centres, a row is in all of the balls, in none, or in doubt. If the rows
-/// of the first and last kinds are light enough together, the region is cleared. If not, it is
-/// halved, and the halves look again at the rows in doubt, until they are so few that
-/// [SubsetEnumeration] can tell. Solid discs lower what the rows may weigh, as the [WeightLimit]
+/// For a [CentreRegion] of centres, a row is in all of the balls, in none, or undecided. If the
+/// rows of the first and last kinds together are within the limit, the region is pruned. If not, it
+/// is halved, and each half tests the undecided rows again, until they are so few that
+/// [SubsetEnumeration] can decide. Solid discs lower what the rows may weigh, as the [WeightLimit]
 /// says. The radius is widened by the arithmetic's error, so a false certificate never passes; a
-/// true one does if it has a part in a billion to spare.
+/// true one passes if it has a relative margin of 1e-9.
 ///
-/// The centres of a ball that only just holds too much form a needle, which halving is slow to hit.
-/// So now and then the search also weighs the one ball that [SubsetEnumeration] suggests. That can
-/// only reject.
-final class HeavyBallSearch {
-  private static final double FINEST = 1e-9;
+/// The centres at which a ball is only just overweight form a long, thin set, which halving is slow
+/// to find. So periodically the search also weighs the one ball that [SubsetEnumeration] suggests.
+/// That can only reject.
+final class AllCentresBallCheck {
+  private static final double MIN_REGION_PER_RADIUS = 1e-9;
 
   /// Weighing one ball tests every row, so it waits until the search has made this many times as
   /// many tests.
   private static final int TESTS_PER_ROW_BETWEEN_GUESSES = 64;
 
-  /// Those of the rows, and then of the discs' centres.
+  /// The vectors of the rows, and then of the discs' centres.
   private final double[] vectors;
 
   private final long[] weights;
@@ -40,13 +40,13 @@ final class HeavyBallSearch {
   private final Certificate certificate;
   private final ScaledDiscs discs;
   private final WeightLimit limit;
-  private final CentreRegion everywhere;
+  private final CentreRegion rootRegion;
   private final double radius;
-  private final double settlingReach;
-  private final double finest;
-  private volatile @Nullable HeavyBall found;
+  private final double maxEnumerationRadius;
+  private final double minRegionRadius;
+  private volatile @Nullable OverweightBall found;
 
-  HeavyBallSearch(
+  AllCentresBallCheck(
       Certificate certificate, ScaledDiscs discs, long rowTotal, double discTotal, int k) {
     this.certificate = certificate;
     this.discs = discs;
@@ -54,58 +54,59 @@ final class HeavyBallSearch {
     double bound =
         Math.clamp(
             certificate.lowerBound(), ReferenceGeometry.MIN_LENGTH, ReferenceGeometry.MAX_LENGTH);
-    var ruler = new ReferenceGeometry(certificate.rows().space());
-    geo = ruler.space() == Space.GEO;
+    var geometry = new ReferenceGeometry(certificate.rows().space());
+    geo = geometry.space() == Space.GEO;
     double[] given =
         DoubleStream.concat(
-                DoubleStream.of(ruler.vectors(certificate.rows())),
-                DoubleStream.of(ruler.vectors(discs.centres())))
+                DoubleStream.of(geometry.vectors(certificate.rows())),
+                DoubleStream.of(geometry.vectors(discs.centres())))
             .toArray();
     vectors =
         geo ? given : EuclideanBox.closeGaps(given, Math.max(bound, discs.maxSupportRadius()));
     double error =
-        (geo ? ruler.chordError() : EuclideanBox.error(vectors))
-            + ReferenceGeometry.ROUNDING * bound;
+        (geo ? geometry.chordError() : EuclideanBox.error(vectors))
+            + ReferenceGeometry.RELATIVE_ERROR * bound;
     double[] centres =
         Arrays.copyOfRange(vectors, weights.length * ReferenceGeometry.STRIDE, vectors.length);
     limit = new WeightLimit(discs, centres, error, rowTotal, discTotal, k);
-    radius = ruler.chord(bound) + error;
-    // In two dimensions halving is cheap, and hardly ever needs help.
-    settlingReach = radius / (ruler.space().axes() > 2 ? 16 : 65_536);
-    finest = Math.max(FINEST * radius / 4, error);
+    radius = geometry.chord(bound) + error;
+    // In two dimensions halving is cheap, so subsets are enumerated only in tiny regions.
+    maxEnumerationRadius = radius / (geometry.space().axes() > 2 ? 16 : 65_536);
+    minRegionRadius = Math.max(MIN_REGION_PER_RADIUS * radius / 4, error);
     if (geo) {
-      everywhere = LatLonRectangle.globe(radius);
+      rootRegion = LatLonRectangle.globe(radius);
     } else if (discs.count() == 0) {
-      everywhere = EuclideanBox.around(vectors, radius);
+      rootRegion = EuclideanBox.around(vectors, radius);
     } else {
       // A kernel is not monotone, so the heaviest centre may lie outside the box of the vectors.
       double farthest = Arrays.stream(vectors).max().orElseThrow();
-      everywhere = EuclideanBox.aboutOrigin(farthest + discs.maxSupportRadius(), radius);
+      rootRegion = EuclideanBox.aboutOrigin(farthest + discs.maxSupportRadius(), radius);
     }
   }
 
-  Optional<HeavyBall> run(int threads) {
+  Optional<OverweightBall> run(int threads) {
     try (var pool = new ForkJoinPool(threads)) {
       int[] allRows = IntStream.range(0, weights.length).toArray();
-      pool.invoke(new Descent(everywhere, allRows, 0, limit.allDiscs()));
+      pool.invoke(new RegionSearch(rootRegion, allRows, 0, limit.allDiscs()));
     }
     return Optional.ofNullable(found);
   }
 
-  /// A depth-first search of one region, which gives halves away when other threads are idle.
-  private final class Descent extends RecursiveAction {
+  /// A depth-first search of one region, which forks a task for one half when other threads are
+  /// idle.
+  private final class RegionSearch extends RecursiveAction {
     private final CentreRegion start;
     private final long startInside;
     private final int[] startDiscs;
 
-    /// The rows in doubt at each level of the descent, one list after another.
+    /// The undecided rows at each depth of the search, one list after another.
     private int[] stack;
 
     private long testsSinceGuess;
 
-    Descent(CentreRegion start, int[] doubtful, long inside, int[] nearDiscs) {
+    RegionSearch(CentreRegion start, int[] undecided, long inside, int[] nearDiscs) {
       this.start = start;
-      this.stack = doubtful;
+      this.stack = undecided;
       this.startInside = inside;
       this.startDiscs = nearDiscs;
     }
@@ -123,41 +124,46 @@ final class HeavyBallSearch {
       testsSinceGuess += to - from;
       int[] rows = stack;
       int end = to;
-      long most = inside;
-      long least = inside;
+      long maxWeight = inside;
+      long minWeight = inside;
       for (int i = from; i < to; i++) {
         int row = rows[i];
-        long maybe = allOnesIfNegative(region.outsideAll(vectors, row * ReferenceGeometry.STRIDE));
+        long maybe =
+            allOnesIfNegative(
+                region.excessOverNearestBall(vectors, row * ReferenceGeometry.STRIDE));
         long surely =
-            allOnesIfNegative(region.outsideSome(vectors, row * ReferenceGeometry.STRIDE));
-        most += weights[row] & maybe;
-        least += weights[row] & surely;
+            allOnesIfNegative(
+                region.excessOverFarthestBall(vectors, row * ReferenceGeometry.STRIDE));
+        maxWeight += weights[row] & maybe;
+        minWeight += weights[row] & surely;
         rows[end] = row;
         end += (int) (maybe & ~surely & 1);
       }
-      WeightLimit.Local local = limit.near(region, nearDiscs);
+      WeightLimit.LocalLimit local = limit.near(region, nearDiscs);
       long allowed = local.throughout();
-      if (most <= allowed || found != null) {
+      if (maxWeight <= allowed || found != null) {
         return;
       }
-      if (least > local.atPoint() || region.reach() < finest) {
-        found = new HeavyBall(nameNearest(region), least > local.atPoint() ? least : most);
-      } else if (end - to > SubsetEnumeration.MOST
-          || region.reach() > settlingReach
-          || mayOutweigh(to, end, allowed - least)) {
-        split(region, to, end, least, local.discs());
+      if (minWeight > local.atPoint() || region.boundingRadius() < minRegionRadius) {
+        found =
+            new OverweightBall(
+                nameNearest(region), minWeight > local.atPoint() ? minWeight : maxWeight);
+      } else if (end - to > SubsetEnumeration.MAX_ROWS
+          || region.boundingRadius() > maxEnumerationRadius
+          || mayOutweigh(to, end, allowed - minWeight)) {
+        split(region, to, end, minWeight, local.discs());
       }
     }
 
-    private boolean mayOutweigh(int from, int to, long room) {
-      var few =
+    private boolean mayOutweigh(int from, int to, long spareWeight) {
+      var subsets =
           new SubsetEnumeration(vectors, weights, Arrays.copyOfRange(stack, from, to), radius);
-      if (!few.mayOutweigh(room)) {
+      if (!subsets.mayOutweigh(spareWeight)) {
         return false;
       }
       if (testsSinceGuess >= (long) TESTS_PER_ROW_BETWEEN_GUESSES * weights.length) {
         testsSinceGuess = 0;
-        weighBallAt(few.likeliestCentre());
+        weighBallAt(subsets.likeliestCentre());
       }
       return true;
     }
@@ -168,7 +174,8 @@ final class HeavyBallSearch {
         search(region.half(true), from, to, inside, nearDiscs);
       } else {
         var upper =
-            new Descent(region.half(true), Arrays.copyOfRange(stack, from, to), inside, nearDiscs);
+            new RegionSearch(
+                region.half(true), Arrays.copyOfRange(stack, from, to), inside, nearDiscs);
         upper.fork();
         search(region.half(false), from, to, inside, nearDiscs);
         upper.join();
@@ -181,7 +188,7 @@ final class HeavyBallSearch {
       double length =
           Math.sqrt(
               ReferenceGeometry.squaredChord(centre, 0, new double[ReferenceGeometry.STRIDE], 0));
-      Arrays.setAll(centre, axis -> centre[axis] * ReferenceGeometry.EARTH_METRES / length);
+      Arrays.setAll(centre, axis -> centre[axis] * ReferenceGeometry.EARTH_RADIUS_METRES / length);
     }
     long weight = 0;
     int held = -1;
@@ -192,7 +199,7 @@ final class HeavyBallSearch {
       }
     }
     if (held >= 0 && weight > limit.near(centre, 0, limit.allDiscs()).atPoint()) {
-      found = new HeavyBall(CertificateCheck.nameRow(certificate.rows(), held), weight);
+      found = new OverweightBall(CertificateCheck.nameRow(certificate.rows(), held), weight);
     }
   }
 
@@ -202,7 +209,7 @@ final class HeavyBallSearch {
             .boxed()
             .min(
                 Comparator.comparingDouble(
-                    it -> region.outsideSome(vectors, it * ReferenceGeometry.STRIDE)))
+                    it -> region.excessOverFarthestBall(vectors, it * ReferenceGeometry.STRIDE)))
             .orElseThrow();
     return nearest < weights.length
         ? CertificateCheck.nameRow(certificate.rows(), nearest)

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 /// Recovery rule 1: a repair renames what it replaces to `replaced-RANDOM-NAME`, and never deletes
 /// it. Nothing reads such a file again. It is kept for an operator until every member has caught
 /// up.
-public final class SetAside {
+public final class ReplacedFiles {
   private static final String PREFIX = "replaced-";
 
-  private SetAside() {}
+  private ReplacedFiles() {}
 
   /// Does nothing if there is no such file or directory. The caller syncs its parent.
   static void move(Path path) throws IOException {

@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /// The best bound that a small certificate proves, by trying every centre that can matter.
-final class BruteForce {
-  private BruteForce() {}
+final class BruteForceBalls {
+  private BruteForceBalls() {}
 
   /// The radius of the smallest closed ball that holds a k-th of the weight. Its centre is the
   /// circumcentre of a few rows or, on the sphere, a pole of the circle through them.

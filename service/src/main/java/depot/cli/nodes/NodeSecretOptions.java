@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /// Where a node finds the cluster's secret and its clients' tokens.
-final class CredentialOptions {
+final class NodeSecretOptions {
   @Option(
       names = "--secret-file",
       paramLabel = "FILE",

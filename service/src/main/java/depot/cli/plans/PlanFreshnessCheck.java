@@ -28,8 +28,9 @@ import tools.jackson.databind.JsonNode;
 ///
 /// @param faults each is a reason to reject the plan
 /// @param notes how far its versions lag, and anything that could not be checked
-record ArchiveCheck(List<String> faults, List<String> notes) {
-  static ArchiveCheck of(Plan plan, ClusterConnection connection, int threads) throws IOException {
+record PlanFreshnessCheck(List<String> faults, List<String> notes) {
+  static PlanFreshnessCheck of(Plan plan, ClusterConnection connection, int threads)
+      throws IOException {
     var faultByPartition = new ConcurrentSkipListMap<Integer, String>();
     var lagByPartition = new ConcurrentSkipListMap<Integer, Long>();
     var client = new PartitionClient(connection);
@@ -37,7 +38,8 @@ record ArchiveCheck(List<String> faults, List<String> notes) {
         plan.coverage().entries(),
         threads,
         entry -> checkVersion(client, entry, faultByPartition, lagByPartition));
-    var check = new ArchiveCheck(new ArrayList<>(faultByPartition.values()), new ArrayList<>());
+    var check =
+        new PlanFreshnessCheck(new ArrayList<>(faultByPartition.values()), new ArrayList<>());
     check.compareWithArchive(plan, connection, !lagByPartition.isEmpty());
     check.describeLags(plan, lagByPartition);
     return check;

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /// Maps for tests, made by the same changes as real ones.
-public final class Maps {
-  private Maps() {}
+public final class TestClusterMaps {
+  private TestClusterMaps() {}
 
   public static Member node(int number, int machine, Integer... homes) {
     return new Member(

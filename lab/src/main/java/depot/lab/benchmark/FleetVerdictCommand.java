@@ -2,8 +2,8 @@ package depot.lab.benchmark;
 
 import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Points;
-import depot.lab.benchmark.FleetPlans.Sitting;
-import depot.lab.benchmark.FleetVerifyShare.Findings;
+import depot.lab.benchmark.FleetPlansCommand.TrafficRecord;
+import depot.lab.benchmark.FleetShareCommand.Findings;
 import depot.plan.Plan;
 import depot.verify.VerificationResult;
 import depot.verify.Verifier;
@@ -30,7 +30,7 @@ import picocli.CommandLine.ParentCommand;
     description =
         "Joins the shares' evidence with the small batches, and judges every recorded plan.",
     mixinStandardHelpOptions = true)
-final class FleetVerifyMerge implements Callable<Integer> {
+final class FleetVerdictCommand implements Callable<Integer> {
   @ParentCommand private FleetCommand fleet = new FleetCommand();
 
   @Parameters(paramLabel = "DIR", description = "Holds every share's file, at any depth.")
@@ -39,16 +39,17 @@ final class FleetVerifyMerge implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Findings> shares = read(evidence, Findings.ENDING, Findings.class);
-    List<Sitting> sittings = read(fleet.record, Sitting.ENDING, Sitting.class);
+    List<TrafficRecord> trafficRecords =
+        read(fleet.record, TrafficRecord.ENDING, TrafficRecord.class);
     var newest = new HashMap<Integer, Long>();
     List<Plan> plans = fleet.plans();
     boolean allTrue = !plans.isEmpty();
     for (Plan plan : plans) {
       var versions = new HashMap<Integer, Long>();
       plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
-      VerificationResult verdict = verify(plan, versions, shares, sittings);
+      VerificationResult verdict = verify(plan, versions, shares, trafficRecords);
       var faults = new ArrayList<>(verdict.faults());
-      overlooked(plan, versions, sittings)
+      overlooked(plan, versions, trafficRecords)
           .limit(3)
           .forEach(write -> faults.add("it lacks " + write));
       versions.forEach((partition, version) -> {
@@ -65,20 +66,23 @@ final class FleetVerifyMerge implements Callable<Integer> {
   }
 
   private VerificationResult verify(
-      Plan plan, Map<Integer, Long> versions, List<Findings> shares, List<Sitting> sittings) {
+      Plan plan,
+      Map<Integer, Long> versions,
+      List<Findings> shares,
+      List<TrafficRecord> trafficRecords) {
     Workload workload = fleet.workload();
     var verifier = new Verifier(plan);
     shares.stream()
         .flatMap(share -> Stream.ofNullable(share.byPlan().get(plan.id())))
         .forEach(verifier::accept);
-    for (Sitting sitting : sittings) {
+    for (TrafficRecord trafficRecord : trafficRecords) {
       // The rate decides when a batch is due, and not what it holds.
-      var traffic = new TrafficGenerator(workload, 1, sitting.trafficSeed());
-      sitting.writes().stream()
+      var traffic = new TrafficGenerator(workload, 1, trafficRecord.trafficSeed());
+      trafficRecord.writes().stream()
           .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
           .forEach(
               write -> verifier.accept(write.partition(), traffic.batch(write.number()).drops()));
-      sitting.newPlaces().stream()
+      trafficRecord.newPlaces().stream()
           .filter(saved -> saved.version() <= versions.getOrDefault(saved.partition(), 0L))
           .forEach(saved ->
               verifier.accept(
@@ -91,14 +95,14 @@ final class FleetVerifyMerge implements Callable<Integer> {
 
   /// The batches that were acknowledged before the plan was asked for, and are not in it.
   private static Stream<LiveTraffic.Write> overlooked(
-      Plan plan, Map<Integer, Long> versions, List<Sitting> sittings) {
+      Plan plan, Map<Integer, Long> versions, List<TrafficRecord> trafficRecords) {
     long askedNanos =
-        sittings.stream()
+        trafficRecords.stream()
             .flatMap(it -> Stream.ofNullable(it.askedNanos().get(plan.id())))
             .findAny()
             .orElseThrow();
-    return sittings.stream()
-        .flatMap(sitting -> sitting.writes().stream())
+    return trafficRecords.stream()
+        .flatMap(trafficRecord -> trafficRecord.writes().stream())
         .filter(
             write -> write.savedNanos() < askedNanos && !plan.missing().contains(write.partition()))
         .filter(write -> write.version() > versions.getOrDefault(write.partition(), 0L));

@@ -34,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// It first records what the cluster has: its plans, and how far each group's log reaches on a
 /// majority of disks. Any later `healthy` promises three copies of all that.
-final class CopyCount {
+final class CopyCountCheck {
   private static final int COPIES = 3;
   private static final int MAX_READ_ATTEMPTS = 5;
   private static final int KEY_HALF_BYTES = 16;
@@ -44,7 +44,7 @@ final class CopyCount {
   private final Map<Long, String> duePlans = new TreeMap<>();
 
   /// Notes the logs. Then write to every partition and [#notePlans], so that they are committed.
-  CopyCount(FaultyCluster rig) throws IOException {
+  CopyCountCheck(FaultyCluster rig) throws IOException {
     this.rig = rig;
     var groups = new HashSet<String>();
     for (FaultyMachine machine : rig.machines()) {
@@ -65,8 +65,8 @@ final class CopyCount {
 
   /// Records the logs, writes to every partition and records the plans. The cluster must be
   /// serving.
-  static CopyCount take(FaultContext context) throws IOException, InterruptedException {
-    var copies = new CopyCount(context.rig());
+  static CopyCountCheck take(FaultContext context) throws IOException, InterruptedException {
+    var copies = new CopyCountCheck(context.rig());
     Optional<Violation> noWrite = context.traffic().probe(RecoveryCheck.LIMIT);
     if (noWrite.isPresent()) {
       throw new BrokenPromiseException(noWrite.get());

@@ -3,7 +3,7 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.Run;
+import depot.cli.CommandRun;
 import depot.cli.common.ExitCode;
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Real processes, with real pipes.
-class FormatsIT {
+class InputFormatsIT {
   private static final Path FIXTURES =
       Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
 
@@ -59,7 +59,7 @@ class FormatsIT {
       piped(rows, "ingest", "-", dealt, url).complains("stdin:102: ", "'oops'");
       piped("lat,lon,region\n1,2,0\n1,2,3\n".getBytes(UTF_8), "ingest", "-", dealt, url, rejects)
           .exits(ExitCode.BAD_INPUT);
-      Run.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
+      CommandRun.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
       assertThat(held(cluster)).isZero();
 
       Process first = process("ingest", csv, parquet, dealt, rejects, url, "--parallel=1").start();
@@ -69,7 +69,7 @@ class FormatsIT {
         first.destroyForcibly().waitFor();
       }
       Path gzipped = Files.write(root.resolve("night.csv.gz"), gzip(rows));
-      assertThat(Run.depot("ingest", parquet, gzipped, dealt, rejects, url).exits(0).out())
+      assertThat(CommandRun.depot("ingest", parquet, gzipped, dealt, rejects, url).exits(0).out())
           .contains("Set 1 bad row aside", "saved before");
       assertThat(held(cluster)).isEqualTo(600_039);
 
@@ -82,7 +82,10 @@ class FormatsIT {
               .send(cluster.nodes().getFirst(), "GET", "/v1/loads?partition=2", "")
               .body()
               .replaceAll(".*\"id\":\"(\\w+)\",\"state\":\"complete\",\"rows\":200000,.*", "$1");
-      assertThat(Run.depot("ingest", csv, dealt, url, "--load", id).exits(ExitCode.FAILED).err())
+      assertThat(
+              CommandRun.depot("ingest", csv, dealt, url, "--load", id)
+                  .exits(ExitCode.FAILED)
+                  .err())
           .contains("has other rows than load");
       for (int run = 0; run < 2; run++) {
         piped(
@@ -114,7 +117,8 @@ class FormatsIT {
 
   private long held(TestCluster cluster) {
     Path out = root.resolve("held");
-    Run run = Run.depot("plan", "--url", cluster.url(), "-k", 1, "--seconds", 0, "--out", out);
+    CommandRun run =
+        CommandRun.depot("plan", "--url", cluster.url(), "-k", 1, "--seconds", 0, "--out", out);
     try {
       return run.err().contains("no drops") ? 0 : PlanFiles.read(out).coverage().drops();
     } catch (IOException e) {
@@ -129,18 +133,19 @@ class FormatsIT {
         .redirectError(root.resolve("stderr").toFile());
   }
 
-  private Run piped(byte[] input, Object... arguments) throws IOException, InterruptedException {
+  private CommandRun piped(byte[] input, Object... arguments)
+      throws IOException, InterruptedException {
     Process process = process(arguments).start();
     try (var pipe = process.getOutputStream()) {
       pipe.write(input);
     }
-    return new Run(
+    return new CommandRun(
         process.waitFor(),
         Files.readString(root.resolve("stdout")),
         Files.readString(root.resolve("stderr")));
   }
 
   private static byte[] gzip(byte[] plain) throws IOException {
-    return FormatsTest.gzip(new String(plain, UTF_8));
+    return InputFormatsTest.gzip(new String(plain, UTF_8));
   }
 }

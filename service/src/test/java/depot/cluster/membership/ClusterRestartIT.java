@@ -21,7 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /// Every node dies at once, and the cluster returns with no operator, whatever became of one disk.
 /// Each of the three nodes is a seed, and holds the catalog and every partition.
 @Execution(ExecutionMode.CONCURRENT)
-class ComingBackIT {
+class ClusterRestartIT {
   private static final int PARTITIONS = 2;
 
   @TempDir Path directory;
@@ -30,7 +30,7 @@ class ComingBackIT {
   @Test
   void withOneDiskEmptiedRolledBackOrCorrupt() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, PARTITIONS)) {
-      var deliveries = new Deliveries(cluster, PARTITIONS);
+      var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
@@ -76,7 +76,7 @@ class ComingBackIT {
   @Test
   void aPartitionWhoseOnlyCopyIsDeletedDoesNotBeginAgainAsEmpty() throws IOException {
     try (var cluster = TestCluster.up(directory, 1, PARTITIONS, "--single-copy")) {
-      new Deliveries(cluster, PARTITIONS).saveRound();
+      new AcknowledgedBatches(cluster, PARTITIONS).saveRound();
       cluster.awaitHealthy();
       cluster.killAll();
       DurableFiles.deleteTree(directory.resolve("node-00/groups/partition-1"));
@@ -93,7 +93,7 @@ class ComingBackIT {
     }
   }
 
-  private static void restartAndCheck(TestCluster cluster, Deliveries deliveries)
+  private static void restartAndCheck(TestCluster cluster, AcknowledgedBatches deliveries)
       throws IOException {
     cluster.start("node-00", "node-01", "node-02");
     cluster.awaitHealthy();

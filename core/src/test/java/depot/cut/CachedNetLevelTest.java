@@ -16,7 +16,7 @@ import java.util.SortedSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class ScaleTest {
+class CachedNetLevelTest {
   private static final int BUDGET = 1_800;
 
   private final NetCache memory = new NetCache();

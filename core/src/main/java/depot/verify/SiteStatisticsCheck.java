@@ -9,15 +9,16 @@ import java.util.Map;
 /// Checks each site's count of drops and its radius, whichever way ties were broken.
 ///
 /// @param groups the drops, by their set of nearest sites
-record SiteCheck(Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCounts.Group> groups) {
-  void report(VerificationErrors faults) {
-    checkCounts(faults);
-    checkRadii(faults);
+record SiteStatisticsCheck(
+    Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCounts.Group> groups) {
+  void report(VerificationErrors errors) {
+    checkCounts(errors);
+    checkRadii(errors);
   }
 
-  private void checkCounts(VerificationErrors faults) {
+  private void checkCounts(VerificationErrors errors) {
     long seen = groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum();
-    faults.require(
+    errors.require(
         Arrays.stream(stated.drops()).allMatch(drops -> drops >= 0 && drops <= seen)
             && Arrays.stream(stated.drops()).sum() == seen,
         "the sites' drops do not add up to %s",
@@ -31,7 +32,7 @@ record SiteCheck(Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCount
         .filter(group -> !assignment.place(group.getKey(), group.getValue().drops()))
         .findFirst()
         .ifPresent(group ->
-            faults.require(
+            errors.require(
                 false,
                 "%s drops are nearest to the sites numbered %s, whose counts %s have no room for them",
                 group.getValue().drops(),
@@ -39,13 +40,14 @@ record SiteCheck(Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCount
                 group.getKey().stream().map(site -> stated.drops()[site]).toList()));
   }
 
-  /// A site's radius must reach the drops that are surely its own, and not pass all that may be.
-  private void checkRadii(VerificationErrors faults) {
+  /// A site's radius must reach every drop that has no other nearest site, and must not exceed the
+  /// distance of the farthest drop that could be assigned to it.
+  private void checkRadii(VerificationErrors errors) {
     var greatest = new double[stated.radii().length];
     groups.forEach((sites, group) -> {
-      faults.require(
+      errors.require(
           sites.stream()
-              .anyMatch(site -> VerificationErrors.covers(stated.radii()[site], group.radius())),
+              .anyMatch(site -> VerificationErrors.isAtLeast(stated.radii()[site], group.radius())),
           "a drop is %s from the sites numbered %s, which is beyond their radius",
           group.radius(),
           sites);
@@ -53,8 +55,8 @@ record SiteCheck(Plan.SiteStatistics stated, Map<List<Integer>, NearestSiteCount
     });
     for (int site = 0; site < greatest.length; site++) {
       double radius = stated.radii()[site];
-      faults.require(
-          radius >= 0 && VerificationErrors.isTight(radius, greatest[site]),
+      errors.require(
+          radius >= 0 && VerificationErrors.isAtMostRoundedUp(radius, greatest[site]),
           "site %s has a radius of %s, but its farthest drop is at %s",
           site,
           radius,

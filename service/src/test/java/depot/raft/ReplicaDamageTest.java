@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
-class DamageTest {
+class ReplicaDamageTest {
   @TempDir Path root;
 
   private static Checkpoint checkpoint(Node node) throws IOException {

@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// A made-up history of two partitions, one exchange a second. Each batch is one drop on the x
 /// axis, and each plan has one site, at the origin.
-final class Story {
+final class HistoryBuilder {
   private static final Space PLANE = Space.EUCLIDEAN_2;
   private static final long SECOND = 1_000_000;
 
@@ -26,16 +26,16 @@ final class Story {
   private final List<HttpExchangeRecord> exchanges = new ArrayList<>();
 
   /// Partition 0 has a drop at -1, and partition 1 drops at 2 and 10.
-  Story() {
+  HistoryBuilder() {
     save(0, "a", -1, 1).save(1, "b", 2, 1).save(1, "c", 10, 2);
   }
 
-  Story save(int partition, String id, double x, long version) {
+  HistoryBuilder save(int partition, String id, double x, long version) {
     String receipt = "{\"partition\":%d,\"version\":%d,\"drops\":1}".formatted(partition, version);
     return put(partition, id, x, 200, receipt);
   }
 
-  Story put(int partition, String id, double x, int status, String response) {
+  HistoryBuilder put(int partition, String id, double x, int status, String response) {
     String target = "/v1/partitions/%d/batches/%s".formatted(partition, id);
     return add("PUT", target, "x,y\n" + x + ",0\n", status, response);
   }
@@ -60,34 +60,34 @@ final class Story {
         Instant.EPOCH.plusSeconds(exchanges.size()));
   }
 
-  Story ask(Plan plan) {
+  HistoryBuilder ask(Plan plan) {
     return ask(PlanJson.toTree(plan)).certificate(plan.id(), plan.certificate());
   }
 
-  Story ask(ObjectNode plan) {
+  HistoryBuilder ask(ObjectNode plan) {
     return ask("{\"k\":1}", plan);
   }
 
-  Story ask(String question, ObjectNode plan) {
+  HistoryBuilder ask(String question, ObjectNode plan) {
     return add("POST", "/v1/plans", question, 201, plan.toString());
   }
 
-  Story certificate(long id, Certificate certificate) {
+  HistoryBuilder certificate(long id, Certificate certificate) {
     CertificateCsv.files(certificate)
         .forEach((name, bytes) -> get(id + "/" + name, 200, new String(bytes, UTF_8)));
     return this;
   }
 
-  Story get(String what, Plan plan) {
+  HistoryBuilder get(String what, Plan plan) {
     return get(what, 200, PlanJson.toTree(plan).toString());
   }
 
-  Story get(String what, int status, String response) {
+  HistoryBuilder get(String what, int status, String response) {
     return add("GET", "/v1/plans/" + what, "", status, response);
   }
 
   /// Makes the last exchange begin before all others.
-  Story askedLongAgo() {
+  HistoryBuilder askedLongAgo() {
     HttpExchangeRecord last = exchanges.removeLast();
     exchanges.add(
         new HttpExchangeRecord(
@@ -113,7 +113,8 @@ final class Story {
         .toList();
   }
 
-  private Story add(String method, String target, String request, int status, String response) {
+  private HistoryBuilder add(
+      String method, String target, String request, int status, String response) {
     long sent = exchanges.size() * SECOND;
     exchanges.add(
         new HttpExchangeRecord(

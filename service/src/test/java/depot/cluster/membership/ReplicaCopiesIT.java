@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 
 /// No operator's command, and no cached map, leaves data with fewer copies than the status claims.
 @Execution(ExecutionMode.CONCURRENT)
-class RealCopiesIT {
+class ReplicaCopiesIT {
   /// Long enough for a replica to start and for an election, had they been allowed.
   private static final Duration SEVERAL_ELECTIONS = Duration.ofSeconds(5);
 
@@ -36,7 +36,7 @@ class RealCopiesIT {
   @Test
   void aLossThatWasUndoneDoesNotComeBackWithAnOldDisk() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, 1)) {
-      var deliveries = new Deliveries(cluster, 1);
+      var deliveries = new AcknowledgedBatches(cluster, 1);
       deliveries.saveRound();
       String url = cluster.url("node-01").toString();
       cluster.kill("node-00");
@@ -44,7 +44,7 @@ class RealCopiesIT {
       Path map = directory.resolve("node-01/map");
       await().atMost(TestCluster.TIMEOUT).until(() -> savedMapShowsALoss(map));
       cluster.signal("node-01", "STOP");
-      ComingBackIT.copy(directory.resolve("node-01"), backups.resolve("old"));
+      ClusterRestartIT.copy(directory.resolve("node-01"), backups.resolve("old"));
       cluster.signal("node-01", "CONT");
       cluster.start("node-00");
       succeed("admin", "activate", "node-00", "--url", url);
@@ -55,7 +55,7 @@ class RealCopiesIT {
       deliveries.saveRound();
       cluster.kill("node-00", "node-01");
       cluster.wipe("node-01");
-      ComingBackIT.copy(backups.resolve("old"), directory.resolve("node-01"));
+      ClusterRestartIT.copy(backups.resolve("old"), directory.resolve("node-01"));
       // The other cache is as old, so that gossip cannot correct the first.
       Files.write(directory.resolve("node-02/map"), Files.readAllBytes(map));
       cluster.start("node-01", "node-02");
@@ -78,7 +78,7 @@ class RealCopiesIT {
   @Test
   void aNodeThatMovesOntoItsPeersMachineHoldsNothingUntilItMovesOn() throws IOException {
     try (var cluster = TestCluster.up(directory, 3, 1)) {
-      var deliveries = new Deliveries(cluster, 1);
+      var deliveries = new AcknowledgedBatches(cluster, 1);
       deliveries.saveRound();
       cluster.kill("node-02");
       cluster.wipe("node-02");
@@ -124,7 +124,7 @@ class RealCopiesIT {
 
       cluster.awaitStatus(status ->
           assertThat(status.partitions()).hasSize(5).allMatch(it -> it.state().equals("healthy")));
-      new Deliveries(cluster, 5).saveRound();
+      new AcknowledgedBatches(cluster, 5).saveRound();
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /// Runs a node's membership and placement tasks, once it has found its cluster.
-public final class MembershipService implements AutoCloseable {
+public final class MembershipTasks implements AutoCloseable {
 
   private static final int RECORDS_SAVED_PER_SECOND = 100;
 
@@ -38,7 +38,7 @@ public final class MembershipService implements AutoCloseable {
   /// Starts the replicas, and the work in the background.
   ///
   /// @param repairDelay how long a node may be silent before it is replaced
-  public MembershipService(
+  public MembershipTasks(
       Parts parts, PartitionLifecycle partitions, Path directory, Duration repairDelay) {
     MapCache cache = parts.cache();
     CatalogClient catalog = parts.catalog();

@@ -21,7 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 
 /// A store with a clock of its own, beside the plain list of the batches that it should hold.
-final class StoreRig implements AutoCloseable {
+final class StoreFixture implements AutoCloseable {
   static final int PARTITION = 3;
 
   /// So small that a few dozen batches reach every flush and merge.
@@ -36,7 +36,7 @@ final class StoreRig implements AutoCloseable {
   PartitionStore store;
   private Instant now = Instant.parse("2027-01-04T02:00:00Z");
 
-  StoreRig(Space space, StoreSettings settings) throws IOException {
+  StoreFixture(Space space, StoreSettings settings) throws IOException {
     this.space = space;
     this.settings = settings;
     this.store = open(Files.createTempDirectory(root, "empty"));
