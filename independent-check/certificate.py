@@ -23,6 +23,17 @@ def judge(space, weights, k, bound):
     return subdivide(rows, radius, too_much)
 
 
+def judge_at(space, weights, k, bound, places):
+    """The same for balls centred at some places only. If they are too many, a sample is weighed."""
+    geometry = geometry_of(space)
+    rows = [(geometry.vector(place), weight) for place, weight in weights.items()]
+    too_much, reach = -(-sum(weights.values()) // k), geometry.chord(bound * (1 - 1e-9))
+    centres = Random(0).sample(sorted(places), min(len(places), 5 * WORK // len(rows)))
+    if any(weight_of(near(rows, geometry.vector(centre), reach)) >= too_much for centre in centres):
+        return BROKEN
+    return HOLDS if len(centres) == len(places) else UNDECIDED
+
+
 def near(rows, centre, reach):
     return [row for row in rows if math.dist(row[0], centre) <= reach]
 

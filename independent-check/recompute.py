@@ -134,8 +134,11 @@ class Recomputation:
             if self.proof == certificate.BROKEN:
                 yield reason
             return
-        if not weights or any(map(weight_about, self.fixed)):
+        at_drops = self.plan.get("certificate", {}).get("centres") == "drops"
+        if not weights or any(map(weight_about, self.fixed)) or (at_drops and self.question.get("sites") != "drops"):
             self.proof = certificate.BROKEN
+        elif at_drops:
+            self.proof = certificate.judge_at(self.space, weights, k, bound, self.covered)
         elif self.candidates or k == 0:
             heaviest = max(map(weight_about, self.candidates or []), default=0)
             self.proof = certificate.HOLDS if heaviest * k < weights.total() else certificate.BROKEN

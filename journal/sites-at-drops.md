@@ -28,3 +28,22 @@ whose net already holds over half of these drops. For two runs it also seemed to
 **Missed.** The 4-cube is still 10% worse at drops. Most cells reach 0.127, and the rest are a few single sites that a few audits cannot repair.
 Part of the gap is real, and the certificate cannot show it: its balls are centred anywhere.
 On a cluster with 10 million drops, planted balls reached 1.005 and 1.000 in two and three dimensions, but [only 1.20 in four](cluster-factors.md).
+
+## A bound that counts only balls centred at drops
+
+A bound for balls centred anywhere cannot pass the optimum of sites anywhere, which is up to half that of sites at drops. Where all the distinct drops
+fit in one net, they now serve as candidates for the last 70% of the bound's time. Each certificate is then raised to the least distance at which a ball
+holds W/k, and so often meets the radius exactly. Published instances, five seconds of counted work on one thread, one run each, all verified:
+
+| Instance, k | Radius | Factor, centres anywhere | Centres at drops | ... first aiming 4% below the radius |
+|---|---|---|---|---|
+| pr439, 40 | 671.75 | 1.159 | 1.000 | 1.000 |
+| u1060, 10 | 2273.08 | 1.049 | 1.000 | 1.000 |
+| u1060, 100 | 570.01 | 1.198 | 1.033 | 1.008 |
+| rl1323, 50 | 1187.27 | 1.144 | 1.020 | 1.022 |
+| u1817, 150 | 91.60 | 1.127 | 1.001 | 1.001 |
+| pcb3038, 500 | 84.58 | 1.282 | 1.286 | 1.041 |
+| usa13509, 100 | 18257.61 | 1.121 | 1.049 | 1.049 |
+
+On pcb3038 the search stayed just under the radius, where the total weight was 499.8 to 500.0, and no stage ended in a proof. Hence the last column, which we kept.
+Under traffic, a new drop may be the centre of a heavy ball. The bound is then lowered, and the weights are not solved again; we have not measured what that costs.

@@ -15,6 +15,8 @@ import java.util.stream.LongStream;
 public enum BoundMethod {
   /// Weights on drops, for balls centred at candidate sites.
   CANDIDATES("bound at candidates"),
+  /// Weights on drops, for balls centred at drops: see [DropCentredBound].
+  DROP_CENTRES("bound at drops"),
   /// Weights on drops of a surface, proved by an angular sweep.
   SWEEP("bound by sweep"),
   /// Weights on drops and solid discs, proved on a raster.

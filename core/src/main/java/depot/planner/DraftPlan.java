@@ -1,6 +1,7 @@
 package depot.planner;
 
 import depot.bound.BoundSearch;
+import depot.bound.DropCentredBound;
 import depot.coreset.Net;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
@@ -9,6 +10,7 @@ import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Siting;
 import depot.query.DropLookupQuery;
+import depot.query.NetQuery;
 import depot.search.Auditor.AuditFindings;
 import depot.search.NetSource;
 import depot.search.Problem;
@@ -21,6 +23,7 @@ import depot.spatial.NestedGrid;
 import depot.spatial.Rounding;
 import depot.spatial.ZOrder;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /// Sites and a certificate on their way to being a plan.
@@ -118,9 +121,39 @@ record DraftPlan(
     return with(BoundSearch.pack(problem, certificate, drops, scheduler));
   }
 
+  /// This draft with only what holds on another cut.
+  DraftPlan movedTo(Cut cut, Scheduler scheduler) {
+    DraftPlan moved = withDropsOf(cut, scheduler);
+    Certificate kept = moved.certificate;
+    if (kept.centres() == Certificate.Centres.ANYWHERE
+        || source.entries().equals(cut.coverage().entries())) {
+      return moved;
+    }
+    // Every new drop is a new centre. If there are too many to weigh, the bound is withdrawn.
+    Optional<DropCentredBound> centred = dropCentres(cut);
+    Certificate checked =
+        centred
+            .map(bound -> bound.tightened(kept, kept.lowerBound()))
+            .orElse(Certificate.none(problem.space()));
+    Points drops =
+        centred
+            .map(DropCentredBound::drops)
+            .orElseGet(() -> coarseNet(problem, new NetFetcher(cut)));
+    return new DraftPlan(problem, moved.sites, checked, moved.source, moved.searched)
+        .with(GreedySolution.on(drops, problem, cut::isCancelled).certificate());
+  }
+
+  /// Empty if the cut has too many distinct drops. They are evidence, so no cache supplies them.
+  Optional<DropCentredBound> dropCentres(Cut cut) {
+    Net net = cut.ask(new NetQuery(problem.space(), NestedGrid.FINEST, DropCentredBound.MAX_DROPS));
+    return net.exhaustive()
+        ? Optional.of(new DropCentredBound(problem, net.points()))
+        : Optional.empty();
+  }
+
   /// This draft without any row, or site at a drop, that is not a drop of the cut. They are looked
   /// up only when a partition has gone missing, or has lost batches.
-  DraftPlan movedTo(Cut cut, Scheduler scheduler) {
+  private DraftPlan withDropsOf(Cut cut, Scheduler scheduler) {
     if (cut.descendsFrom(source)) {
       return new DraftPlan(problem, sites, certificate, cut.coverage(), searched);
     }

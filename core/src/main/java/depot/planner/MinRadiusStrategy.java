@@ -6,6 +6,7 @@ import depot.cut.HoleFetcher;
 import depot.cut.NetCache;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
@@ -93,6 +94,9 @@ final class MinRadiusStrategy implements PlanStrategy {
 
   private Coverage searchedCoverage = Coverage.NONE;
 
+  /// The search's best certificate among those that no new drop can weaken.
+  private Certificate forAnyCentre;
+
   /// What the latest search reached on its own cut.
   private double searchedRadius = Double.POSITIVE_INFINITY;
 
@@ -114,6 +118,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     this.cache = planner.cache();
     this.maxCells = planner.maxCells();
     this.earlier = earlier;
+    this.forAnyCentre = Certificate.none(problem.space());
     this.exchange = new SiteExchange(problem, deadline.cancelled());
     this.draft =
         earlier == null
@@ -131,7 +136,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? NetFetcher.updatingCoarseLevels(cut, cache, maxCells) : nets(cut);
-    start = withRoomForNewPlaces(start, cut, nets, brief);
+    start = withRoomForNewPlaces(start, cut, nets);
     // A trial of the final audit tells how much time to leave for it.
     AuditResult tally = cut.tally(start.allSites());
     double reserve = timer.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
@@ -144,6 +149,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       Points farthest = tally.drops(problem.space());
       draft = best.withSites(exchange.extended(best.sites(), farthest, spareSites, 0));
       displacedSites = 0;
+      forAnyCentre = searches.forAnyCentre();
       searchedCoverage = cut.coverage();
       searchedRadius = searches.radius();
       timer.charge("search");
@@ -151,9 +157,8 @@ final class MinRadiusStrategy implements PlanStrategy {
     }
   }
 
-  /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside. A
-  /// brief search could not close the gaps that they leave, so it takes only those that leave none.
-  private DraftPlan withRoomForNewPlaces(DraftPlan start, Cut cut, NetSource nets, boolean brief) {
+  /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside.
+  private DraftPlan withRoomForNewPlaces(DraftPlan start, Cut cut, NetSource nets) {
     int k = problem.k();
     int wanted =
         cut.drops().acceptsWrites()
@@ -169,7 +174,7 @@ final class MinRadiusStrategy implements PlanStrategy {
             ? start.sites()
             : exchange.covering(start.sites(), net, net, earlier.radius());
     displacedSites = exchange.countMoved(start.sites(), sites);
-    sites = exchange.reduced(sites, net, k - wanted, brief ? 1 : MAX_GAP_OF_SPARE_RADII);
+    sites = exchange.reduced(sites, net, k - wanted, MAX_GAP_OF_SPARE_RADII);
     spareSites = Math.min(wanted, k - sites.size());
     timer.charge("solve");
     return start.withSites(sites);
@@ -279,7 +284,8 @@ final class MinRadiusStrategy implements PlanStrategy {
   private Searches searches(
       DraftPlan start, double radius, Cut cut, NetSource nets, HoleSource holes) {
     var searches = new Searches(start, radius, cut, nets, holes, question.factor(), progress);
-    if (displacedSites > MIN_DISPLACED_SHARE_TO_RESTART_BOUND * problem.k()) {
+    if (displacedSites > MIN_DISPLACED_SHARE_TO_RESTART_BOUND * problem.k()
+        || start.certificate().centres() == Certificate.Centres.DROPS) {
       Points net = DraftPlan.coarseNet(problem, nets);
       searches.startBoundFrom(GreedySolution.on(net, problem, cut::isCancelled).certificate());
     }
@@ -300,6 +306,10 @@ final class MinRadiusStrategy implements PlanStrategy {
       timer.charge("solve");
     }
     draft = draft.movedTo(cut, scheduler(2));
+    if (forAnyCentre.lowerBound() > draft.certificate().lowerBound()
+        && cut.descendsFrom(searchedCoverage)) {
+      draft = draft.with(forAnyCentre);
+    }
     return draft;
   }
 

@@ -2,14 +2,17 @@ package depot.planner;
 
 import depot.bound.BoundMethod;
 import depot.bound.BoundSearch;
+import depot.bound.DropCentredBound;
 import depot.cut.Cut;
 import depot.plan.Certificate;
 import depot.plan.PlanProgress;
+import depot.plan.Siting;
 import depot.search.Deadline;
 import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
+import depot.search.workingset.NetSizes;
 import depot.search.workingset.WorkingSet;
 import depot.solver.RadiusSearch;
 import depot.spatial.Rounding;
@@ -26,12 +29,23 @@ final class Searches {
   /// On a surface, the search for sites spends much of its time waiting for nets and audits.
   private static final double BOUND_THREAD_SHARE_IN_2D = 5.0 / 8;
 
+  /// Before balls centred at drops, this share of the time goes to a bound that no new drop can
+  /// lower.
+  private static final double ANY_CENTRE_SHARE = 0.3;
+
+  /// Of the rest, this share aims no higher than this multiple of the radius.
+  private static final double FIRST_AIM_SHARE = 0.3;
+
+  private static final double FIRST_AIM_RADII = 0.96;
+
   private final Cut cut;
+  private final NetSource nets;
   private final WorkingSet workingSet;
   private final double targetFactor;
   private final Deadline clock;
   private final Consumer<PlanProgress> progress;
   private Certificate boundStart;
+  private Certificate forAnyCentre;
   private volatile DraftPlan best;
   private volatile double radius;
   private volatile @Nullable BoundMethod boundMethod;
@@ -50,6 +64,8 @@ final class Searches {
     this.boundStart = start.certificate();
     this.radius = radius;
     this.cut = cut;
+    this.nets = nets;
+    this.forAnyCentre = Certificate.none(cut.drops().space());
     this.workingSet = new WorkingSet(cut.drops().space(), nets, holes);
     this.targetFactor = targetFactor;
     this.clock = cut.clock();
@@ -70,6 +86,11 @@ final class Searches {
     return Optional.ofNullable(boundMethod);
   }
 
+  /// The best of the certificates found that also hold on any later cut.
+  synchronized Certificate forAnyCentre() {
+    return forAnyCentre;
+  }
+
   /// The search for a bound will start from this certificate. The draft's is kept until it is
   /// beaten.
   void startBoundFrom(Certificate certificate) {
@@ -85,7 +106,7 @@ final class Searches {
         .runSideBySide(
             best.problem().space().axes() == 2 ? BOUND_THREAD_SHARE_IN_2D : 0.5,
             share -> shrinkRadius(siteCount, share),
-            this::raiseBound);
+            this::raiseBoundForSiting);
     workingSet.close();
   }
 
@@ -113,6 +134,41 @@ final class Searches {
     }
   }
 
+  /// With sites at drops, most of the time goes to balls centred at drops, if all are at hand.
+  private void raiseBoundForSiting(Scheduler scheduler) {
+    Optional<DropCentredBound> found =
+        best.problem().siting() instanceof Siting.AtDrops && !scheduler.isOver()
+            ? scheduler.await(scheduler.start(this::dropCentres)).flatMap(centres -> centres)
+            : Optional.empty();
+    raiseBound(found.isPresent() ? scheduler.share(ANY_CENTRE_SHARE) : scheduler);
+    if (found.isPresent() && !scheduler.isOver() && best.certificate().discs().isEmpty()) {
+      // Where a ball holds few drops, the total weight falls in steps. A search that aims at the
+      // radius itself can then end with no proof at all.
+      raiseBound(found.get(), FIRST_AIM_RADII, scheduler.share(FIRST_AIM_SHARE));
+      raiseBound(found.get(), 1, scheduler);
+      if (best.certificate().centres() == Certificate.Centres.DROPS) {
+        boundMethod = BoundMethod.DROP_CENTRES;
+      }
+    }
+  }
+
+  private void raiseBound(DropCentredBound centred, double maxRadii, Scheduler scheduler) {
+    BoundSearch.improve(
+        centred.amongDrops(),
+        best.certificate(),
+        () -> maxRadii * radius,
+        workingSet,
+        scheduler,
+        certificate -> offer(centred.tightened(certificate, radius)));
+  }
+
+  private Optional<DropCentredBound> dropCentres() {
+    boolean few =
+        cut.coverage().drops() <= DropCentredBound.MAX_DROPS
+            || nets.fetch(0, NetSizes.coarse(best.problem().k())).error() == 0;
+    return few ? best.dropCentres(cut) : Optional.empty();
+  }
+
   private synchronized void offer(Solution solution) {
     if (solution.radius() < radius) {
       best = best.with(solution);
@@ -122,6 +178,10 @@ final class Searches {
   }
 
   private synchronized void offer(Certificate certificate) {
+    if (certificate.centres() == Certificate.Centres.ANYWHERE
+        && certificate.lowerBound() > forAnyCentre.lowerBound()) {
+      forAnyCentre = certificate;
+    }
     best = best.with(certificate);
     report();
   }

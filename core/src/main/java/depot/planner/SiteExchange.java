@@ -7,6 +7,7 @@ import depot.solver.greedy.FarthestFirst;
 import depot.solver.greedy.Recentring;
 import depot.spatial.KdTree;
 import depot.spatial.NearestNeighbourIndex;
+import depot.spatial.Vec;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,14 +34,30 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
 
   /// The distance from the worst served of some drops to its site or fixed depot.
   double radius(Points sites, Points drops) {
-    return Arrays.stream(distances(sites, drops)).max().orElse(0);
+    var depots = new NearestNeighbourIndex(problem.withFixed(sites));
+    return IntStream.range(0, drops.size())
+        .parallel()
+        .mapToDouble(drop -> depots.distance(drops, drop))
+        .max()
+        .orElse(0);
   }
 
   /// Those of some drops that are farther than a radius from every site and fixed depot.
   Points beyond(Points sites, Points drops, double radius) {
-    double[] distances = distances(sites, drops);
+    Vectors depots = Vectors.of(problem.withFixed(sites));
+    var tree = new KdTree(depots);
+    Vectors vectors = Vectors.of(drops);
+    double[] values = vectors.values();
+    double limit = Vec.square(problem.space().toChord(radius));
     return drops.select(
-        IntStream.range(0, drops.size()).filter(drop -> distances[drop] > radius).toArray());
+        IntStream.range(0, drops.size())
+            .parallel()
+            .filter(drop -> {
+              int offset = vectors.offset(drop);
+              return depots.squaredChord(tree.nearEnough(values, offset, limit), values, offset)
+                  > limit;
+            })
+            .toArray());
   }
 
   /// How many of the later sites stand where no earlier one did.
@@ -50,7 +67,7 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
 
   /// Whether [#covering] would change these sites.
   boolean isAnyRemote(Points sites, Points drops, double radius) {
-    return radius(sites, drops) > REMOTE_RADII * radius;
+    return !beyond(sites, drops, REMOTE_RADII * radius).isEmpty();
   }
 
   /// The sites, and then at most `count` more, for the drops that lie beyond a radius.
@@ -88,9 +105,6 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
   ///
   /// @param net of all the drops, these included
   Points covering(Points sites, Points drops, Points net, double radius) {
-    if (!isAnyRemote(sites, drops, radius)) {
-      return sites;
-    }
     Points remote = beyond(sites, drops, REMOTE_RADII * radius);
     return reduced(
         extended(sites, remote, problem.k(), radius), net, problem.k(), Double.POSITIVE_INFINITY);
@@ -120,13 +134,6 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
     }
   }
 
-  private double[] distances(Points sites, Points drops) {
-    var depots = new NearestNeighbourIndex(problem.withFixed(sites));
-    var distances = new double[drops.size()];
-    Arrays.parallelSetAll(distances, drop -> depots.distance(drops, drop));
-    return distances;
-  }
-
   /// The gap that each of at least two sites would leave, as a chord.
   private static final class Gaps {
     private final double[] gaps;
@@ -154,8 +161,10 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
         if (site < gaps.length) {
           gaps[site] =
               Math.max(gaps[site], Math.sqrt(depots.squaredChord(next[drop], values, offset)));
-          neighbours.get(site).add(next[drop]);
-          neighbours.get(next[drop]).add(site);
+          if (drop == 0 || site != nearest[drop - 1] || next[drop] != next[drop - 1]) {
+            neighbours.get(site).add(next[drop]);
+            neighbours.get(next[drop]).add(site);
+          }
         }
       }
     }

@@ -20,6 +20,7 @@ import depot.workload.Workload;
 import java.time.InstantSource;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,16 @@ class NewPlacesTest {
             .concat(Stream.generate(places::area).limit(5).reduce(Points::concat).orElseThrow()));
 
     Plan plan = plan(drops, cache, MANY_SITES);
+
+    assertThat(plan.factor()).isLessThan(calm.factor() + 0.01);
+  }
+
+  @Test
+  void aBriefWarmPlanAlsoLeavesSitesSpare() {
+    GrowingDrops drops = courier();
+    drops.saveDuringNextSearch(events(3));
+
+    Plan plan = plan(drops, new NetCache(), MANY_SITES.withSeconds(1), calm);
 
     assertThat(plan.factor()).isLessThan(calm.factor() + 0.01);
   }
@@ -132,12 +143,17 @@ class NewPlacesTest {
   }
 
   private static Plan plan(GrowingDrops drops, NetCache cache, Question question) {
+    return plan(drops, cache, question, null);
+  }
+
+  private static Plan plan(
+      GrowingDrops drops, NetCache cache, Question question, @Nullable Plan earlier) {
     var planner =
         new Planner(drops, PlanPublisher.ALONE, cache, 4L << 30, InstantSource.system(), 1);
     Plan plan =
         Plans.issued(
             planner.answer(
-                question, Deadline.after(question.seconds(), drops.clock), null, _ -> {}));
+                question, Deadline.after(question.seconds(), drops.clock), earlier, _ -> {}));
     var verifier = new Verifier(plan);
     drops.batches().forEach(batch -> verifier.accept(0, batch));
     assertThat(verifier.finish(Set.of(0), 2).faults()).isEmpty();

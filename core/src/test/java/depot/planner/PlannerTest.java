@@ -39,7 +39,10 @@ class PlannerTest {
 
     Plan plan = issued(ask(drops(Shapes.split(all, 3, random)), question));
 
-    double optimum = BruteForce.optimum(all, k);
+    double optimum =
+        siting instanceof Siting.AtDrops
+            ? BruteForce.optimum(all, k, all)
+            : BruteForce.optimum(all, k);
     assertThat(plan.lowerBound()).isLessThanOrEqualTo(optimum);
     assertThat(plan.radius()).isBetween(optimum, 2.01 * plan.lowerBound());
   }
