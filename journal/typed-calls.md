@@ -10,7 +10,7 @@ Six loops tried the next node. The tree, the archive and plan jobs shared a fail
 - An `RpcMethod` is a name with the types of its request and reply. Caller and callee share the constant.
 - Every call states its caller's remaining time, as a duration, so clocks need not agree. The handler gets 95% of it as a `Deadline`,
   which also ends when the caller hangs up. The tree already had that rule.
-- Messages are JSON, through one mapper (`JsonCodec`) that refuses a null unless the component is optional value or `@Nullable`.
+- Messages are JSON, through one mapper (`JsonCodec`) that refuses a null unless the component is an optional value or is `@Nullable`.
   Nets, audit results, pages and questions follow a JSON header as raw bytes (`HeaderAndPayload`). Log entries and plan bodies are sent as they are.
 - `Peers` calls members by name, and tells the node's one `FailureDetector` of each reply and failure.
 - `ReplicaSelector` offers each candidate once in a round, suspected ones last, and follows hints to a leader. The caller keeps its loop and decides
