@@ -88,7 +88,7 @@ public final class ArchiveTargets {
                 holders,
                 1,
                 100),
-            new PlanChainCommand.ReserveName("n0", "nightly"),
+            new PlanChainCommand.ReserveName("n0", "nightly", TIME),
             new PlanChainCommand.ReadClock(),
             new PlanChainCommand.Delete(2),
             new PlanChainCommand.Move(1, holders, List.of("n2"), 1),

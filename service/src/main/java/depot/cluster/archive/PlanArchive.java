@@ -64,8 +64,9 @@ public final class PlanArchive {
   ///
   /// @param name absent if it has no schedule
   public void reserveName(@Nullable String name) throws ArchiveUnavailableException {
+    LeaderTime now = chain.submit(new PlanChainCommand.ReadClock(), Timing.CLIENT_COMMIT).time();
     chain.submit(
-        new PlanChainCommand.ReserveName(topology.self().id(), name), Timing.CLIENT_COMMIT);
+        new PlanChainCommand.ReserveName(topology.self().id(), name, now), Timing.CLIENT_COMMIT);
   }
 
   /// Up to `limit` plans with ids below `id`, the newest first.

@@ -57,6 +57,7 @@ public final class PlanChain implements CatalogTable {
       LeaderTime time,
       Map<String, Long> latestIds,
       Map<String, String> scheduleNames,
+      Map<String, LeaderTime> reservedAt,
       Collection<PlanListing> listings,
       long[] floors,
       Map<String, String> notes,
@@ -66,6 +67,7 @@ public final class PlanChain implements CatalogTable {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
       scheduleNames = new TreeMap<>(Map.copyOf(scheduleNames));
+      reservedAt = new TreeMap<>(Map.copyOf(reservedAt));
       listings = List.copyOf(listings);
       Objects.requireNonNull(floors, "floors");
       Objects.requireNonNull(notes, "notes");
@@ -83,6 +85,9 @@ public final class PlanChain implements CatalogTable {
 
   /// The name reserved for each planner's schedule.
   private SortedMap<String, String> scheduleNames = new TreeMap<>();
+
+  /// When each planner asked for that name, or for none.
+  private SortedMap<String, LeaderTime> reservedAt = new TreeMap<>();
 
   private NavigableMap<Long, PlanListing> listings = new TreeMap<>();
 
@@ -113,11 +118,11 @@ public final class PlanChain implements CatalogTable {
       case PlanChainCommand.Publish publish -> found(publish(publish, time).stream());
       case PlanChainCommand.Latest(String name) -> latest(name);
       case PlanChainCommand.ReadClock() -> found(Stream.empty());
-      case PlanChainCommand.ReserveName(String planner, String name) -> {
-        scheduleNames.compute(planner, (_, _) -> name);
+      case PlanChainCommand.ReserveName reservation -> {
+        reserve(reservation);
         yield found(Stream.empty());
       }
-      case PlanChainCommand.Delete(long id) -> found(Stream.ofNullable(listings.remove(id)));
+      case PlanChainCommand.Delete(long id) -> found(delete(id).stream());
       case PlanChainCommand.Earlier earlier -> found(earlier(earlier).stream());
       case PlanChainCommand.Before(long before, String name, int limit) ->
           page(before, limit, listing -> isNamed(listing.header(), name));
@@ -154,7 +159,8 @@ public final class PlanChain implements CatalogTable {
         || closed.contains(header.request())
         || (publish.requester() == Requester.USER && isReserved(header.name()))
         || lowersAVersion(publish.versions())
-        || mayBeSwept(publish.newestSeen())) {
+        || mayBeSwept(publish.newestSeen())
+        || removedAfter(publish.newestSeen())) {
       return answer;
     }
     // Not the leader's time of day, which may have jumped since the cut began.
@@ -191,6 +197,19 @@ public final class PlanChain implements CatalogTable {
     return newestId - newestSeen >= MAX_LAG;
   }
 
+  /// Whether a plan that was published after that one has been removed. It may be the very plan
+  /// that a repeated command would list again.
+  private boolean removedAfter(long newestSeen) {
+    return listings.tailMap(newestSeen, false).size() < newestId - newestSeen;
+  }
+
+  private void reserve(PlanChainCommand.ReserveName reservation) {
+    LeaderTime askedAt = reservation.askedAt();
+    if (reservedAt.merge(reservation.planner(), askedAt, LeaderTime::advancedTo).equals(askedAt)) {
+      scheduleNames.compute(reservation.planner(), (_, _) -> reservation.name());
+    }
+  }
+
   private boolean isReserved(@Nullable String name) {
     return name != null && scheduleNames.containsValue(name);
   }
@@ -220,8 +239,23 @@ public final class PlanChain implements CatalogTable {
         boolean needed = listing.id() == latestId || listing.id() == newestId;
         if (!needed && (bytes > limitBytes || count > MAX_UNNAMED)) {
           older.remove();
+          forgetRequestOf(listing);
         }
       }
+    }
+  }
+
+  private Optional<PlanListing> delete(long id) {
+    Optional<PlanListing> deleted = Optional.ofNullable(listings.remove(id));
+    deleted.ifPresent(this::forgetRequestOf);
+    return deleted;
+  }
+
+  /// An open request's note says that it is running. Without its plan, the next node that is asked
+  /// about the request would run it again.
+  private void forgetRequestOf(PlanListing removed) {
+    if (!closed.contains(removed.header().request())) {
+      notes.remove(removed.header().request());
     }
   }
 
@@ -234,8 +268,11 @@ public final class PlanChain implements CatalogTable {
 
   private Optional<PlanListing> move(PlanChainCommand.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
-        .filter(old -> old.holders().equals(move.from()) && !mayBeSwept(move.newestSeen()))
-        .map(old -> put(old.heldBy(move.to())));
+        .map(old ->
+            old.holders().equals(move.from()) && !mayBeSwept(move.newestSeen())
+                ? put(old.heldBy(move.to()))
+                : old)
+        .filter(listing -> listing.holders().equals(move.to()));
   }
 
   private PlanChainReply trace(PlanChainCommand.Trace trace) {
@@ -302,6 +339,7 @@ public final class PlanChain implements CatalogTable {
                 now,
                 latestIds,
                 scheduleNames,
+                reservedAt,
                 listings.values(),
                 floors,
                 notes,
@@ -320,6 +358,7 @@ public final class PlanChain implements CatalogTable {
     now = saved.time();
     latestIds = new TreeMap<>(saved.latestIds());
     scheduleNames = new TreeMap<>(saved.scheduleNames());
+    reservedAt = new TreeMap<>(saved.reservedAt());
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
     floors = saved.floors();

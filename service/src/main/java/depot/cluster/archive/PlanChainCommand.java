@@ -48,9 +48,14 @@ sealed interface PlanChainCommand {
   record ReadClock() implements PlanChainCommand {}
 
   /// Records the name under which a planner's schedule asks, or that it has no schedule.
+  ///
+  /// @param askedAt the chain's time just before; a command older than the planner's last is
+  ///   ignored
   @JsonTypeName("reserve-name")
-  record ReserveName(String planner, @Nullable String name) implements PlanChainCommand {
+  record ReserveName(String planner, @Nullable String name, LeaderTime askedAt)
+      implements PlanChainCommand {
     public ReserveName {
+      Objects.requireNonNull(askedAt, "askedAt");
       Objects.requireNonNull(planner, "planner");
     }
   }
@@ -79,7 +84,8 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Changes a plan's holders, if they are still as expected.
+  /// Changes a plan's holders, if they are still as expected. Finds the plan if it has the new
+  /// ones.
   ///
   /// @param newestSeen the newest plan from before the body was copied; see [PlanChain#MAX_LAG]
   @JsonTypeName("move-body")

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps three sound copies, on three machines, of each plan that the chain lists on this node, and
@@ -154,44 +155,74 @@ final class PlanRepair {
       }
     }
 
+    /// New holders are listed beside the old ones first, and the old ones are removed by a second
+    /// move. Until a node is listed, nothing stops its removal or the replacement of its disk, so a
+    /// single move that arrived late could leave the plan on nodes that no longer have it.
     private void coordinate(PlanListing plan, List<String> sound)
         throws ArchiveUnavailableException {
-      boolean atRisk = copies.count(plan) < topology.map().copiesToSave();
+      List<String> holders = chooseHolders(plan, sound);
+      if (!plan.holders().containsAll(holders)) {
+        Optional<PlanListing> extended =
+            move(plan, Stream.concat(plan.holders().stream(), holders.stream()).distinct());
+        if (extended.isPresent() && hasExtraHolders(extended.get())) {
+          coordinate(extended.get(), sound);
+        }
+      } else if (hasExtraHolders(plan)) {
+        // Holders with a copy are removed last.
+        Stream<String> others =
+            plan.holders().stream().sorted(Comparator.comparing(node -> !sound.contains(node)));
+        var _ =
+            move(
+                plan,
+                Stream.concat(holders.stream(), others).distinct().limit(PlanBodyClient.COPIES));
+      }
+    }
+
+    private static boolean hasExtraHolders(PlanListing plan) {
+      return plan.holders().size() > PlanBodyClient.COPIES;
+    }
+
+    /// The listed holders that can stay, then nodes that have just been given a copy.
+    private List<String> chooseHolders(PlanListing plan, List<String> sound) {
+      // A silent holder must not take the place of one that has a copy.
+      boolean replaceSilent =
+          copies.count(plan) < topology.map().copiesToSave() || hasExtraHolders(plan);
       var holders = new ArrayList<String>();
       var machines = new HashSet<String>();
       for (String node : plan.holders()) {
         String machine = topology.map().member(node).map(Member::machine).orElse(node);
-        if (!machines.contains(machine) && stays(node, plan, sound, atRisk)) {
+        if (!machines.contains(machine) && stays(node, plan, sound, replaceSilent)) {
           machines.add(machine);
           holders.add(node);
         }
       }
-      int staying = holders.size();
-      for (Member spare : staying < PlanBodyClient.COPIES ? spares(holders) : List.<Member>of()) {
+      for (Member spare :
+          holders.size() < PlanBodyClient.COPIES ? spares(holders) : List.<Member>of()) {
         if (holders.size() < PlanBodyClient.COPIES && copyTo(spare.id(), plan)) {
           holders.add(spare.id());
         }
       }
-      if (holders.size() > staying) {
-        // A holder is removed only in exchange for a new one, and holders with a copy are removed
-        // last.
-        plan.holders().stream()
-            .filter(node -> !holders.contains(node))
-            .sorted(Comparator.comparing(node -> !sound.contains(node)))
-            .limit(PlanBodyClient.COPIES - holders.size())
-            .toList()
-            .forEach(holders::add);
-        var move = new PlanChainCommand.Move(plan.id(), plan.holders(), holders, newestSeen);
-        newestSeen = chain.submit(move, Timing.Membership.BACKGROUND_COMMIT).newestId();
-      }
+      return holders;
     }
 
-    private boolean stays(String node, PlanListing plan, List<String> sound, boolean atRisk) {
+    /// Empty if the catalog refused the move.
+    private Optional<PlanListing> move(PlanListing plan, Stream<String> holders)
+        throws ArchiveUnavailableException {
+      PlanChainReply reply =
+          chain.submit(
+              new PlanChainCommand.Move(plan.id(), plan.holders(), holders.toList(), newestSeen),
+              Timing.Membership.BACKGROUND_COMMIT);
+      newestSeen = reply.newestId();
+      return reply.first();
+    }
+
+    private boolean stays(
+        String node, PlanListing plan, List<String> sound, boolean replaceSilent) {
       Long silentSince = silentSinceNanos.get(node);
       if (silentSince != null) {
         long silenceNanos = nanoClock.getAsLong() - silentSince;
         return usable.contains(node)
-            && !atRisk
+            && !replaceSilent
             && silenceNanos < Timing.Archive.SILENCE_BEFORE_REPLACING.toNanos();
       }
       return usable.contains(node) && (sound.contains(node) || copyTo(node, plan));

@@ -10,6 +10,7 @@ import depot.cluster.catalog.Member;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +33,7 @@ class DelayedMoveTest {
   private final FakeCatalog catalog = new FakeCatalog();
   private final Map<String, PlanArchive> archives = new TreeMap<>();
   private final AtomicReference<Runnable> beforeNextListArrives = new AtomicReference<>(() -> {});
+  private final List<byte[]> moves = new CopyOnWriteArrayList<>();
   private volatile boolean delayNextMove;
   private volatile byte[] delayedMove = {};
   private int published;
@@ -84,8 +87,63 @@ class DelayedMoveTest {
     assertEveryHolderHasTheBody();
   }
 
+  @Test
+  void movesThatAreRepeatedAfterThePlanHasMovedBackLoseNoPlan() throws IOException {
+    List<String> original = firstPlan().holders();
+    tend("n0", "n1", "n2");
+    List<byte[]> repeated = List.copyOf(moves);
+    for (String node : original) {
+      network.draining.remove(node);
+      network.draining.add(firstPlan().holders().getFirst());
+      tend("n3", "n4", "n5");
+    }
+    assertThat(firstPlan().holders()).isEqualTo(original);
+    network.dead.addAll(List.of("n3", "n4", "n5"));
+
+    repeated.forEach(move -> catalog.submit(PlanChain.NAME, move, Duration.ZERO));
+
+    assertThat(archive("n0").read(firstPlan()).id()).isOne();
+  }
+
+  /// The drain is called off, and the three other nodes, on which no plan is listed, are retired.
+  @Test
+  void aMoveThatArrivesAfterItsNodesHaveGoneLosesNoPlan() throws IOException {
+    copyAndDelayTheMove();
+    network.draining.clear();
+    network.draining.addAll(List.of("n3", "n4", "n5"));
+    assertThat(firstPlan().holders()).containsExactlyInAnyOrder("n0", "n1", "n2");
+    network.dead.addAll(network.draining);
+
+    deliverTheMove();
+
+    assertThat(archive("n0").read(firstPlan()).id()).isOne();
+    tend("n0", "n1", "n2");
+    assertThat(firstPlan().holders()).containsExactlyInAnyOrder("n0", "n1", "n2");
+  }
+
+  /// Each of the three other nodes is ready with its empty disk, since no plan is listed on it.
+  @Test
+  void aMoveThatArrivesAfterItsDisksWereReplacedLosesNoPlan() throws IOException {
+    copyAndDelayTheMove();
+    for (String node : List.of("n3", "n4", "n5")) {
+      Files.delete(directory.resolve(node).resolve(firstPlan().header().body()));
+      tend(node);
+      assertThat(archive(node).problem()).isEmpty();
+    }
+
+    deliverTheMove();
+
+    assertThat(archive("n3").read(firstPlan()).id()).isOne();
+    tend("n0", "n1", "n2");
+    assertThat(firstPlan().holders()).containsExactlyInAnyOrder("n3", "n4", "n5");
+    assertEveryHolderHasTheBody();
+  }
+
   private Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
     String json = new String(command, UTF_8);
+    if (json.contains("move-body")) {
+      moves.add(command);
+    }
     if (delayNextMove && json.contains("move-body")) {
       delayNextMove = false;
       delayedMove = command;

@@ -4,6 +4,7 @@ import static depot.cluster.archive.SamplePlans.MISSING;
 import static depot.cluster.archive.SamplePlans.at;
 import static depot.cluster.archive.SamplePlans.issuedBy;
 import static depot.cluster.archive.SamplePlans.leavingOutADrop;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -20,9 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +41,7 @@ class PlanArchiveTest {
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(5, 2);
   private final FakeCatalog catalog = new FakeCatalog();
+  private final Queue<byte[]> submitted = new ConcurrentLinkedQueue<>();
   private final List<PlanArchive> archives = new ArrayList<>();
 
   @BeforeEach
@@ -47,7 +51,7 @@ class PlanArchiveTest {
       var peers = network.peersOf(member.id());
 
       Path store = directory.resolve(member.id());
-      archives.add(new PlanArchive(topology, peers, catalog, store, LIMIT_BYTES));
+      archives.add(new PlanArchive(topology, peers, this::submit, store, LIMIT_BYTES));
     }
   }
 
@@ -172,6 +176,25 @@ class PlanArchiveTest {
 
     archives.get(1).reserveName(null);
     assertThat(publish(Requester.USER, at("nightly", 1, 1))).isPresent();
+  }
+
+  @Test
+  void aRepeatedReservationDoesNotUndoThatOfALaterStart() throws IOException {
+    archives.get(1).reserveName(null);
+    archives.get(1).reserveName("nightly");
+
+    repeatFirst("reserve-name");
+
+    assertThat(publish(Requester.USER, at("nightly", 1, 1))).isEmpty();
+  }
+
+  @Test
+  void aRepeatedPublicationDoesNotBringADeletedPlanBack() throws IOException {
+    archives.get(1).delete(publish(at("mistake", 1, 1)).orElseThrow().id());
+
+    repeatFirst("publish");
+
+    assertThat(archives.get(1).before(Long.MAX_VALUE, null, 1).listings()).isEmpty();
   }
 
   @Test
@@ -323,6 +346,20 @@ class PlanArchiveTest {
           .submit(new PlanChainCommand.JoinQueue("dead " + ticket, true, List.of()), Duration.ZERO);
     }
     assertThat(publish(at(null, 1, 1))).isPresent();
+  }
+
+  private Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
+    submitted.add(command);
+    return catalog.submit(table, command, timeout);
+  }
+
+  private void repeatFirst(String type) {
+    byte[] command =
+        submitted.stream()
+            .filter(json -> new String(json, UTF_8).contains('"' + type + '"'))
+            .findFirst()
+            .orElseThrow();
+    catalog.submit(PlanChain.NAME, command, Duration.ZERO);
   }
 
   private Plan publishNewest(int node, AtomicLong version) {

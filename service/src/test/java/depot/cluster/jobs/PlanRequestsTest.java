@@ -151,6 +151,24 @@ class PlanRequestsTest {
     assertNoPlanIsTaken();
   }
 
+  @Test
+  void askingAboutARequestWhosePlanWasDeletedDoesNotRunItAgain() throws Exception {
+    start(3, "a", LONG);
+    PlanPublisher publisher = archives.getFirst().publisherFor("a", USER);
+    try (PlanPublisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
+      assertThat(turn.publish(SamplePlans.issuedBy(publisher, SamplePlans.at("mistake", 1))))
+          .isPresent();
+    }
+    job("a on n0").outcome().complete(PUBLISHED);
+    await().until(() -> nodes.get(3).state("a").orElseThrow() instanceof RequestState.Published);
+    archives.getFirst().delete(1);
+    network.dead.add("n0");
+
+    assertThat(nodes.get(4).state("a")).isEmpty();
+    assertThat(jobs).containsOnlyKeys("a on n0");
+    await().until(() -> network.underWay.get() == 0);
+  }
+
   private void assertNoPlanIsTaken() {
     PlanPublisher publisher = archives.getFirst().publisherFor("a", USER);
     try (PlanPublisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
