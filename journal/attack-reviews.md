@@ -100,17 +100,17 @@ and the forwarding of batches and pins. Not read: runs and merges, Raft's transp
 | Finding | Schedule | Fix | Test |
 |---|---|---|---|
 | **A late move still lost a named plan** | All three holders are drained, and the move to three others is delayed. No plan is listed on those, so they are retired, or get new disks, and each is `ready`. The move arrives. The plan cannot be read, and the former holders sweep it | A move only adds holders. A second one removes the old holders, after the new ones have been listed and have confirmed their copies again | `DelayedMoveTest` |
+| **So did moves that were repeated** | The plan has since moved back to the same list of holders, and the others have gone. The old commands match that list again. The first version of the fix above allowed this too | A move names the revision of the listing, which each move raises | `DelayedMoveTest` |
 | **Asking about a request ran it again** | Its plan is deleted or expires, and its planner restarts. The note still says that it is running, so `GET` gives it to another planner, whose plan would become the latest of its name. No message need be late | The note is removed with the plan | `PlanRequestsTest` |
 | A repeated `publish` brought a deleted plan back | It arrives after the deletion, within 5 s of its cut | It is refused if a plan newer than its `newestSeen` has been removed | `PlanArchiveTest` |
 | A late `reserve-name` freed the schedule's name | The planner has restarted with a schedule, and its earlier command arrives. A user can then publish under that name | The command carries the catalog's time, and one that is older than the planner's last is ignored | `PlanArchiveTest` |
 
-`reserve-name` and the chain's checkpoint gained a field at format level 1, so a catalog from before this change is not readable.
+`reserve-name`, `move-body`, listings and the chain's checkpoint changed at format level 1, so a catalog from before this change is not readable.
 
 **A limit that stays: closed requests are forgotten after 1,000 newer notes.** A planner that missed the withdrawal can then publish. The plan is correct and has a fresh cut, but it was not wanted. To refuse every plan
 that began before a forgotten note would let a flood of what-ifs keep the nightly plan out. To keep the ids without their notes would leave a refused id closed for good. The documents now state the limit.
 
 **Suspicions, not shown.**
-- Both steps of a move are repeated in order, after the plan has moved back to the same list of holders and the others have gone, within 16 plans. A revision number in each listing would exclude it.
 - A planner whose first `publish` succeeded without a reply, and whose plan is deleted at once, pins again and publishes a second plan.
 - A batch in parts is answered 429 because its first part was evicted, and a late repeat of that part then completes it. It still counts once.
 - A late `close-request` ends a refused request that was asked again. Its client sees the earlier refusal, and no plan is published.

@@ -91,7 +91,7 @@ public final class ArchiveTargets {
             new PlanChainCommand.ReserveName("n0", "nightly", TIME),
             new PlanChainCommand.ReadClock(),
             new PlanChainCommand.Delete(2),
-            new PlanChainCommand.Move(1, holders, List.of("n2"), 1),
+            new PlanChainCommand.Move(1, 0, List.of("n2"), 1),
             new PlanChainCommand.Trace("a", "note"),
             new PlanChainCommand.Close("c", "note"),
             new PlanChainCommand.Reopen("b", "note"),

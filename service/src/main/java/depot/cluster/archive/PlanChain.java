@@ -269,7 +269,7 @@ public final class PlanChain implements CatalogTable {
   private Optional<PlanListing> move(PlanChainCommand.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
         .map(old ->
-            old.holders().equals(move.from()) && !mayBeSwept(move.newestSeen())
+            old.revision() == move.seenRevision() && !mayBeSwept(move.newestSeen())
                 ? put(old.heldBy(move.to()))
                 : old)
         .filter(listing -> listing.holders().equals(move.to()));

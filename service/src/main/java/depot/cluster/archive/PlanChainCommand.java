@@ -84,15 +84,14 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Changes a plan's holders, if they are still as expected. Finds the plan if it has the new
-  /// ones.
+  /// Changes a plan's holders, unless they have changed since it was seen. Finds the plan if it has
+  /// the new ones.
   ///
   /// @param newestSeen the newest plan from before the body was copied; see [PlanChain#MAX_LAG]
   @JsonTypeName("move-body")
-  record Move(long id, List<String> from, List<String> to, long newestSeen)
+  record Move(long id, long seenRevision, List<String> to, long newestSeen)
       implements PlanChainCommand {
     public Move {
-      from = List.copyOf(from);
       to = List.copyOf(to);
     }
   }

@@ -9,19 +9,30 @@ import java.util.Objects;
 /// @param publishedAt when the catalog's leader accepted it
 /// @param holders the nodes that have its body, or are about to
 /// @param superseded whether a newer plan has the same name; plans without one share a name
+/// @param revision how often its holders have changed
 public record PlanListing(
-    long id, Instant publishedAt, PlanHeader header, List<String> holders, boolean superseded) {
+    long id,
+    Instant publishedAt,
+    PlanHeader header,
+    List<String> holders,
+    boolean superseded,
+    long revision) {
   public PlanListing {
     Objects.requireNonNull(header, "header");
     Objects.requireNonNull(publishedAt, "publishedAt");
     holders = List.copyOf(holders);
   }
 
+  public PlanListing(
+      long id, Instant publishedAt, PlanHeader header, List<String> holders, boolean superseded) {
+    this(id, publishedAt, header, holders, superseded, 0);
+  }
+
   PlanListing heldBy(List<String> nodes) {
-    return new PlanListing(id, publishedAt, header, nodes, superseded);
+    return new PlanListing(id, publishedAt, header, nodes, superseded, revision + 1);
   }
 
   PlanListing asSuperseded() {
-    return new PlanListing(id, publishedAt, header, holders, true);
+    return new PlanListing(id, publishedAt, header, holders, true, revision);
   }
 }

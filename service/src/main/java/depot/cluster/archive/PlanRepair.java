@@ -210,7 +210,7 @@ final class PlanRepair {
         throws ArchiveUnavailableException {
       PlanChainReply reply =
           chain.submit(
-              new PlanChainCommand.Move(plan.id(), plan.holders(), holders.toList(), newestSeen),
+              new PlanChainCommand.Move(plan.id(), plan.revision(), holders.toList(), newestSeen),
               Timing.Membership.BACKGROUND_COMMIT);
       newestSeen = reply.newestId();
       return reply.first();
