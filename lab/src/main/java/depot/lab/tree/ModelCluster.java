@@ -46,14 +46,14 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
 
   /// Starts every node, and returns the planner's view.
   DropSource start(ModelLinks links, int fanIn) {
-    record Seat(Member self, ClusterMap map) implements Topology {
+    record NodeTopology(Member self, ClusterMap map) implements Topology {
       @Override
       public void doubt() {}
     }
     var threads = Executors.newVirtualThreadPerTaskExecutor();
     return members.stream()
         .map(member -> {
-          var seat = new Seat(member, this);
+          var topology = new NodeTopology(member, this);
           var peers =
               new Peers(
                   member.id(),
@@ -62,7 +62,7 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
                   () -> {},
                   System::nanoTime);
           return new AggregationTree(
-              seat, peers, this, threads, Integer.MAX_VALUE, fanIn, System::nanoTime);
+              topology, peers, this, threads, Integer.MAX_VALUE, fanIn, System::nanoTime);
         })
         .toList()
         .getLast()
