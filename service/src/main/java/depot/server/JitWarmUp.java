@@ -4,10 +4,11 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
-import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
 import depot.cut.NetCache;
+import depot.files.PolygonValidator;
+import depot.formats.QuestionJson;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.PlanOutcome;
@@ -56,13 +57,13 @@ final class JitWarmUp implements AutoCloseable {
 
   private final Topology topology;
   private final PartitionHost partitions;
-  private final PlanJobRunner jobRunner;
+  private final PlanningServices planning;
   private final Thread thread;
 
-  JitWarmUp(Topology topology, PartitionHost partitions, PlanJobRunner jobRunner) {
+  JitWarmUp(Topology topology, PartitionHost partitions, PlanningServices planning) {
     this.topology = topology;
     this.partitions = partitions;
-    this.jobRunner = jobRunner;
+    this.planning = planning;
     this.thread = Threads.daemon("warm-up").start(this::run);
   }
 
@@ -78,7 +79,7 @@ final class JitWarmUp implements AutoCloseable {
         awaitDrops();
       }
       var drops = new WarmUpDropSource(topology.map().space());
-      rehearse(drops, planner ? SITES : 1, 0);
+      PlanOutcome sample = rehearse(drops, planner ? SITES : 1, 0);
       for (int search = 0; planner && search < SEARCHES; search++) {
         rehearse(drops, SITES, SEARCH_SECONDS);
       }
@@ -87,10 +88,11 @@ final class JitWarmUp implements AutoCloseable {
       }
       awaitDrops();
       runQueryRounds(0, EARLY_ROUNDS);
+      rehearseCalls(sample);
       if (topology.isFirstPlanner()) {
         rehearse(drops, TYPICAL_SITES, 0);
         rehearse(drops, TYPICAL_SITES, 0);
-        encode(jobRunner.dryRun(TYPICAL_SITES, Deadline.after(0, System::nanoTime)));
+        encode(planning.jobRunner().dryRun(TYPICAL_SITES, Deadline.after(0, System::nanoTime)));
       }
       runQueryRounds(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
@@ -116,6 +118,16 @@ final class JitWarmUp implements AutoCloseable {
         partitions.warmUp(round * QUERIES_PER_ROUND + query);
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /// Any node may be the one that takes a question. This makes the same calls to other nodes as it
+  /// then would, with arguments that change nothing.
+  private void rehearseCalls(PlanOutcome sample) throws ArchiveUnavailableException {
+    if (sample instanceof PlanOutcome.Issued(Plan plan)) {
+      byte[] json = QuestionJson.write(plan.question());
+      planning.requests().warmUp(QuestionJson.read(json, plan.space(), new PolygonValidator()));
+      planning.archive().warmUp(PlanArchive.rehearse(plan));
     }
   }
 

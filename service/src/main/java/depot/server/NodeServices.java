@@ -58,7 +58,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     planning =
         new PlanningServices(
             topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
-    warmUp = new JitWarmUp(topology, partitions, planning.jobRunner());
+    warmUp = new JitWarmUp(topology, partitions, planning);
   }
 
   void addTo(Router router, int maxSeconds) {

@@ -95,6 +95,10 @@ final class PlanningServices implements AutoCloseable {
     return jobRunner;
   }
 
+  PlanRequests requests() {
+    return requests;
+  }
+
   void addTo(Router router, int maxSeconds) {
     var plans = new PlanRoutes(archive);
     plans.addTo(router);

@@ -87,17 +87,9 @@ public final class ArchivePublisher implements PlanPublisher {
         turnStart
             .filter(start -> !start.reusable().passed())
             .map(TurnStart::time)
-            .or(() -> readClock(timeout));
+            .or(() -> chain.catalog().leaderTime(timeout.timeLeft()));
     turnStart = Optional.empty();
     return cutBegan.map(LeaderTime::timeOfDay);
-  }
-
-  private Optional<LeaderTime> readClock(Deadline timeout) {
-    try {
-      return Optional.of(chain.submit(new PlanChainCommand.ReadClock(), timeout.timeLeft()).time());
-    } catch (ArchiveUnavailableException _) {
-      return Optional.empty();
-    }
   }
 
   /// The plan's entry in the chain, once it is published.

@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.rpc.Peers;
@@ -158,7 +159,18 @@ public final class PlanArchive {
   public static PlanListing rehearse(Plan plan) throws ArchiveUnavailableException {
     var table = new PlanChain();
     var chain =
-        new PlanChainClient((_, command, _) -> Optional.of(table.apply(command, LeaderTime.NONE)));
+        new PlanChainClient(
+            new Catalog() {
+              @Override
+              public Optional<byte[]> submit(String name, byte[] command, Duration timeout) {
+                return Optional.of(table.apply(command, LeaderTime.NONE));
+              }
+
+              @Override
+              public Optional<LeaderTime> leaderTime(Duration timeout) {
+                return Optional.of(LeaderTime.NONE);
+              }
+            });
     PlanBody body = PlanBody.of(plan);
     var header = PlanHeader.of("rehearsal", body.plan(), body);
     chain.submit(
@@ -171,6 +183,22 @@ public final class PlanArchive {
             Timing.CLIENT_COMMIT)
         .first()
         .orElseThrow();
+  }
+
+  /// Warms up the calls between nodes that save and read a body, and stores nothing.
+  ///
+  /// @param rehearsed from [#rehearse], so no node has its body
+  public void warmUp(PlanListing rehearsed) {
+    List<String> holders =
+        bodies.candidates(List.of(), _ -> true).stream()
+            .limit(PlanBodyClient.COPIES)
+            .map(Member::id)
+            .toList();
+    if (topology.isFirstPlanner()) {
+      var _ = bodies.locate(holders);
+    }
+    var absent = new PlanListing(0, rehearsed.publishedAt(), rehearsed.header(), holders, false);
+    var _ = bodies.fetch(absent, PlanBody.Extent.FRONT);
   }
 
   /// Verifies stored bodies, repairs missing copies and deletes unlisted bodies, if a round is due.

@@ -10,4 +10,9 @@ public interface Catalog {
   /// reply; or empty if none came in time, and then the command may yet apply. It is retried within
   /// the timeout and so may apply more than once: make it idempotent. At most 256 KiB.
   Optional<byte[]> submit(String table, byte[] command, Duration timeout);
+
+  /// Reads the clock of a member that believes it leads, without a commit; empty if none answers in
+  /// time. That member may have been deposed, and then [LeaderTime#since] relates its time to no
+  /// later entry's.
+  Optional<LeaderTime> leaderTime(Duration timeout);
 }

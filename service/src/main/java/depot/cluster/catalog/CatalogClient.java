@@ -12,6 +12,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
 public final class CatalogClient implements Catalog {
   private static final RpcMethod<byte[], Answer> SUBMIT =
       new RpcMethod<>("catalog.submit", MessageCodec.LOG_ENTRY, MessageCodec.json(Answer.class));
+  private static final RpcMethod<RpcMethod.Empty, Answer> READ_CLOCK =
+      RpcMethod.of("catalog.read-clock", Answer.class);
 
   /// How a [MapChange] ended.
   public sealed interface Outcome {
@@ -37,7 +40,7 @@ public final class CatalogClient implements Catalog {
     record Unknown() implements Outcome {}
   }
 
-  /// A member's answer: the verdict if it leads, else perhaps who does.
+  /// A member's answer: the verdict, or its time, if it leads; else perhaps who does.
   record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
 
   private final String process = UUID.randomUUID().toString();
@@ -67,6 +70,15 @@ public final class CatalogClient implements Catalog {
           state.validate(command, cache.map().formatLevel());
           return answer(local.get(), command, deadline.timeLeft());
         });
+    peers.serve(READ_CLOCK, (_, _) -> readClock(local.get().map(Replica::status)));
+  }
+
+  private Answer readClock(Optional<ReplicaStatus> local) {
+    return new Answer(
+        local
+            .filter(status -> status.phase() == ReplicaStatus.Phase.LEADING)
+            .map(status -> JsonCodec.encode(now(status))),
+        local.flatMap(ReplicaStatus::leader).map(RaftMember::id));
   }
 
   private Answer answer(Optional<Replica> local, byte[] command, Duration timeout) {
@@ -85,8 +97,16 @@ public final class CatalogClient implements Catalog {
 
   /// Only a leader appends, so only a leader's time reaches the log.
   private byte[] stamped(byte[] command, Replica replica) {
-    var now = new LeaderTime(replica.status().term(), process, System.nanoTime(), Instant.now());
-    return CatalogState.stamped(command, now);
+    return CatalogState.stamped(command, now(replica.status()));
+  }
+
+  private LeaderTime now(ReplicaStatus status) {
+    return new LeaderTime(status.term(), process, System.nanoTime(), Instant.now());
+  }
+
+  @Override
+  public Optional<LeaderTime> leaderTime(Duration timeout) {
+    return askLeader(READ_CLOCK, new RpcMethod.Empty(), LeaderTime.class, timeout);
   }
 
   @Override
@@ -124,16 +144,22 @@ public final class CatalogClient implements Catalog {
       return Optional.of(
           new Verdict(Optional.of(String.valueOf(invalid.getMessage())), 0, new byte[0]));
     }
+    return askLeader(SUBMIT, command, Verdict.class, timeout);
+  }
+
+  private <Q, R> Optional<R> askLeader(
+      RpcMethod<Q, Answer> method, Q request, Class<R> replyType, Duration timeout) {
     try {
-      return sendToLeader(command, Timeouts.after(timeout));
+      return sendToLeader(method, request, Timeouts.after(timeout))
+          .map(reply -> JsonCodec.decode(reply, replyType));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.empty();
     }
   }
 
-  private Optional<Verdict> sendToLeader(byte[] command, Deadline deadline)
-      throws InterruptedException {
+  private <Q> Optional<byte[]> sendToLeader(
+      RpcMethod<Q, Answer> method, Q request, Deadline deadline) throws InterruptedException {
     ReplicaSelector selector = peers.select(this::likeliestFirst);
     do {
       for (String member : selector) {
@@ -141,11 +167,11 @@ public final class CatalogClient implements Catalog {
           break;
         }
         Optional<Answer> answer =
-            peers.tryCall(member, SUBMIT, command, Timeouts.within(deadline, Timeouts.CALL));
+            peers.tryCall(member, method, request, Timeouts.within(deadline, Timeouts.CALL));
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
-          return Optional.of(JsonCodec.decode(verdict.get(), Verdict.class));
+          return verdict;
         }
         if (answer.isEmpty() && likelyLeader.equals(member)) {
           likelyLeader = "";

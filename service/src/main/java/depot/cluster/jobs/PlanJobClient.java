@@ -106,7 +106,7 @@ final class PlanJobClient {
     while (state instanceof RequestState.Working working) {
       if (isAbandoned()) {
         log.info("A client of request {} has left", request);
-        poll(working.planner(), PlanJobServer.Action.RELEASE, question.withoutLargeQuestion());
+        release(working.planner());
         return new RequestState.Withdrawn();
       }
       status.post(working);
@@ -121,6 +121,12 @@ final class PlanJobClient {
       state = polled.isPresent() ? polled.get() : place();
     }
     return state;
+  }
+
+  /// Tells a planner that this client no longer waits. One that does not know the request ignores
+  /// it.
+  void release(String planner) {
+    poll(planner, PlanJobServer.Action.RELEASE, question.withoutLargeQuestion());
   }
 
   /// Tells every planner, since any might be asked to take the request over.

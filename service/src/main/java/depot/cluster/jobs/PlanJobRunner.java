@@ -42,10 +42,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   /// Makes a first plan for the real drops and passes through the publication queue, but publishes
   /// nothing. That warms up the code on every node, and caches the scale of the drops.
   public PlanOutcome dryRun(int k, Deadline now) {
-    archive
-        .publisherFor("dry-run", Requester.USER)
-        .awaitTurn(now.fromNow(1))
-        .ifPresent(PlanPublisher.Turn::close);
+    ArchivePublisher publisher = archive.publisherFor("dry-run", Requester.USER);
+    var _ = publisher.beginCut(calendar, now.fromNow(1));
+    publisher.awaitTurn(now.fromNow(1)).ifPresent(PlanPublisher.Turn::close);
     var question = Question.of(k, 0).withEpsilon(DRY_RUN_EPSILON).withFresh(true);
     var scratch = new NetCache();
     PlanOutcome outcome =

@@ -14,6 +14,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ public final class PlanRequests {
   static final int MAX_LARGE_QUESTIONS_BYTES = 128 << 20;
 
   private static final Logger log = LoggerFactory.getLogger(PlanRequests.class);
+  private static final String WARM_UP_REQUEST = "warm-up";
   private static final int MAX_FOLLOWED = 256;
   private static final RequestState FULL =
       new RequestState.Busy("this node has too many open requests; try again, or ask another node");
@@ -130,6 +132,19 @@ public final class PlanRequests {
           submission.repeatable() && (duplicate || client.joined()));
     } finally {
       capacityBytes.release(chargedBytes(client));
+    }
+  }
+
+  /// Warms up the calls that a request makes to the catalog and to a planner, and starts nothing.
+  public void warmUp(Question question) {
+    var submission = new Submission(WARM_UP_REQUEST, true, question, Requester.USER);
+    var _ = admit(submission).replay();
+    PlanJob asked = PlanJob.of(question, Requester.USER);
+    var client =
+        new PlanJobClient(planners, submission.id(), asked, Deadline.after(0, nanoClock), null);
+    Iterator<String> candidates = planners.select().iterator();
+    if (candidates.hasNext()) {
+      client.release(candidates.next());
     }
   }
 

@@ -44,7 +44,9 @@ class DelayedMoveTest {
       var topology = network.topologyOf(member.id());
       var peers = network.peersOf(member.id());
       Path plans = directory.resolve(member.id());
-      archives.put(member.id(), new PlanArchive(topology, peers, this::submit, plans, 1 << 20));
+      archives.put(
+          member.id(),
+          new PlanArchive(topology, peers, catalog.withLog(this::submit), plans, 1 << 20));
     }
     publish("n0", 1);
     await().until(() -> archive("n0").countCopies(archives.keySet()).missingCopies() == 0);

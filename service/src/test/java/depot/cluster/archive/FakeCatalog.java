@@ -10,6 +10,10 @@ import java.util.Optional;
 /// through a checkpoint in between. Its leader's clock moves a microsecond with each command, and
 /// otherwise only when told to.
 public final class FakeCatalog implements Catalog {
+  interface Log {
+    Optional<byte[]> submit(String table, byte[] command, Duration timeout);
+  }
+
   private PlanChain chain = new PlanChain();
   private long term = 1;
   private long nanos;
@@ -23,6 +27,27 @@ public final class FakeCatalog implements Catalog {
     chain = new PlanChain();
     chain.restore(saved);
     return Optional.of(chain.apply(command, now()));
+  }
+
+  @Override
+  public synchronized Optional<LeaderTime> leaderTime(Duration timeout) {
+    advance(Duration.ofNanos(1_000));
+    return Optional.of(now());
+  }
+
+  /// A catalog with this one's clock, whose commands go to `log`.
+  Catalog withLog(Log log) {
+    return new Catalog() {
+      @Override
+      public Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
+        return log.submit(table, command, timeout);
+      }
+
+      @Override
+      public Optional<LeaderTime> leaderTime(Duration timeout) {
+        return FakeCatalog.this.leaderTime(timeout);
+      }
+    };
   }
 
   /// A negative time stands for a command that was stamped long before it was appended.

@@ -30,10 +30,11 @@ class LongChainTest {
   void everyPlanIsCountedAndRepairedHoweverManyThereAre() throws IOException {
     PlanChain chain = chainOfNamedPlans();
     Catalog catalog =
-        (_, command, _) -> {
-          byte[] sent = JsonCodec.encode(new Verdict(chain.apply(command, LeaderTime.NONE)));
-          return Optional.of(JsonCodec.decode(sent, Verdict.class).reply());
-        };
+        new FakeCatalog()
+            .withLog((_, command, _) -> {
+              byte[] sent = JsonCodec.encode(new Verdict(chain.apply(command, LeaderTime.NONE)));
+              return Optional.of(JsonCodec.decode(sent, Verdict.class).reply());
+            });
     var network = new FakeNetwork(3, 2);
     var archive =
         new PlanArchive(network.topologyOf("n0"), network.peersOf("n0"), catalog, directory, 1);

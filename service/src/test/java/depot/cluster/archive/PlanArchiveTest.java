@@ -51,7 +51,8 @@ class PlanArchiveTest {
       var peers = network.peersOf(member.id());
 
       Path store = directory.resolve(member.id());
-      archives.add(new PlanArchive(topology, peers, this::submit, store, LIMIT_BYTES));
+      archives.add(
+          new PlanArchive(topology, peers, catalog.withLog(this::submit), store, LIMIT_BYTES));
     }
   }
 

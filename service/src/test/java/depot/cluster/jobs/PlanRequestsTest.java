@@ -93,6 +93,14 @@ class PlanRequestsTest {
   }
 
   @Test
+  void aWarmUpStartsNoJobAndLeavesNoNote() throws Exception {
+    nodes.getLast().warmUp(LONG);
+
+    assertThat(nodes.getFirst().list().requests()).isEmpty();
+    assertThat(nodes.getFirst().state("warm-up")).isEmpty();
+  }
+
+  @Test
   void aPlannerThatPausesOrDiesIsReplacedAndTheClockRunsOn() throws Exception {
     var answer = new FutureTask<>(() -> answer(4, "a", () -> false));
     Thread.startVirtualThread(answer);

@@ -1,0 +1,60 @@
+package depot.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.FakeNetwork;
+import depot.geometry.Space;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
+import depot.raft.ReplicaStatus.Phase;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogClientTest {
+  @TempDir Path directory;
+  private final FakeNetwork network = new FakeNetwork(3, 1);
+
+  @Test
+  void theLeadersClockIsReadWithoutACommit() throws IOException {
+    CatalogClient client = member("n0", Phase.FOLLOWING, 4);
+    member("n1", Phase.WAITING, 3);
+    member("n2", Phase.LEADING, 5);
+
+    assertThat(client.leaderTime(Duration.ofMinutes(1)).map(LeaderTime::term)).contains(5L);
+  }
+
+  @Test
+  void aFollowersClockIsNeverGiven() throws IOException {
+    CatalogClient client = member("n0", Phase.FOLLOWING, 4);
+
+    assertThat(client.leaderTime(Duration.ofMillis(300))).isEmpty();
+  }
+
+  /// A member whose replica tells its status, and fails any other call.
+  private CatalogClient member(String node, Phase phase, long term) throws IOException {
+    Member self = network.topologyOf(node).self();
+    var cache = new MapCache(self, network.transportOf(node), directory.resolve(node));
+    var state = new CatalogState(Map.of(), cache::adopt);
+    var config = new ClusterConfig(Space.GEO, 1, 3, 3);
+    state.apply(CatalogState.founding(new MapChange.Found("identity", config, network.members())));
+    var status = new ReplicaStatus(phase, "", Optional.empty(), List.of(), term, 0, List.of());
+    var replica =
+        (Replica)
+            Proxy.newProxyInstance(
+                Replica.class.getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (_, method, _) -> {
+                  assertThat(method.getName()).isEqualTo("status");
+                  return status;
+                });
+    return new CatalogClient(
+        network.peersOf(node), cache, Member::endpoint, state, () -> Optional.of(replica));
+  }
+}
