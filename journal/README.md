@@ -16,6 +16,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Closing the gaps between three balls](projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [A test of plan quality](quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |
 | [Drops in new places](new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
+| [Starting from given sites, and limiting moves](limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [The library, the modules and JSON binding](library.md) | What core exports and why; the client without Parquet; what binding cost |
 | [One scheduler and one working set](search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [Warm plans on a cluster](warm-plans.md) | Cached nets are used without a refresh, and moving sites is penalised |

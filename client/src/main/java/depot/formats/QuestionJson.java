@@ -34,6 +34,8 @@ public final class QuestionJson {
           "epsilon",
           "allowPartial",
           "fresh",
+          "from",
+          "maxMoved",
           "oneRound",
           "threads",
           "name");
@@ -96,6 +98,9 @@ public final class QuestionJson {
     if (question.name() != null) {
       tree.put("name", question.name());
     }
+    if (question.maxMoved() < Question.MAX_SITES) {
+      tree.put("maxMoved", question.maxMoved());
+    }
     putPlaces(tree, question);
     putScope(tree, question.scope());
     return tree;
@@ -132,7 +137,9 @@ public final class QuestionJson {
         json.has("name") ? json.get("name").text() : null,
         fixed(json, space),
         json.has("radius") ? radius(json.get("radius"), space) : 0,
-        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)));
+        new Scope(only(json), polygons(json, "within", check), polygons(json, "exclude", check)),
+        json.has("from") ? PointJson.readAll(space.get(), json.get("from")) : null,
+        json.has("maxMoved") ? json.get("maxMoved").integer() : Question.MAX_SITES);
   }
 
   private static String word(Siting siting) {
@@ -146,6 +153,11 @@ public final class QuestionJson {
   private static void putPlaces(ObjectNode tree, Question question) {
     if (question.siting() instanceof Siting.Among among) {
       tree.put("space", among.candidates().space().toString());
+    }
+    Points from = question.from();
+    if (from != null) {
+      tree.put("space", from.space().toString());
+      tree.set("from", PointJson.toTree(from));
     }
     Points fixed = question.fixed();
     if (fixed != null) {

@@ -57,7 +57,7 @@ public record Plan(
 
   /// How far the sites stand from the nearest site of the plan that this one started from.
   ///
-  /// @param fromPlan the id of that plan
+  /// @param fromPlan the id of that plan, or 0 if the question gave the sites
   /// @param moved how many sites are more than a tenth of the radius away
   /// @param meanDistance the mean over the sites
   /// @param farthestDistance the maximum over the sites

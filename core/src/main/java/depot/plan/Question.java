@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /// @param fixed depots that exist already and stay, or null
 /// @param radius to be reached by the fewest new sites; 0 if k is given
 /// @param scope the drops that are to be served
+/// @param from the sites to start from in place of an earlier plan's, or null
+/// @param maxMoved the most sites that may end over a tenth of the radius from every starting site;
+///   [#MAX_SITES] for no limit
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Question(
     int k,
@@ -48,7 +51,9 @@ public record Question(
     @Nullable String name,
     @Nullable Points fixed,
     double radius,
-    Scope scope) {
+    Scope scope,
+    @Nullable Points from,
+    int maxMoved) {
   /// The most new sites, and the most fixed depots.
   public static final int MAX_SITES = 100_000;
 
@@ -118,6 +123,18 @@ public record Question(
     refuse(
         oneRound && (fixed != null || radius > 0 || siting instanceof Siting.Among),
         "one round cannot be combined with fixed depots, candidate sites, a radius or a score");
+    require(maxMoved >= 0 && maxMoved <= MAX_SITES, "maxMoved", maxMoved, "from 0 to " + MAX_SITES);
+    if (from != null) {
+      require(
+          !from.isEmpty() && from.size() <= MAX_SITES,
+          "the sites to start from",
+          from.size(),
+          "1 to " + MAX_SITES);
+      from.requireValid("the sites to start from");
+    }
+    refuse(
+        (from != null || maxMoved < MAX_SITES) && (k == 0 || fresh || oneRound),
+        "sites to start from, and a limit on moves, cannot be combined with fresh, one round, a radius or a score");
   }
 
   /// Asks for the smallest radius that `k` new sites reach.
@@ -193,6 +210,18 @@ public record Question(
     return with(copy -> copy.fresh = ignoreEarlier);
   }
 
+  /// Starts from these sites, or as usual if null. They may be more or fewer than k, and are moved
+  /// to where sites may stand.
+  public Question withFrom(@Nullable Points sites) {
+    return with(copy -> copy.from = sites);
+  }
+
+  /// Limits how many sites may end over a tenth of the radius from every site that the plan starts
+  /// from. If no such plan is found that keeps the guaranteed factor, the question is refused.
+  public Question withMaxMoved(int sites) {
+    return with(copy -> copy.maxMoved = sites);
+  }
+
   /// Says whether to use the coreset alone. The plan's radius is then only an upper bound.
   public Question withOneRound(boolean coresetOnly) {
     return with(copy -> copy.oneRound = coresetOnly);
@@ -221,7 +250,7 @@ public record Question(
 
   /// Whether an earlier plan's sites and certificate could be of use.
   public boolean startsWarm() {
-    return kind() == Kind.PLAN && !fresh && !oneRound;
+    return kind() == Kind.PLAN && !fresh && !oneRound && from == null;
   }
 
   /// Whether both have the same k, siting, fixed depots and scope, so that the sites and
@@ -243,6 +272,9 @@ public record Question(
     if (siting instanceof Siting.Among among) {
       Space theirs = among.candidates().space();
       require(theirs == space, "the candidate sites", theirs, "of space " + space);
+    }
+    if (from != null) {
+      require(from.space() == space, "the sites to start from", from.space(), "of space " + space);
     }
     scope.requireAmong(partitions);
     if (space == Space.GEO) {
@@ -276,6 +308,8 @@ public record Question(
     copy.fixed = fixed;
     copy.radius = radius;
     copy.scope = scope;
+    copy.from = from;
+    copy.maxMoved = maxMoved;
     return copy.change(change);
   }
 
@@ -318,6 +352,8 @@ public record Question(
     @Nullable Points fixed;
     double radius;
     Scope scope = Scope.EVERYTHING;
+    @Nullable Points from;
+    int maxMoved = MAX_SITES;
 
     Question change(Consumer<Fields> change) {
       change.accept(this);
@@ -334,7 +370,9 @@ public record Question(
           name,
           fixed,
           radius,
-          scope);
+          scope,
+          from,
+          maxMoved);
     }
   }
 }

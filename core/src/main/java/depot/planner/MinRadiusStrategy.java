@@ -1,5 +1,7 @@
 package depot.planner;
 
+import static java.util.Objects.requireNonNullElse;
+
 import depot.audit.AuditResult;
 import depot.cut.Cut;
 import depot.cut.HoleFetcher;
@@ -12,6 +14,7 @@ import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.query.DropLookupQuery;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Deadline;
 import depot.search.HoleSource;
@@ -19,6 +22,7 @@ import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +71,6 @@ final class MinRadiusStrategy implements PlanStrategy {
   private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MAX_CERTIFICATE_SECONDS = 0.5;
 
-  private record AuditedDraft(DraftPlan draft, AuditResult tally) {
-    double radius() {
-      return tally.radius();
-    }
-  }
-
   private final Question question;
   private final Problem problem;
   private final Deadline deadline;
@@ -84,6 +82,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private final int maxCells;
   private final @Nullable Plan earlier;
   private final SiteExchange exchange;
+  private final MoveLimit limit;
   private @Nullable DraftPlan draft;
 
   /// The search did without this many sites. After it, they are the last of the draft's.
@@ -120,6 +119,11 @@ final class MinRadiusStrategy implements PlanStrategy {
     this.earlier = earlier;
     this.forAnyCentre = Certificate.none(problem.space());
     this.exchange = new SiteExchange(problem, deadline.cancelled());
+    Points origin =
+        earlier != null
+            ? earlier.newSites()
+            : requireNonNullElse(question.from(), Points.of(problem.space()));
+    this.limit = new MoveLimit(origin, question.maxMoved(), exchange);
     this.draft =
         earlier == null
             ? null
@@ -161,18 +165,20 @@ final class MinRadiusStrategy implements PlanStrategy {
   private DraftPlan withRoomForNewPlaces(DraftPlan start, Cut cut, NetSource nets) {
     int k = problem.k();
     int wanted =
-        cut.drops().acceptsWrites()
+        cut.drops().acceptsWrites() && !limit.binds()
             ? Math.min(
                 k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
             : 0;
-    if (wanted == 0 && earlier == null) {
+    if (wanted == 0 && limit.origin().isEmpty()) {
       return start;
     }
     Points net = DraftPlan.coarseNet(problem, nets);
-    Points sites =
-        earlier == null
-            ? start.sites()
-            : exchange.covering(start.sites(), net, net, earlier.radius());
+    Points sites = start.sites();
+    if (!limit.origin().isEmpty()) {
+      // Given sites come with a greedy bound, and farthest-first reaches twice that.
+      double radius = earlier != null ? earlier.radius() : 2 * start.certificate().lowerBound();
+      sites = exchange.covering(sites, net, net, radius, limit.movesLeft(sites, radius / 2));
+    }
     displacedSites = exchange.countMoved(start.sites(), sites);
     sites = exchange.reduced(sites, net, k - wanted, MAX_GAP_OF_SPARE_RADII);
     spareSites = Math.min(wanted, k - sites.size());
@@ -207,6 +213,14 @@ final class MinRadiusStrategy implements PlanStrategy {
       last = last.repaired(question.guaranteedFactor(), findings, nets(cut), cut);
       draft = last;
       tally = cut.tally(last.allSites());
+    }
+    if (!limit.allows(last.sites(), tally.radius())) {
+      Points net = DraftPlan.coarseNet(problem, nets(cut));
+      DraftPlan start = last.withSites(startingSites(net, cut));
+      AuditedDraft allowed = limit.leastChanged(start, question.guaranteedFactor(), net, cut);
+      last = allowed.draft();
+      tally = allowed.tally();
+      draft = last;
     }
     return SiteEvaluation.exact(cut, last.allSites(), last.certificate(), tally);
   }
@@ -246,7 +260,13 @@ final class MinRadiusStrategy implements PlanStrategy {
     Points sites = exchange.withLastMoved(last.sites(), spareSites, drops, searchedRadius);
     if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
       Points net = DraftPlan.coarseNet(problem, NetFetcher.fromCache(cut, cache, maxCells));
-      Points covering = exchange.covering(sites, uncovered, net.concat(drops), searchedRadius);
+      Points covering =
+          exchange.covering(
+              sites,
+              uncovered,
+              net.concat(drops),
+              searchedRadius,
+              limit.movesLeft(sites, searchedRadius));
       displacedSites += exchange.countMoved(sites, covering);
       spareSites = 0;
       sites = covering;
@@ -261,7 +281,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   /// leaves closes best if all may move, which only an earlier plan's sites should not.
   private AuditedDraft searchedAgain(AuditedDraft start, Cut cut) {
     DraftPlan from =
-        displacedSites > 0 && earlier == null ? start.draft().unsearched() : start.draft();
+        displacedSites > 0 && limit.origin().isEmpty() ? start.draft().unsearched() : start.draft();
     var repair = searches(from, start.radius(), cut, nets(cut), HoleSource.NONE);
     Scheduler span = scheduler(Math.min(MAX_REPAIR_SECONDS, REPAIR_SHARE * question.seconds()));
     if (displacedSites > MIN_DISPLACED_SHARE_TO_RAISE_BOUND * problem.k()) {
@@ -284,6 +304,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private Searches searches(
       DraftPlan start, double radius, Cut cut, NetSource nets, HoleSource holes) {
     var searches = new Searches(start, radius, cut, nets, holes, question.factor(), progress);
+    searches.keepWithin(limit);
     if (displacedSites > MIN_DISPLACED_SHARE_TO_RESTART_BOUND * problem.k()
         || start.certificate().centres() == Certificate.Centres.DROPS) {
       Points net = DraftPlan.coarseNet(problem, nets);
@@ -293,7 +314,18 @@ final class MinRadiusStrategy implements PlanStrategy {
   }
 
   private DraftPlan draftOn(Cut cut) {
-    if (draft == null && question.seconds() == 0) {
+    if (draft == null && question.from() != null) {
+      Points net = DraftPlan.coarseNet(problem, nets(cut));
+      timer.charge("summarise");
+      Certificate witnesses = GreedySolution.on(net, problem, cut::isCancelled).certificate();
+      Points sites = startingSites(net, cut);
+      int lacking =
+          Math.clamp(limit.movesLeft(sites, witnesses.lowerBound()), 0, problem.k() - sites.size());
+      draft =
+          new DraftPlan(
+              problem, exchange.extended(sites, net, lacking, 0), witnesses, cut.coverage(), true);
+      timer.charge("solve");
+    } else if (draft == null && question.seconds() == 0) {
       NetSource.Coreset net =
           NetFetcher.fromCache(cut, cache, maxCells).fetch(0, NetSizes.coarse(problem.k()));
       timer.charge("summarise");
@@ -311,6 +343,12 @@ final class MinRadiusStrategy implements PlanStrategy {
       draft = draft.with(forAnyCentre);
     }
     return draft;
+  }
+
+  private Points startingSites(Points net, Cut cut) {
+    boolean atDrops = problem.siting() instanceof Siting.AtDrops;
+    BitSet areDrops = atDrops ? cut.ask(new DropLookupQuery(limit.origin())) : new BitSet();
+    return exchange.admitted(limit.origin(), areDrops, net);
   }
 
   private NetFetcher nets(Cut cut) {

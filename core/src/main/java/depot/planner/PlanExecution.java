@@ -235,7 +235,7 @@ final class PlanExecution {
             evaluated.radius(),
             evaluated.certificate(),
             evaluated.service(),
-            earlier == null ? null : evaluated.movementFrom(earlier),
+            movement(evaluated),
             timer.steps(),
             evaluated.leftOut(),
             evaluated.leastSites());
@@ -257,6 +257,17 @@ final class PlanExecution {
       case FEWEST -> plan.radius() <= question.radius() * (1 + 1e-6) && plan.leastSites() <= added;
       case SCORE -> added == 0;
     };
+  }
+
+  private Plan.@Nullable Movement movement(SiteEvaluation evaluated) {
+    Points fixed = question.fixedIn(planner.drops().space());
+    Points from = question.from();
+    if (from != null) {
+      return evaluated.movementFrom(0, fixed.concat(from), fixed.size());
+    }
+    return earlier == null
+        ? null
+        : evaluated.movementFrom(earlier.id(), earlier.sites(), fixed.size());
   }
 
   private static PlanOutcome unavailable(List<Integer> missing) {

@@ -53,6 +53,10 @@ public record Planner(
             && question.startsWarm()
             && earlier.space() == drops.space()
             && earlier.question().hasSameConstraints(question);
+    if (question.maxMoved() < question.k() && !warm && question.from() == null) {
+      return new PlanOutcome.Unanswerable(
+          "moves are limited, but no earlier plan for the same question was found; give the sites to start from");
+    }
     return new PlanExecution(
             within(question.scope()), question, deadline, warm ? earlier : null, progress)
         .run();

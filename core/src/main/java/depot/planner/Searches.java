@@ -6,6 +6,7 @@ import depot.bound.DropCentredBound;
 import depot.cut.Cut;
 import depot.plan.Certificate;
 import depot.plan.PlanProgress;
+import depot.plan.Question;
 import depot.plan.Siting;
 import depot.search.Deadline;
 import depot.search.HoleSource;
@@ -44,6 +45,7 @@ final class Searches {
   private final double targetFactor;
   private final Deadline clock;
   private final Consumer<PlanProgress> progress;
+  private @Nullable MoveLimit limit;
   private Certificate boundStart;
   private Certificate forAnyCentre;
   private volatile DraftPlan best;
@@ -91,6 +93,11 @@ final class Searches {
     return forAnyCentre;
   }
 
+  /// Only solutions within this limit will count.
+  void keepWithin(MoveLimit moves) {
+    limit = moves;
+  }
+
   /// The search for a bound will start from this certificate. The draft's is kept until it is
   /// beaten.
   void startBoundFrom(Certificate certificate) {
@@ -112,11 +119,17 @@ final class Searches {
 
   void shrinkRadius(int siteCount, Scheduler scheduler) {
     DraftPlan start = best;
+    int movesLeft =
+        limit == null
+            ? Question.MAX_SITES
+            : Math.max(
+                0,
+                limit.movesLeft(start.sites(), Math.min(radius, start.certificate().lowerBound())));
     if (!scheduler.isOver()
         && !start.sites().isEmpty()
         && !start.meetsFactor(OPTIMAL_FACTOR, radius)) {
       RadiusSearch.improve(
-          start.problem().withK(siteCount),
+          start.problem().withK(siteCount).withMaxMoved(movesLeft),
           new Solution(start.sites(), radius),
           start.searched(),
           workingSet,
@@ -170,7 +183,8 @@ final class Searches {
   }
 
   private synchronized void offer(Solution solution) {
-    if (solution.radius() < radius) {
+    if (solution.radius() < radius
+        && (limit == null || limit.allows(solution.sites(), solution.radius()))) {
       best = best.with(solution);
       radius = solution.radius();
       report();

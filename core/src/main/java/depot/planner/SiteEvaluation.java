@@ -58,20 +58,20 @@ record SiteEvaluation(
     return leftOut;
   }
 
-  Plan.Movement movementFrom(Plan earlier) {
-    var before = new KdTree(Vectors.of(earlier.sites()));
+  /// @param earlier the sites that the plan started from, of which `fixed` stay by definition
+  Plan.Movement movementFrom(long plan, Points earlier, int fixed) {
+    var before = new KdTree(Vectors.of(earlier));
     Vectors now = Vectors.of(sites);
     int moved = 0;
     double total = 0;
     double farthest = 0;
     for (int site = 0; site < sites.size(); site++) {
       double distance =
-          sites.distance(site, earlier.sites(), before.nearest(now.values(), now.offset(site)));
+          sites.distance(site, earlier, before.nearest(now.values(), now.offset(site)));
       moved += distance > radius / 10 ? 1 : 0;
       total += distance;
       farthest = Math.max(farthest, distance);
     }
-    return new Plan.Movement(
-        earlier.id(), moved, total / Math.max(1, sites.size() - earlier.fixedSites()), farthest);
+    return new Plan.Movement(plan, moved, total / Math.max(1, sites.size() - fixed), farthest);
   }
 }

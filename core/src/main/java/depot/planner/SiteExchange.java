@@ -90,6 +90,30 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
     return sites.concat(FarthestFirst.traverse(added, network, count, 0));
   }
 
+  /// At most k sites, each where a site may stand, from any sites that a question starts from.
+  ///
+  /// @param areDrops which of them are drops of the cut. It matters only for sites at drops.
+  Points admitted(Points given, BitSet areDrops, Points net) {
+    Points placed =
+        switch (problem.siting()) {
+          case Siting.Anywhere _ -> given;
+          case Siting.Among among -> GreedySolution.candidatesFor(given, among);
+          case Siting.AtDrops _ -> {
+            var nearest = new NearestNeighbourIndex(net);
+            yield given
+                .select(areDrops.stream().toArray())
+                .concat(
+                    net.select(
+                        IntStream.range(0, given.size())
+                            .filter(site -> !areDrops.get(site))
+                            .map(site -> nearest.to(given, site))
+                            .toArray()));
+          }
+        };
+    Points distinct = FarthestFirst.traverse(placed, problem.fixed(), placed.size(), 0, cancelled);
+    return reduced(distinct, net, problem.k(), Double.POSITIVE_INFINITY);
+  }
+
   /// Moves the last `count` sites to the drops that the others leave beyond a radius. Those that
   /// are not needed there stay.
   Points withLastMoved(Points sites, int count, Points drops, double radius) {
@@ -104,10 +128,14 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
   /// others as remote.
   ///
   /// @param net of all the drops, these included
-  Points covering(Points sites, Points drops, Points net, double radius) {
+  /// @param maxAdded the most sites that may go to new places
+  Points covering(Points sites, Points drops, Points net, double radius, int maxAdded) {
     Points remote = beyond(sites, drops, REMOTE_RADII * radius);
     return reduced(
-        extended(sites, remote, problem.k(), radius), net, problem.k(), Double.POSITIVE_INFINITY);
+        extended(sites, remote, Math.clamp(maxAdded, 0, problem.k()), radius),
+        net,
+        problem.k(),
+        Double.POSITIVE_INFINITY);
   }
 
   /// Removes sites until `count` are left, each time the one that leaves the smallest *gap*: the

@@ -10,11 +10,17 @@ import depot.plan.Siting;
 /// @param k the number of new sites
 /// @param fixed depots that exist already. They serve drops as sites do, but never move, and are in
 ///   no [Solution]: an [Auditor] adds them by itself.
-public record Problem(Space space, int k, Siting siting, Points fixed) {
+/// @param maxMoved the most sites that a warm start may move; k or more for no limit
+public record Problem(Space space, int k, Siting siting, Points fixed, int maxMoved) {
   public Problem {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, not " + k);
     }
+  }
+
+  /// With no limit on moves.
+  public Problem(Space space, int k, Siting siting, Points fixed) {
+    this(space, k, siting, fixed, Question.MAX_SITES);
   }
 
   /// With no fixed depots.
@@ -29,7 +35,11 @@ public record Problem(Space space, int k, Siting siting, Points fixed) {
 
   /// The same problem for another number of new sites.
   public Problem withK(int sites) {
-    return new Problem(space, sites, siting, fixed);
+    return new Problem(space, sites, siting, fixed, maxMoved);
+  }
+
+  public Problem withMaxMoved(int sites) {
+    return new Problem(space, k, siting, fixed, sites);
   }
 
   /// The fixed depots, and then some new sites.

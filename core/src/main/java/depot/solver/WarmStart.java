@@ -14,7 +14,8 @@ import java.util.Arrays;
 /// After a search, hundreds of clusters have nearly the same radius, and new drops enlarge only a
 /// few. So a quantile of the clusters' radii estimates the earlier radius. A *local phase* repairs
 /// those few clusters, and descends from there with a limit on moves. A [FreshStart] gets the rest
-/// of the time, and [MovePenalty] decides whether its results are worth their moves.
+/// of the time, and [MovePenalty] decides whether its results are worth their moves. If the
+/// question limits the moves, the local phase has all the time.
 final class WarmStart {
   /// The share of the clusters that may have grown beyond the earlier radius.
   private static final double MAX_GROWN_SHARE = 0.05;
@@ -49,7 +50,8 @@ final class WarmStart {
   }
 
   void run() {
-    Scheduler local = state.schedule().warmPhase(state.scheduler());
+    boolean limited = state.problem().maxMoved() < earlier.length;
+    Scheduler local = limited ? state.scheduler() : state.schedule().warmPhase(state.scheduler());
     // A thin sample underestimates every cluster, so an audit above its figure finds all large
     // ones.
     double threshold = earlierRadius(state.drops().onePerBucket(), 0);
@@ -59,19 +61,23 @@ final class WarmStart {
             .map(found -> earlierRadius(Vec.unpack(Vectors.of(found.violators())), threshold))
             .orElse(threshold);
     var _ = state.refine(local.share(NET_WAIT_SHARE));
-    double maxMoved = Math.ceil(MAX_MOVED_SHARE * earlier.length);
+    double maxMoved =
+        limited ? state.problem().maxMoved() : Math.ceil(MAX_MOVED_SHARE * earlier.length);
+    // A move is judged by the final radius, which under a limit may be far below the earlier one.
     var policy =
-        DescentPolicy.warm(
-            sites -> countMoved(sites, MovePenalty.MOVE_THRESHOLD_RADII * radius) <= maxMoved);
+        DescentPolicy.warm(sites -> {
+          double scale = limited ? state.radiusOf(sites) : radius;
+          return countMoved(sites, MovePenalty.MOVE_THRESHOLD_RADII * scale) <= maxMoved;
+        });
     var descent =
         new RadiusDescent(
             state,
             earlier,
             policy,
-            local.until(() -> state.incumbent().radius() < ABANDON_RATIO * radius));
+            local.until(() -> !limited && state.incumbent().radius() < ABANDON_RATIO * radius));
     descent.jumpTo(FIRST_TARGET_RATIO * radius, GOAL_RATIO * radius);
     double[][] sites = descent.run(StepSize.SMALL);
-    if (!state.scheduler().isOver()) {
+    if (!limited && !state.scheduler().isOver()) {
       new FreshStart(state).run(sites);
     }
   }

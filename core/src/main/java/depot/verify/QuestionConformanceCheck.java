@@ -13,7 +13,10 @@ record QuestionConformanceCheck(Plan plan) {
   void report(VerificationErrors errors) {
     checkSites(errors);
     switch (plan.question().kind()) {
-      case PLAN -> checkFactor(errors);
+      case PLAN -> {
+        checkFactor(errors);
+        checkMoves(errors);
+      }
       case FEWEST -> checkLeastSites(errors);
       case SCORE ->
           errors.require(plan.k() == 0, "a score has %s sites that were not given", plan.k());
@@ -54,6 +57,30 @@ record QuestionConformanceCheck(Plan plan) {
         "the factor %s is above the guaranteed %s",
         plan.radius() / plan.lowerBound(),
         guarantee);
+  }
+
+  /// Only a question that gives the starting sites can be checked.
+  private void checkMoves(VerificationErrors errors) {
+    Question question = plan.question();
+    Points from = question.from();
+    if (from == null || question.maxMoved() >= plan.k() || from.space() != plan.space()) {
+      return;
+    }
+    var ruler = new ReferenceGeometry(plan.space());
+    var start =
+        new VantagePointTree(
+            ruler.vectors(question.fixedIn(plan.space()).concat(from)), 2 * ruler.chordError());
+    var near = start.new Search(ruler.vectors(plan.sites()));
+    double chord = ruler.chord(plan.radius() / 10);
+    long moved =
+        IntStream.range(0, plan.sites().size())
+            .filter(site -> near.within(site, chord).length == 0)
+            .count();
+    errors.require(
+        moved <= question.maxMoved(),
+        "%s sites have moved, but at most %s may",
+        moved,
+        question.maxMoved());
   }
 
   private void checkLeastSites(VerificationErrors errors) {

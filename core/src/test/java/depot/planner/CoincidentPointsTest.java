@@ -61,7 +61,21 @@ class CoincidentPointsTest {
   private static Plan plan(int k, Siting siting, @Nullable Points fixed) {
     var question =
         new Question(
-            k, 0.2, 1, 0.1, siting, false, true, false, 2, null, fixed, 0, Scope.EVERYTHING);
+            k,
+            0.2,
+            1,
+            0.1,
+            siting,
+            false,
+            true,
+            false,
+            2,
+            null,
+            fixed,
+            0,
+            Scope.EVERYTHING,
+            null,
+            Question.MAX_SITES);
     return Plans.issued(Plans.ask(Plans.drops(List.of(DROPS)), question));
   }
 }

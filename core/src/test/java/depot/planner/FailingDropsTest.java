@@ -190,7 +190,9 @@ class FailingDropsTest {
                     null,
                     null,
                     radius,
-                    Scope.EVERYTHING),
+                    Scope.EVERYTHING,
+                    null,
+                    Question.MAX_SITES),
                 null));
 
     var verifier = new Verifier(plan);
@@ -340,7 +342,9 @@ class FailingDropsTest {
                     null,
                     null,
                     k == 0 ? 12 : 0,
-                    Scope.EVERYTHING),
+                    Scope.EVERYTHING,
+                    null,
+                    Question.MAX_SITES),
                 null));
     var verifier = new Verifier(plan);
     List.of(0, 1, 2).forEach(batch -> verifier.accept(batch, batches.get(batch)));
@@ -411,7 +415,9 @@ class FailingDropsTest {
                         null,
                         fixed,
                         k == 0 ? 12 : 0,
-                        scope),
+                        scope,
+                        null,
+                        Question.MAX_SITES),
                     null));
 
         var verifier = new Verifier(plan);

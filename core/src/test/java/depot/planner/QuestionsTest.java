@@ -141,7 +141,21 @@ class QuestionsTest {
   private static Question question(
       int k, double radius, Siting siting, @Nullable Points fixed, double seconds) {
     return new Question(
-        k, seconds, 1, 0.01, siting, false, false, false, 2, null, fixed, radius, Scope.EVERYTHING);
+        k,
+        seconds,
+        1,
+        0.01,
+        siting,
+        false,
+        false,
+        false,
+        2,
+        null,
+        fixed,
+        radius,
+        Scope.EVERYTHING,
+        null,
+        Question.MAX_SITES);
   }
 
   private static Points some(Points pool, int most, SplittableRandom random) {

@@ -103,7 +103,21 @@ class QuestionConformanceCheckTest {
 
   private static Question question(int k, double radius, Siting siting, @Nullable Points fixed) {
     return new Question(
-        k, 0, 1, 0.1, siting, false, false, false, 0, null, fixed, radius, Scope.EVERYTHING);
+        k,
+        0,
+        1,
+        0.1,
+        siting,
+        false,
+        false,
+        false,
+        0,
+        null,
+        fixed,
+        radius,
+        Scope.EVERYTHING,
+        null,
+        Question.MAX_SITES);
   }
 
   private static Certificate proof(double bound, double... rows) {

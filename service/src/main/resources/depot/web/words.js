@@ -43,7 +43,8 @@ function notes(plan) {
   if (fixed) lines.push(`${count(fixed)} of the depots were given, and are drawn in black.`);
   if (!isFlat(plan)) lines.push('The plot shows x and y alone; distances are in all the dimensions. Click a depot for its reach.');
   if (plan.movement) {
-    lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius since plan ${plan.movement.fromPlan}.`);
+    const start = plan.movement.fromPlan ? `since plan ${plan.movement.fromPlan}` : 'from those given';
+    lines.push(`${counted(plan.movement.moved, 'site')} moved by over a tenth of the radius ${start}.`);
   }
   return lines;
 }

@@ -64,7 +64,10 @@ final class ProjectionRepair implements SiteRepair {
         last && schedule.hasTimeToDefer()
             ? (int) Math.ceil(MAX_VIOLATING_SHARE * wanted.sites().length)
             : 0;
-    return Optional.of(schedule.time(() -> projectAndCover(wanted, maxViolating, search)));
+    // Short moves add up, and a question's limit on moves is strict.
+    boolean limited = state.problem().maxMoved() < state.problem().k();
+    return Optional.of(schedule.time(() -> projectAndCover(wanted, maxViolating, search)))
+        .filter(repaired -> !limited || policy.allowed().test(repaired.sites()));
   }
 
   private TentativeSolution projectAndCover(

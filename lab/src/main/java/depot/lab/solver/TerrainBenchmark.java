@@ -86,7 +86,9 @@ public final class TerrainBenchmark implements Runnable {
             null,
             null,
             radius,
-            Scope.EVERYTHING);
+            Scope.EVERYTHING,
+            null,
+            Question.MAX_SITES);
     DropSource drops = SearchBenchmarkOptions.dropsOf(holdings);
     var deadline = Deadline.after(seconds, System::nanoTime);
     PlanOutcome outcome =

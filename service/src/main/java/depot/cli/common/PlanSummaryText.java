@@ -48,10 +48,12 @@ public final class PlanSummaryText {
     Plan.Movement movement = plan.movement();
     if (movement != null) {
       lines.add(
-          "  moved        %s since plan %s, by at most %s"
+          "  moved        %s %s, by at most %s"
               .formatted(
                   count(movement.moved(), "site"),
-                  movement.fromPlan(),
+                  movement.fromPlan() == 0
+                      ? "from those given"
+                      : "since plan " + movement.fromPlan(),
                   radius(plan.space(), movement.farthestDistance())));
     }
     lines.addAll(suspects(plan));

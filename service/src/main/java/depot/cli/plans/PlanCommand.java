@@ -100,6 +100,19 @@ public final class PlanCommand implements Callable<Integer> {
   private boolean fresh;
 
   @Option(
+      names = "--from",
+      paramLabel = "DIR",
+      description = "Start from the sites of this plan, or of a file in any format of drops.")
+  private @Nullable Path from;
+
+  @Option(
+      names = "--max-moved",
+      paramLabel = "N",
+      description =
+          "Move at most N sites by over a tenth of the radius, from those of --from or of the cluster's last plan. If the guaranteed factor needs more, there is no plan.")
+  private int maxMoved = Question.MAX_SITES;
+
+  @Option(
       names = "--one-round",
       description =
           "Use only the merged coreset, with no audit; the radius is then only an upper bound.")
@@ -125,6 +138,9 @@ public final class PlanCommand implements Callable<Integer> {
           "k must be from 1 to %s, not 0; 'depot score' adds no sites"
               .formatted(Question.MAX_SITES));
     }
+    if (maxMoved < Question.MAX_SITES && from == null && cluster == null) {
+      throw new IllegalArgumentException("over files, --max-moved needs --from=DIR");
+    }
     Optional<DistanceLiteral> reach = Optional.ofNullable(radius).map(DistanceLiteral::parse);
     Question goal =
         k != null ? Question.sites(k) : Question.fewestSites(reach.orElseThrow().value());
@@ -139,6 +155,8 @@ public final class PlanCommand implements Callable<Integer> {
             .withThreads(threads.asked())
             .withName(name)
             .withFixed(fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES))
+            .withFrom(from == null ? null : QuestionFiles.sites(from, Question.MAX_SITES))
+            .withMaxMoved(maxMoved)
             .withScope(scope.scope());
     PlanOutput.requireWritable(spec, out);
     try (Terminal terminal = Terminal.of(spec);

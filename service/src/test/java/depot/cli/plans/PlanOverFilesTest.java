@@ -193,6 +193,20 @@ class PlanOverFilesTest {
   }
 
   @Test
+  void aPlanStartsFromAnotherAndMovesAtMostSoManySites(@TempDir Path earlier) throws IOException {
+    depot("generate", "courier", "--points", 5_000, "--partitions", 3, "--out", drops).exits(0);
+    Plan first = plan(40, "--seconds 0");
+
+    PlanFiles.write(first, earlier);
+    Plan next = plan(40, "--seconds 0.5 --max-moved 3 --from " + earlier);
+
+    assertThat(next.question().from()).isEqualTo(first.sites());
+    assertThat(next.question().maxMoved()).isEqualTo(3);
+    assertThat(next.movement()).matches(movement -> movement != null && movement.moved() <= 3);
+    depot("plan", drops, "-k", 40, "--max-moved", 3, "--out", out).exits(2);
+  }
+
+  @Test
   void kMayBeAHundredThousand() throws IOException {
     depot("generate", "uniform-2d", "--points", 130_000, "--partitions", 2, "--out", drops)
         .exits(0);

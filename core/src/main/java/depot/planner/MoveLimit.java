@@ -1,0 +1,56 @@
+package depot.planner;
+
+import depot.audit.AuditResult;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.planner.PlanStrategy.UnanswerableException;
+
+/// A question's limit on the sites that end over a tenth of the radius from every starting site.
+///
+/// @param origin the sites that the plan starts from
+record MoveLimit(Points origin, int maxMoved, SiteExchange exchange) {
+  private static final double MOVE_THRESHOLD_RADII = 0.1;
+
+  /// Each round gives sites to the drops that one more audit has found.
+  private static final int MAX_ROUNDS = 8;
+
+  /// Whether it could forbid any plan.
+  boolean binds() {
+    return maxMoved < exchange.problem().k();
+  }
+
+  /// How many more of these sites may move; negative if too many have.
+  int movesLeft(Points sites, double radius) {
+    return binds()
+        ? maxMoved - exchange.beyond(origin, sites, MOVE_THRESHOLD_RADII * radius).size()
+        : maxMoved;
+  }
+
+  boolean allows(Points sites, double radius) {
+    return movesLeft(sites, radius) >= 0;
+  }
+
+  /// Moves only the sites that the guaranteed factor needs moved.
+  ///
+  /// @param start the starting sites, at most k and where sites may stand, with the best
+  ///   certificate
+  /// @throws UnanswerableException if no plan is found that keeps both the limit and the factor
+  AuditedDraft leastChanged(DraftPlan start, double factor, Points net, Cut cut) {
+    double reach = factor * start.certificate().lowerBound();
+    int k = start.problem().k();
+    int moves = Math.max(0, movesLeft(start.sites(), reach));
+    Points known = net;
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      Points more = exchange.extended(start.sites(), known, moves, reach);
+      DraftPlan draft = start.withSites(exchange.reduced(more, known, k, Double.POSITIVE_INFINITY));
+      AuditResult tally = cut.tally(draft.allSites());
+      if (draft.meetsFactor(factor, tally.radius()) && allows(draft.sites(), tally.radius())) {
+        return new AuditedDraft(draft, tally);
+      }
+      known = known.concat(tally.drops(net.space()));
+    }
+    throw new UnanswerableException(
+        "no plan was found that moves at most %s sites and keeps the guaranteed factor of %s; allow more moves, or raise epsilon"
+            .formatted(maxMoved, factor));
+  }
+}
