@@ -58,7 +58,7 @@ The rest was the JVM. Single runs on the quiet machine, 100 million drops, in th
 We took the growth, up to 48 MiB, and the smaller units. A node with 18 replicas then holds about 400 MiB after a backfill rather than 360, and had not given it back 45 s later. Compiling sooner would cost
 every idle node memory. A backfill now runs at 7.4 to 9.6 million drops a second on 100 million, and 9.0 to 11.3 on a billion. Finding the level at which two places first differ is still a tenth of it; unrolling that changed little.
 
-**Small batches** (`lab/run traffic`, 6 nodes, 24 partitions) cost the nodes about 1.3 ms each, spread thinly over hand-offs between threads; the store's share
+**Small batches** (`lab/run small-batches`, 6 nodes, 24 partitions) cost the nodes about 1.3 ms each, spread thinly over hand-offs between threads; the store's share
 is 20 µs. Running the JDK client's callbacks on its own selector thread took the client from 0.56 to 0.32 ms a batch. Sparing the leader two hand-offs made no
 difference that we could see through the noise.
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 /// Small batches on a schedule. A wait counts from when the batch was due, not from when it left,
 /// so a stall shows in every batch that it held up.
 @Command(
-    name = "traffic",
+    name = "small-batches",
     description = "Sends small, skewed batches to a running geo cluster, and prints their waits.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
