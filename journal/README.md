@@ -21,6 +21,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [One scheduler and one working set](search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [Warm plans on a cluster](warm-plans.md) | Cached nets are used without a refresh, and moving sites is penalised |
 | [Raising the lower bound](lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
+| [Finding solid discs](finding-discs.md) | A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops |
 | [How the verifier checks a certificate](verifying-certificates.md) | Branch and bound over regions of centres |
 | [Verifying solid discs](verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
 | [The fewest sites for a radius](fewest-sites.md) | A search over k, in rounds that grow longer |

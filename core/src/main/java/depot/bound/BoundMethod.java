@@ -4,6 +4,7 @@ import depot.bound.raster.RasterLp;
 import depot.geometry.Points;
 import depot.plan.Siting;
 import depot.search.HoleMap;
+import depot.search.HoleSource;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.RasterLpSchedule;
@@ -45,6 +46,9 @@ public enum BoundMethod {
   /// With more fixed depots for each new site, the total weight is too steep in the bound to steer.
   private static final int MAX_FIXED_PER_SITE = 4;
 
+  /// The memory of a long search with discs. One stage takes half of it.
+  private static final long RASTER_BYTES_PER_SITE = 400_000;
+
   /// On the plane, the raster needs coordinates that resolve a small part of the bound.
   private static final double MAX_COORDINATE_BOUNDS = 1 << 27;
 
@@ -68,11 +72,12 @@ public enum BoundMethod {
   }
 
   /// The first of three tests for [#SOLID_DISCS], by what is known before any query.
-  ///
-  /// @param drops how many the cut has
-  static boolean mayUseDiscs(Problem problem, long drops, RasterLpSchedule schedule) {
+  static boolean mayUseDiscs(Problem problem, HoleSource holes, RasterLpSchedule schedule) {
+    long bytesPerSite =
+        schedule.hasTimeForTwoStages() ? RASTER_BYTES_PER_SITE : RASTER_BYTES_PER_SITE / 2;
     return forDrops(problem) == SWEEP
-        && drops >= MIN_SOLID_DROPS_PER_SITE * problem.k()
+        && holes.heapBytes() >= bytesPerSite * problem.k()
+        && holes.drops() >= MIN_SOLID_DROPS_PER_SITE * problem.k()
         && problem.fixed().size() <= MAX_FIXED_PER_SITE * problem.k()
         && schedule.hasTimeForStage();
   }

@@ -84,7 +84,7 @@ public final class BoundSearch {
     var schedule = new RasterLpSchedule(scheduler, problem.k());
     if (start.lowerBound() > 0
         && !best.isGapClosed()
-        && BoundMethod.mayUseDiscs(problem, workingSet.holes().drops(), schedule)) {
+        && BoundMethod.mayUseDiscs(problem, workingSet.holes(), schedule)) {
       searchWithDiscs(problem, workingSet, best, weighDrops, schedule);
     } else {
       weighDrops.accept(scheduler);
@@ -123,14 +123,16 @@ public final class BoundSearch {
                 .holes()
                 .fetch(net, RasterSearch.CELL_DIAGONAL_BOUNDS * guess, scheduler::isOver)
                 .filter(map -> BoundMethod.holdDiscs(map, net, guess, schedule)));
-    BooleanSupplier ready =
-        () ->
+    // A late map is worth the interruption only if a safeguarding stage still fits.
+    BooleanSupplier hasTime =
+        schedule.waitForHoles().await(holes).isPresent()
+            ? schedule::hasTimeForStage
+            : schedule::hasTimeForTwoStages;
+    weighDrops.accept(
+        scheduler.until(() ->
             holes.isDone()
                 && scheduler.await(holes).orElseThrow().isPresent()
-                && schedule.hasTimeForStage();
-    var _ = schedule.waitForHoles().await(holes);
-    schedule.prelude().ifPresent(weighDrops);
-    weighDrops.accept(scheduler.until(ready));
+                && hasTime.getAsBoolean()));
     Optional<HoleMap> map = scheduler.await(holes).flatMap(found -> found);
     if (map.isPresent() && !scheduler.isOver()) {
       double bound = firstBoundWithDiscs(best, problem.k());

@@ -27,10 +27,9 @@ final class RasterSearch {
   private static final double MIN_WORK_TO_END_EARLY = 100;
 
   /// The limits on how far one round advances its phase.
-  private static final double MAX_GENERATION_STRIDE = 0.34;
+  private static final double MAX_STRIDE = 0.5;
 
   private static final double MIN_GENERATION_STRIDE = 1.0 / 400;
-  private static final double MAX_CONVERGENCE_STRIDE = 0.34;
   private static final double MIN_CONVERGENCE_STRIDE = 1.0 / 80;
 
   /// A later stage resumes generation at this progress.
@@ -94,9 +93,9 @@ final class RasterSearch {
     while (!endedEarly
         && !best.isGapClosed()
         && schedule.workLeft() > MIN_WORK_SHARE_FOR_STAGE * work) {
-      work = schedule.beginStage(work);
+      work = schedule.beginStage(work, !best.best().discs().isEmpty());
       var effort = Effort.of(work);
-      generate(lp, effort, work);
+      generate(lp, effort);
       if (lp.isAtLimit()) {
         return;
       }
@@ -107,11 +106,12 @@ final class RasterSearch {
     }
   }
 
-  private void generate(RasterLp lp, Effort effort, double work) {
+  private void generate(RasterLp lp, Effort effort) {
     double start = lp.rounds() == 0 ? 0 : RESUMED_PROGRESS;
     double progress = 0;
     for (int round = 0; !lp.isAtLimit(); round++) {
-      nets.request(NetSizes.forRaster(problem.k(), work, nets.cachedCells()), lp.bound());
+      nets.request(
+          NetSizes.forRaster(problem.k(), schedule.workLeft(), nets.cachedCells()), lp.bound());
       if (nets.refine() || round % ROUNDS_PER_CANDIDATE_UPDATE == 0) {
         lp.setCandidates(nets.current(), workingSet.added());
       }
@@ -120,33 +120,22 @@ final class RasterSearch {
       if (progress == 1) {
         return;
       }
-      progress =
-          advance(
-              progress,
-              schedule.generationRoundsLeft(),
-              MIN_GENERATION_STRIDE,
-              MAX_GENERATION_STRIDE);
+      progress = advance(progress, schedule.generationRoundsLeft(), MIN_GENERATION_STRIDE);
     }
   }
 
   private void converge(RasterLp lp, Effort effort) {
     for (double progress = 0; progress < 1; ) {
-      progress =
-          advance(
-              progress,
-              schedule.convergenceRoundsLeft(),
-              MIN_CONVERGENCE_STRIDE,
-              MAX_CONVERGENCE_STRIDE);
+      progress = advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE);
       play(lp, Round.converging(effort, progress));
     }
   }
 
   /// Divides what is left of a phase among the rounds that fit.
-  private static double advance(
-      double progress, double roundsLeft, double minStride, double maxStride) {
+  private static double advance(double progress, double roundsLeft, double minStride) {
     double rounds = Math.rint(roundsLeft);
     return Math.min(
-        1, progress + Math.clamp(rounds > 1 ? (1 - progress) / rounds : 1, minStride, maxStride));
+        1, progress + Math.clamp(rounds > 1 ? (1 - progress) / rounds : 1, minStride, MAX_STRIDE));
   }
 
   /// If the proof leaves too little weight, lowers the bound and converges again.

@@ -32,8 +32,10 @@ public final class HoleFetcher implements HoleSource {
   /// half as much, and the bound gains a few hundredths of that.
   private static final double GROWTH_TO_UPDATE = 1.02;
 
-  /// A bitmap may take this much memory for each cell that a net may have.
-  private static final long BYTES_PER_NET_CELL = 32;
+  /// A bitmap may take one part in so many of a plan's memory, up to a limit.
+  private static final long HEAP_PARTS = 8;
+
+  private static final long MAX_BITMAP_BYTES = 256L << 20;
 
   private record MapOfBitmap(BitmapHoles holes) implements HoleMap {
     @Override
@@ -49,13 +51,20 @@ public final class HoleFetcher implements HoleSource {
 
   private final Cut cut;
   private final OccupancyCache cache;
+  private final long heapBytes;
   private final long maxPages;
 
-  /// @param maxNetCells the limit on a net, as for a [NetFetcher]
-  public HoleFetcher(Cut cut, NetCache cache, int maxNetCells) {
+  /// @param heapBytes about the most that the plan's searches should take
+  public HoleFetcher(Cut cut, NetCache cache, long heapBytes) {
     this.cut = cut;
     this.cache = cache.occupancy();
-    this.maxPages = BYTES_PER_NET_CELL * maxNetCells / OccupancyBitmap.PAGE_BYTES;
+    this.heapBytes = heapBytes;
+    this.maxPages = Math.min(heapBytes / HEAP_PARTS, MAX_BITMAP_BYTES) / OccupancyBitmap.PAGE_BYTES;
+  }
+
+  @Override
+  public long heapBytes() {
+    return heapBytes;
   }
 
   @Override

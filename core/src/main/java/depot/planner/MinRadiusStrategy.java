@@ -80,6 +80,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private final long seed;
   private final NetCache cache;
   private final int maxCells;
+  private final long heapBytes;
   private final @Nullable Plan earlier;
   private final SiteExchange exchange;
   private final MoveLimit limit;
@@ -116,6 +117,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     this.seed = planner.seed();
     this.cache = planner.cache();
     this.maxCells = planner.maxCells();
+    this.heapBytes = planner.heapBytes();
     this.earlier = earlier;
     this.forAnyCentre = Certificate.none(problem.space());
     this.exchange = new SiteExchange(problem, deadline.cancelled());
@@ -145,7 +147,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     AuditResult tally = cut.tally(start.allSites());
     double reserve = timer.charge("audit") + secondsToPinAndPublish(pinSeconds, start);
     var searches =
-        searches(start, tally.radius(), cut, nets, new HoleFetcher(cut, cache, maxCells));
+        searches(start, tally.radius(), cut, nets, new HoleFetcher(cut, cache, heapBytes));
     try {
       searches.run(problem.k() - spareSites, scheduler(deadline.secondsLeft() - reserve));
     } finally {

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 public final class WarmUpDropSource implements DropSource {
   private static final int PARTITIONS = 4;
   private static final int RUNS = 2;
+  private static final int SOLID_RUNS = 4;
+  private static final double SOLID_MIDDLE = 35;
   private static final int DROPS_PER_RUN = 16_000;
   private static final int TOWNS = 100;
 
@@ -75,7 +77,8 @@ public final class WarmUpDropSource implements DropSource {
   private PartitionSnapshot snapshot(int partition) {
     var random = new SplittableRandom(partition);
     double[] towns = random.doubles((long) TOWNS * space.axes(), 25, 45).toArray();
-    List<Segment> runs = Stream.generate(() -> run(towns, random)).limit(RUNS).toList();
+    List<Segment> runs =
+        Stream.generate(() -> run(towns, random)).limit(solid ? SOLID_RUNS : RUNS).toList();
     return PartitionSnapshot.of(partition, RUNS, runs);
   }
 
@@ -84,10 +87,11 @@ public final class WarmUpDropSource implements DropSource {
     int axes = space.axes();
     var coordinates = new double[DROPS_PER_RUN * axes];
     for (int drop = 0; drop < DROPS_PER_RUN; drop++) {
-      int town = solid ? 0 : random.nextInt(1 + random.nextInt(TOWNS));
+      int town = random.nextInt(1 + random.nextInt(TOWNS));
       double spread = solid ? 1 : Math.pow(random.nextDouble(), 3);
       for (int axis = 0; axis < axes; axis++) {
-        double value = towns[town * axes + axis] + spread * random.nextDouble(-1, 1);
+        double value =
+            (solid ? SOLID_MIDDLE : towns[town * axes + axis]) + spread * random.nextDouble(-1, 1);
         coordinates[drop * axes + axis] = Math.rint(value * 1e7) / 1e7;
       }
     }

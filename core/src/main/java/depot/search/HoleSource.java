@@ -16,6 +16,11 @@ public interface HoleSource {
         }
 
         @Override
+        public long heapBytes() {
+          return 0;
+        }
+
+        @Override
         public Optional<HoleMap> fetch(Points guide, double diagonal, BooleanSupplier abandoned) {
           return Optional.empty();
         }
@@ -23,6 +28,9 @@ public interface HoleSource {
 
   /// How many drops a map could rest on, at most.
   long drops();
+
+  /// About the most memory that a map and the search that uses it should take.
+  long heapBytes();
 
   /// A map of the area that some drops occupy, or empty if it was abandoned. It may need queries of
   /// the whole cluster.

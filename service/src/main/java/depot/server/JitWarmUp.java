@@ -35,7 +35,7 @@ final class JitWarmUp implements AutoCloseable {
   private static final int MIN_CORES_TO_START_AT_ONCE = 8;
 
   static final int SITES = 300;
-  static final int SITES_WITH_DISCS = 20;
+  static final int SITES_WITH_DISCS = 50;
   private static final int TYPICAL_SITES = 2_000;
   private static final int THREADS = 4;
   private static final double SEARCH_SECONDS = 1;
@@ -43,9 +43,9 @@ final class JitWarmUp implements AutoCloseable {
   /// Code that a search runs only once, such as its set-up, is compiled by the third search.
   private static final int SEARCHES = 3;
 
-  /// With no heap budget the net omits drops, so the search runs constraint generation as a real
-  /// one does.
-  private static final long HEAP_BYTES = 0;
+  /// With so small a heap budget the net omits drops, so the search runs constraint generation as a
+  /// real one does.
+  private static final long HEAP_BYTES = 32L << 20;
 
   private static final int ROUNDS = 5;
 

@@ -40,7 +40,7 @@ public record Round(
 
     /// The share of the weight that convergence and the proof are expected to remove.
     public double expectedLoss(double meanOverload) {
-      return 0.0004 + 0.9 / proofLines + 0.5 * meanOverload;
+      return 0.0004 + 0.75 / proofLines + 0.5 * meanOverload;
     }
   }
 

@@ -174,7 +174,7 @@ final class TileSolver {
     }
     int start = ball * discs.count;
     if (tile.kernels.length < start + discs.count) {
-      tile.kernels = Arrays.copyOf(tile.kernels, (tile.balls.count + 16) * discs.count * 5 / 4);
+      tile.kernels = Arrays.copyOf(tile.kernels, (tile.balls.count + 16) * discs.count * 9 / 8);
     }
     float x = tile.balls.xs[ball];
     float y = tile.balls.ys[ball];

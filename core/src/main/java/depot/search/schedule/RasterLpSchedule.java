@@ -1,7 +1,5 @@
 package depot.search.schedule;
 
-import java.util.Optional;
-
 /// The timing of a linear programme on a raster. Its *work* is time as a multiple of what the
 /// shortest useful stage takes.
 public final class RasterLpSchedule {
@@ -9,7 +7,7 @@ public final class RasterLpSchedule {
   private static final double MIN_STAGE_SECONDS_PER_SITE = 0.005;
 
   /// Other methods do better with less work than this.
-  private static final double MIN_WORK = 1.6;
+  private static final double MIN_WORK = 1.5;
 
   /// With this much work in all, the shortest stage runs first, as a safeguard.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
@@ -20,9 +18,6 @@ public final class RasterLpSchedule {
   /// A remembered map of holes is ready within this share of the time.
   private static final double HOLE_WAIT_SHARE = 0.02;
 
-  /// Without a safeguarding stage, another method gets this share of the time first.
-  private static final double PRELUDE_SHARE = 0.12;
-
   /// A proof takes at least as long as a round of generation, and at least this much work on a
   /// raster with 1,024 lines. That falls as the square of the lines.
   private static final double MIN_FINEST_PROOF_WORK = 1;
@@ -30,7 +25,7 @@ public final class RasterLpSchedule {
   /// Convergence gets this share of a stage, or the time of this many proofs if that is more.
   private static final double CONVERGENCE_SHARE = 0.24;
 
-  private static final double MIN_CONVERGENCE_PROOFS = 3;
+  private static final double MIN_CONVERGENCE_PROOFS = 4;
 
   /// The time that is kept for the proof. With the overtime, it is enough for a second attempt.
   private static final double RESERVED_PROOFS = 2;
@@ -75,19 +70,14 @@ public final class RasterLpSchedule {
     return scheduler().share(Math.min(HOLE_WAIT_SHARE, HOLE_WAIT_SHARE * STAGE_RATIO / workLeft()));
   }
 
-  /// If there is time for only one stage, a short span for a method that gives a certificate
-  /// sooner.
-  public Optional<Scheduler> prelude() {
-    return hasTimeForTwoStages() ? Optional.empty() : Optional.of(scheduler().share(PRELUDE_SHARE));
-  }
-
   /// Begins a stage, and returns its work.
   ///
   /// @param previousWork that of the stage before, or 0
-  public double beginStage(double previousWork) {
+  /// @param safeguarded whether a certificate with discs is at hand, so that none is needed early
+  public double beginStage(double previousWork, boolean safeguarded) {
     double left = workLeft();
-    double work = Math.max(1, STAGE_RATIO * previousWork);
-    if (left < (previousWork == 0 ? MIN_WORK_FOR_TWO_STAGES : STAGE_RATIO * work / 2)) {
+    double work = previousWork > 0 || safeguarded ? STAGE_RATIO * Math.max(1, previousWork) : 1;
+    if (left < (work == 1 ? MIN_WORK_FOR_TWO_STAGES : STAGE_RATIO * work / 2)) {
       work = left;
     }
     stageSeconds = work * minStageSeconds;

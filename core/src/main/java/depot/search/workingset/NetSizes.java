@@ -56,7 +56,10 @@ public final class NetSizes {
   /// fetch, which would delay audits. It is used only if it is cached.
   private static final int MAX_PRICED_COARSE_NETS = 6;
 
+  /// The same for a raster, to which doubling the cells is worth about 0.15% of the bound.
   private static final double MAX_RASTER_COARSE_NETS = 32;
+
+  private static final double RASTER_COARSE_NETS_PER_WORK = 6;
 
   /// As [#MIN_GROWTH].
   private static final double MIN_BOUND_GROWTH = 1.6;
@@ -89,9 +92,11 @@ public final class NetSizes {
 
   /// For a linear programme on a raster, whose cost hardly depends on the size of its net.
   ///
-  /// @param work that of its stage, as a multiple of the least
+  /// @param work that of its search, as a multiple of the least
   public static int forRaster(int k, double work, int cachedCells) {
-    double coarseNets = Math.clamp(work, MAX_PRICED_COARSE_NETS, MAX_RASTER_COARSE_NETS);
+    double coarseNets =
+        Math.clamp(
+            RASTER_COARSE_NETS_PER_WORK * work, MAX_PRICED_COARSE_NETS, MAX_RASTER_COARSE_NETS);
     return forBound(
         Math.min(
             MAX_RASTER_COARSE_NETS * coarse(k), Math.max(cachedCells, coarseNets * coarse(k))));

@@ -87,7 +87,9 @@ public final class BoundCurve implements Runnable {
         new WorkingSet(
             problem.space(),
             new NetFetcher(cut, cache, NetQuery.MAX_CELLS),
-            noDiscs ? HoleSource.NONE : new HoleFetcher(cut, cache, NetQuery.MAX_CELLS)),
+            noDiscs
+                ? HoleSource.NONE
+                : new HoleFetcher(cut, cache, Runtime.getRuntime().maxMemory())),
         new Scheduler(options.threads, deadline, options.seed++),
         better -> {
           found.set(0, better);
