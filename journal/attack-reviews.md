@@ -70,7 +70,7 @@ Not read again: identity, catching up and the restart gate. Each test below but 
 | So did a repeated `reopen-request` | Refused, asked again, withdrawn, and the reopening arrives once more | It names the final note that it undoes | `PlanArchiveTest` |
 | A late placement gave replicas to a removed node | A node joins and is removed while the step is on its way | Such a step is skipped | `PlacementPolicyTest` |
 | 70,000 named plans stopped the count of copies | The list passes 32 MiB. A node's own list for repair had the same limit | Both are read in pages of 2,000 | `LongChainTest` |
-| Ratis asked for votes before its log was checked | The replica's thread stalls after the start | The transport sends none until then | `AppendHandlerTest` |
+| Ratis asked for votes before its log was checked | The replica's thread stalls after the start | The transport sends none until then | `AppendEntriesHandlerTest` |
 | **A flipped bit between nodes was believed** | Only Raft's messages had a checksum. Without TLS, a batch on its way to the leader could be saved with other coordinates, and a query's reply could change | A CRC-32C on each request and reply | `HttpRpcTransportTest` |
 | **A sole member hid a lost log file** | The file goes during the start and the thread stalls. The member needs no votes, leads, and its entry of a newer term makes the log look complete | A run that failed its check and appended counts as having lost entries | `RunningReplicaTest` |
 | The close route ended an unfinished restore | Any holder of the ingest token closes all open loads | 409, unless the caller says `restored=true` | `BackupRestoreIT` |

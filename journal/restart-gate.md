@@ -35,7 +35,7 @@ declares it lost.
 ## The other three guards
 
 2. There is no way to read but to submit an entry.
-3. `AppendHandler` takes one append at a time, and withholds a success beyond the synced index.
+3. `AppendEntriesHandler` takes one append at a time, and withholds a success beyond the synced index.
 4. A leader resigns if a follower lacks what it acknowledged. The gate's copy leaves this one case: the peer that a restart did not wait for
    is the leader itself. Its first version also fired, wrongly, 9 times in 120 random faults: a follower that had fetched a newer
    checkpoint no longer had the entry that the leader compared. It now counts what the follower has committed; then 0 in 120.
@@ -44,7 +44,7 @@ declares it lost.
 
 | | Found by | Our workaround |
 |---|---|---|
-| A late duplicate of an append undoes a later change of members | Reading; a test confirms it | `AppendHandler` passes on only new entries |
+| A late duplicate of an append undoes a later change of members | Reading; a test confirms it | `AppendEntriesHandler` passes on only new entries |
 | A change of members that replaces a conflicting entry is forgotten at once | The same | Such entries go in twice |
 | A newcomer that starts during a joint change refuses to vote, though its vote may be needed | The same | An empty append wakes it |
 | A leader elected during a joint change drops the old list before that is committed. `{A,B,C}` and `{A,B,D}` could then have two leaders | Reading only | One member changes at a time |

@@ -37,7 +37,7 @@ while old versions take more than 4 MiB and an eighth of the partition. Pins are
 so every replica has them, also after a restart or a copy. A renewal is local: a search that outlasts these limits and then loses
 the replica that it was reading loses that partition until its final cut, which is always fresh.
 
-**Leases.** A run is unmapped when its last holder releases it, so a reader outlives a merge, a repair and even the store. Leaving
+**Snapshot handles.** A run is unmapped when its last holder releases it, so a reader outlives a merge, a repair and even the store. Leaving
 that to the garbage collector would be simpler, but an old generation that is rarely collected would hold deleted files' disk.
 
 **A wrong guess: repair by runs.** We designed an exchange of single runs between replicas, and dropped it unbuilt. Replicas merge at different

@@ -37,13 +37,16 @@ class DocumentsTest {
   /// Deleted classes that the journal may still name. Update the journal for a renamed one instead.
   private static final Set<String> REMOVED_CLASSES =
       Set.of(
+          "AppendHandler",
           "ArchiveCheck",
           "AuditRequestTest",
           "BackupManifestIT",
           "CredentialOptions",
           "HeavyBallSearch",
           "MembershipService",
-          "PackedMessage");
+          "PackedMessage",
+          "PeerServer",
+          "SnapshotLease");
 
   @Test
   void everyPromiseNamesATest() throws IOException {

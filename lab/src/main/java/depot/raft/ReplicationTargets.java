@@ -14,7 +14,7 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
 import depot.raft.storage.StoredLog;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationMethod;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,12 +47,12 @@ public final class ReplicationTargets {
       List.of(
           PEER,
           MEMBERS,
-          new PeerMethod.Groups(List.of("catalog")),
-          new PeerMethod.PeerStates(
+          new ReplicationMethod.Groups(List.of("catalog")),
+          new ReplicationMethod.PeerStates(
               Map.of("catalog", PeerState.withNothing(PeerState.Kind.BLANK, List.of(PEER)))),
-          new PeerMethod.LeaderNotice("catalog", "n0"),
-          new PeerMethod.EntriesAfter("catalog", LogPosition.GENESIS),
-          new PeerMethod.FileRange("catalog", "00", 1));
+          new ReplicationMethod.LeaderNotice("catalog", "n0"),
+          new ReplicationMethod.EntriesAfter("catalog", LogPosition.GENESIS),
+          new ReplicationMethod.FileRange("catalog", "00", 1));
 
   private ReplicationTargets() {}
 

@@ -108,7 +108,7 @@ public final class StoreTargets {
       }
       scratch.write(StoreManifest.FILE_NAME, manifest);
       try (PartitionStore store = open(scratch.root(), scratch)) {
-        store.read(1).ifPresent(SnapshotLease::close);
+        store.read(1).ifPresent(SnapshotHandle::close);
         store.save(new BatchPart(key(9), 1, 2), FuzzSeeds.drops(SPACE, 2));
         store.read(store.pin().version()).orElseThrow().close();
       }

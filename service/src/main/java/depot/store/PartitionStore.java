@@ -159,7 +159,7 @@ public final class PartitionStore implements AutoCloseable {
 
   /// Exactly the drops of the batches up to a version, whose pin this renews. Empty if the version
   /// has not been reached, or has been merged away unpinned.
-  public Optional<SnapshotLease> read(long version) {
+  public Optional<SnapshotHandle> read(long version) {
     RunSet.Cover cover;
     Supplier<Points> rest;
     synchronized (this) {
@@ -188,7 +188,7 @@ public final class PartitionStore implements AutoCloseable {
                 sortedSegment(new VersionRange(cover.reach(), version), rest), version));
       }
       return Optional.of(
-          new SnapshotLease(
+          new SnapshotHandle(
               new PartitionSnapshot(partition, version, layers, digests::digestAt), cover.runs()));
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(SortedRun::release);
@@ -197,11 +197,11 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// The live runs, whatever version they reach. It pins nothing, so it can be no part of a plan.
-  public synchronized SnapshotLease peek() {
+  public synchronized SnapshotHandle peek() {
     List<SortedRun> runs = closed ? List.of() : contents.runs.live();
     runs.forEach(SortedRun::retain);
     List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
-    return new SnapshotLease(
+    return new SnapshotHandle(
         PartitionSnapshot.of(partition, contents.runs.lastVersion(), segments), runs);
   }
 
@@ -291,7 +291,7 @@ public final class PartitionStore implements AutoCloseable {
         openLoads().stream().map(Load::asOpenLoad).toList());
   }
 
-  /// Deletes the working directory. Leases and checkpoints stay good.
+  /// Deletes the working directory. Open snapshots and checkpoints stay good.
   @Override
   public synchronized void close() throws IOException {
     if (!closed) {

@@ -9,7 +9,7 @@ import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,8 @@ class CheckpointDamageTest {
               for (long lent = 0; lent < FILE_BYTES; ) {
                 lent +=
                     source
-                        .piece(new PeerMethod.FileRange(TestGroup.GROUP, item.digest(), lent))
+                        .piece(
+                            new ReplicationMethod.FileRange(TestGroup.GROUP, item.digest(), lent))
                         .size();
               }
             })

@@ -4,7 +4,7 @@ import depot.cluster.FormatSamples;
 import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicationJson;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationMethod;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +18,8 @@ class ReplicationFormatTest {
         CheckpointManifest::encode);
     FormatSamples.check(
         "replica states",
-        PeerMethod.PeerStates.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.PeerStates.class),
+        ReplicationMethod.PeerStates.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.PeerStates.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "replica state kinds",
@@ -28,23 +28,23 @@ class ReplicationFormatTest {
         ReplicationJson::encode);
     FormatSamples.check(
         "group names",
-        PeerMethod.Groups.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.Groups.class),
+        ReplicationMethod.Groups.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.Groups.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "invitation",
-        PeerMethod.LeaderNotice.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.LeaderNotice.class),
+        ReplicationMethod.LeaderNotice.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.LeaderNotice.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "entries request",
-        PeerMethod.EntriesAfter.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.EntriesAfter.class),
+        ReplicationMethod.EntriesAfter.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.EntriesAfter.class),
         ReplicationJson::encode);
     FormatSamples.check(
         "file request",
-        PeerMethod.FileRange.class,
-        bytes -> ReplicationJson.decode(bytes, PeerMethod.FileRange.class),
+        ReplicationMethod.FileRange.class,
+        bytes -> ReplicationJson.decode(bytes, ReplicationMethod.FileRange.class),
         ReplicationJson::encode);
   }
 }

@@ -1,8 +1,8 @@
 package depot.raft;
 
 import depot.raft.transport.NettyResources;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -24,10 +24,13 @@ public final class ReplicationProbe {
         new Replication.Settings(
             cluster, caller, new InetSocketAddress(0), Path.of(""), secret, tls);
     try (NettyResources network = NettyResources.create();
-        var peerClient = new PeerClient(settings, network)) {
+        var peerClient = new ReplicationClient(settings, network)) {
       peerClient.locate(node);
       peerClient.call(
-          node.id(), PeerMethod.PEER_STATES, new PeerMethod.Groups(List.of()), TestGroup.TIMEOUT);
+          node.id(),
+          ReplicationMethod.PEER_STATES,
+          new ReplicationMethod.Groups(List.of()),
+          TestGroup.TIMEOUT);
     }
   }
 }

@@ -117,10 +117,10 @@ class PartitionStoreTest {
   void aLeaseOutlivesItsFilesAndItsStore() throws IOException {
     try (var rig = new StoreFixture(Space.GEO, TINY)) {
       rig.add(rig.draw(random, 100));
-      try (SnapshotLease lease = rig.store.read(1).orElseThrow()) {
+      try (SnapshotHandle handle = rig.store.read(1).orElseThrow()) {
         rig.store.close();
         assertThat(StoreFixture.filesIn(rig.scratch)).isEmpty();
-        assertThat(StoreFixture.count(lease.snapshot().segments())).isEqualTo(rig.expected(1));
+        assertThat(StoreFixture.count(handle.snapshot().segments())).isEqualTo(rig.expected(1));
       }
     }
   }
@@ -266,9 +266,9 @@ class PartitionStoreTest {
           rig.restore(rig.checkpoint());
         }
       }
-      try (SnapshotLease lease = rig.store.read(50).orElseThrow()) {
+      try (SnapshotHandle handle = rig.store.read(50).orElseThrow()) {
         for (long version = 0; version <= 50; version++) {
-          assertThat(lease.snapshot().digests().applyAsLong(version))
+          assertThat(handle.snapshot().digests().applyAsLong(version))
               .isEqualTo(rig.digestAt(version));
         }
       }

@@ -91,9 +91,9 @@ final class StoreFixture implements AutoCloseable {
   Optional<Map<List<Double>, Long>> read(long version) {
     return store
         .read(version)
-        .map(lease -> {
-          try (lease) {
-            return count(lease.snapshot().segments());
+        .map(handle -> {
+          try (handle) {
+            return count(handle.snapshot().segments());
           }
         });
   }

@@ -8,7 +8,7 @@ import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import depot.store.PartitionStore;
-import depot.store.SnapshotLease;
+import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import depot.workload.Workload;
 import java.io.IOException;
@@ -116,8 +116,8 @@ public final class StoreBench implements Callable<Integer> {
 
   private void read(PartitionStore store) {
     long start = System.nanoTime();
-    try (SnapshotLease lease = store.read(store.pin().version()).orElseThrow()) {
-      maxSegments = Math.max(maxSegments, lease.snapshot().segments().size());
+    try (SnapshotHandle handle = store.read(store.pin().version()).orElseThrow()) {
+      maxSegments = Math.max(maxSegments, handle.snapshot().segments().size());
     }
     readNanos += System.nanoTime() - start;
   }

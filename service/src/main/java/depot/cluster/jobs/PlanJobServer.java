@@ -46,7 +46,7 @@ public final class PlanJobServer {
   private static final int MAX_REMEMBERED_REQUESTS = 1_000;
   private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
 
-  /// A plan that starts late, after a wait for a seat, still gets this share of its seconds, up to
+  /// A plan that starts late, after a wait for a slot, still gets this share of its seconds, up to
   /// the limit below: a slightly later plan is better than one with no search.
   private static final double LATE_START_SHARE = 0.75;
 
@@ -296,14 +296,14 @@ public final class PlanJobServer {
       throws InterruptedException {
     Deadline timeout = job.deadline.extendedBy(QUEUEING_SECONDS_PAST_DEADLINE);
     while (job.isOpen()) {
-      Optional<PlannerCapacity.Seat> granted =
+      Optional<PlannerCapacity.Slot> granted =
           capacity.await(question, job.requester, job.deadline, timeout);
       if (granted.isEmpty()) {
         break;
       }
-      try (PlannerCapacity.Seat seat = granted.get()) {
-        RequestState end = runIn(seat, job, question);
-        if (end instanceof RequestState.Published || !seat.isPreempted()) {
+      try (PlannerCapacity.Slot slot = granted.get()) {
+        RequestState end = runIn(slot, job, question);
+        if (end instanceof RequestState.Published || !slot.isPreempted()) {
           return end;
         }
       }
@@ -315,16 +315,16 @@ public final class PlanJobServer {
         node + " was busy with other plans for all of this one's time. See GET /v1/requests");
   }
 
-  private RequestState runIn(PlannerCapacity.Seat seat, Job job, Question question) {
-    job.threads = seat.threads();
-    Deadline deadline = job.deadline.orWhen(seat::isPreempted);
+  private RequestState runIn(PlannerCapacity.Slot slot, Job job, Question question) {
+    job.threads = slot.threads();
+    Deadline deadline = job.deadline.orWhen(slot::isPreempted);
     double minSeconds = Math.min(LATE_START_SHARE * question.seconds(), MAX_LATE_START_SECONDS);
     return work.answer(
         job.request,
         job.requester,
-        question.withThreads(seat.threads()),
+        question.withThreads(slot.threads()),
         deadline.secondsLeft() >= minSeconds ? deadline : endingIn(deadline, minSeconds),
-        seat.heapBytes(),
+        slot.heapBytes(),
         progress -> job.status.post(new RequestState.Working(node, progress)));
   }
 

@@ -12,19 +12,19 @@ import java.util.stream.Stream;
 /// Shares one planner's memory and cores among the plans that it works on. See
 /// journal/sharing-a-planner.md.
 ///
-/// A *seat* is the right to run one plan, with a share of the heap. Long plans share half of the
-/// heap and short ones a quarter, in separate seats, so neither kind can starve the other. A plan
-/// keeps within its seat's share by searching a coarser net. Among plans of one priority, cores are
+/// A *slot* is the right to run one plan, with a share of the heap. Long plans share half of the
+/// heap and short ones a quarter, in separate slots, so neither kind can starve the other. A plan
+/// keeps within its slot's share by searching a coarser net. Among plans of one priority, cores are
 /// shared in proportion to the time left.
 ///
-/// A plan of higher priority, such as the nightly one, gets a long seat within a second, and all
+/// A plan of higher priority, such as the nightly one, gets a long slot within a second, and all
 /// the cores. It pre-empts the plans that are in its way, and others get one thread while it runs.
 public final class PlannerCapacity {
   /// Enough for the finest net in four dimensions.
-  private static final long LONG_SEAT_BYTES = 4L << 30;
+  private static final long LONG_SLOT_BYTES = 4L << 30;
 
-  private static final long SHORT_SEAT_BYTES = 256L << 20;
-  private static final int MAX_SEATS_PER_POOL = 4;
+  private static final long SHORT_SLOT_BYTES = 256L << 20;
+  private static final int MAX_SLOTS_PER_POOL = 4;
 
   /// A question with more seconds than this is long.
   private static final double LONG_SECONDS = 5;
@@ -32,33 +32,33 @@ public final class PlannerCapacity {
   /// Even a plan with no time left has this much work to do.
   private static final double MIN_WORK_SECONDS = 0.5;
 
-  /// A pre-empted plan has this long to free its memory before its seat is taken regardless. One
+  /// A pre-empted plan has this long to free its memory before its slot is taken regardless. One
   /// that ends within this time anyway keeps its threads.
   private static final double PREEMPTION_GRACE_SECONDS = 1;
 
   /// How soon a queued plan notices that it was cancelled.
   private static final long POLL_MILLIS = 50;
 
-  /// The seats of one kind, and the heap that goes with each.
-  private static final class SeatPool {
-    final int seats;
+  /// The slots of one kind, and the heap that goes with each.
+  private static final class SlotPool {
+    final int slots;
     final long heapBytes;
 
-    SeatPool(long totalBytes, long wantedForEach) {
-      this.seats = Math.clamp(totalBytes / wantedForEach, 1, MAX_SEATS_PER_POOL);
-      this.heapBytes = totalBytes / seats;
+    SlotPool(long totalBytes, long wantedForEach) {
+      this.slots = Math.clamp(totalBytes / wantedForEach, 1, MAX_SLOTS_PER_POOL);
+      this.heapBytes = totalBytes / slots;
     }
   }
 
   /// The right to work on one plan, or a place in the queue for it.
-  final class Seat implements AutoCloseable {
-    private final SeatPool pool;
+  final class Slot implements AutoCloseable {
+    private final SlotPool pool;
     private final Requester requester;
     private final Deadline deadline;
     private int threads;
     private volatile boolean preempted;
 
-    private Seat(SeatPool pool, Requester requester, Deadline deadline) {
+    private Slot(SlotPool pool, Requester requester, Deadline deadline) {
       this.pool = pool;
       this.requester = requester;
       this.deadline = deadline;
@@ -77,12 +77,12 @@ public final class PlannerCapacity {
       return preempted;
     }
 
-    private boolean outranks(Seat other) {
+    private boolean outranks(Slot other) {
       return requester.outranks(other.requester);
     }
 
     /// By priority, and then by the time of asking: so a pre-empted plan keeps its place.
-    private boolean precedes(Seat other) {
+    private boolean precedes(Slot other) {
       return requester == other.requester
           ? deadline.startNanos() - other.deadline.startNanos() < 0
           : outranks(other);
@@ -102,115 +102,115 @@ public final class PlannerCapacity {
   }
 
   private final int cores;
-  private final SeatPool longSeats;
-  private final SeatPool shortSeats;
+  private final SlotPool longSlots;
+  private final SlotPool shortSlots;
 
   /// In an outage the other pools fill with plans that wait for the missing partitions.
-  private final SeatPool spareForPartialPlans;
+  private final SlotPool spareForPartialPlans;
 
-  private final List<Seat> queued = new ArrayList<>();
-  private final List<Seat> running = new ArrayList<>();
+  private final List<Slot> queued = new ArrayList<>();
+  private final List<Slot> running = new ArrayList<>();
 
   public PlannerCapacity(int cores, long heapBytes) {
     this.cores = cores;
-    this.longSeats = new SeatPool(heapBytes / 2, LONG_SEAT_BYTES);
-    this.shortSeats = new SeatPool(heapBytes / 4, SHORT_SEAT_BYTES);
-    this.spareForPartialPlans = new SeatPool(heapBytes / 16, Long.MAX_VALUE);
+    this.longSlots = new SlotPool(heapBytes / 2, LONG_SLOT_BYTES);
+    this.shortSlots = new SlotPool(heapBytes / 4, SHORT_SLOT_BYTES);
+    this.spareForPartialPlans = new SlotPool(heapBytes / 16, Long.MAX_VALUE);
   }
 
-  /// Waits for a seat; empty if none came free before the timeout.
+  /// Waits for a slot; empty if none came free before the timeout.
   ///
   /// @param deadline the plan's own
-  synchronized Optional<Seat> await(
+  synchronized Optional<Slot> await(
       Question question, Requester requester, Deadline deadline, Deadline timeout)
       throws InterruptedException {
-    var seat = new Seat(poolFor(question, requester), requester, deadline);
+    var slot = new Slot(poolFor(question, requester), requester, deadline);
     Deadline grace = deadline.fromNow(PREEMPTION_GRACE_SECONDS);
-    queued.add(seat);
+    queued.add(slot);
     try {
-      for (preemptFor(seat); !mayStart(seat, grace.passed()); preemptFor(seat)) {
+      for (preemptFor(slot); !mayStart(slot, grace.passed()); preemptFor(slot)) {
         if (timeout.passed()) {
           return Optional.empty();
         }
         wait(POLL_MILLIS);
       }
-      seat.threads = threadsFor(seat, question.threads() == 0 ? cores : question.threads());
-      running.add(seat);
-      return Optional.of(seat);
+      slot.threads = threadsFor(slot, question.threads() == 0 ? cores : question.threads());
+      running.add(slot);
+      return Optional.of(slot);
     } finally {
-      queued.remove(seat);
+      queued.remove(slot);
       notifyAll();
     }
   }
 
-  private SeatPool poolFor(Question question, Requester requester) {
+  private SlotPool poolFor(Question question, Requester requester) {
     if (requester != Requester.USER) {
-      return longSeats;
+      return longSlots;
     }
-    SeatPool usual = question.seconds() > LONG_SECONDS ? longSeats : shortSeats;
+    SlotPool usual = question.seconds() > LONG_SECONDS ? longSlots : shortSlots;
     boolean spare =
         question.allowPartial()
-            && in(usual, running).count() >= usual.seats
+            && in(usual, running).count() >= usual.slots
             && in(spareForPartialPlans, queued).count() <= in(usual, queued).count();
     return spare ? spareForPartialPlans : usual;
   }
 
-  /// Takes the cores from plans of lower priority and, if the pool is full, the seat of the one
+  /// Takes the cores from plans of lower priority and, if the pool is full, the slot of the one
   /// that has worked for the shortest time.
-  private void preemptFor(Seat seat) {
-    for (Seat other : running) {
-      if (seat.outranks(other)
+  private void preemptFor(Slot slot) {
+    for (Slot other : running) {
+      if (slot.outranks(other)
           && other.threads > 1
           && other.deadline.secondsLeft() > PREEMPTION_GRACE_SECONDS) {
         other.preempted = true;
       }
     }
-    List<Seat> staying = in(seat.pool, running).filter(other -> !other.preempted).toList();
-    if (staying.size() >= seat.pool.seats) {
+    List<Slot> staying = in(slot.pool, running).filter(other -> !other.preempted).toList();
+    if (staying.size() >= slot.pool.slots) {
       staying.stream()
-          .filter(seat::outranks)
+          .filter(slot::outranks)
           .min(
-              Comparator.<Seat, Requester>comparing(other -> other.requester)
+              Comparator.<Slot, Requester>comparing(other -> other.requester)
                   .thenComparingDouble(other -> other.deadline.secondsElapsed()))
           .ifPresent(victim -> victim.preempted = true);
     }
   }
 
-  private boolean mayStart(Seat seat, boolean graceIsOver) {
+  private boolean mayStart(Slot slot, boolean graceIsOver) {
     long occupied =
-        in(seat.pool, running)
-            .filter(other -> !(graceIsOver && other.preempted && seat.outranks(other)))
+        in(slot.pool, running)
+            .filter(other -> !(graceIsOver && other.preempted && slot.outranks(other)))
             .count();
     long ahead =
-        in(seat.pool, queued)
-            .filter(other -> other.precedes(seat) && !waitsForHigherPriority(other))
+        in(slot.pool, queued)
+            .filter(other -> other.precedes(slot) && !waitsForHigherPriority(other))
             .count();
-    return occupied + ahead < seat.pool.seats && !waitsForHigherPriority(seat);
+    return occupied + ahead < slot.pool.slots && !waitsForHigherPriority(slot);
   }
 
   /// A plan's threads are fixed when it starts. So it waits for the end of a plan of higher
   /// priority if that costs less than half of its time, instead of running on one thread
   /// throughout.
-  private boolean waitsForHigherPriority(Seat seat) {
-    return higherPriorityThan(seat)
-        .anyMatch(higher -> seat.weight() > 2 * Math.max(higher.weight(), LONG_SECONDS));
+  private boolean waitsForHigherPriority(Slot slot) {
+    return higherPriorityThan(slot)
+        .anyMatch(higher -> slot.weight() > 2 * Math.max(higher.weight(), LONG_SECONDS));
   }
 
-  private int threadsFor(Seat seat, int maxThreads) {
-    if (higherPriorityThan(seat).findAny().isPresent()) {
+  private int threadsFor(Slot slot, int maxThreads) {
+    if (higherPriorityThan(slot).findAny().isPresent()) {
       return 1;
     }
     double others =
-        running.stream().filter(other -> !seat.outranks(other)).mapToDouble(Seat::weight).sum();
-    double own = seat.weight();
+        running.stream().filter(other -> !slot.outranks(other)).mapToDouble(Slot::weight).sum();
+    double own = slot.weight();
     return Math.clamp(Math.round(cores * own / (own + others)), 1, maxThreads);
   }
 
-  private Stream<Seat> higherPriorityThan(Seat seat) {
-    return Stream.concat(running.stream(), queued.stream()).filter(other -> other.outranks(seat));
+  private Stream<Slot> higherPriorityThan(Slot slot) {
+    return Stream.concat(running.stream(), queued.stream()).filter(other -> other.outranks(slot));
   }
 
-  private static Stream<Seat> in(SeatPool pool, List<Seat> seats) {
-    return seats.stream().filter(seat -> seat.pool == pool);
+  private static Stream<Slot> in(SlotPool pool, List<Slot> slots) {
+    return slots.stream().filter(slot -> slot.pool == pool);
   }
 }

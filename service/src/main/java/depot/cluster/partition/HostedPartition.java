@@ -9,7 +9,7 @@ import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
-import depot.store.SnapshotLease;
+import depot.store.SnapshotHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -87,7 +87,7 @@ record HostedPartition(
   }
 
   <R> Optional<R> read(long version, Function<PartitionSnapshot, R> reader) {
-    return use(version, store -> store.read(version).map(lease -> readAndClose(lease, reader)));
+    return use(version, store -> store.read(version).map(handle -> readAndClose(handle, reader)));
   }
 
   private <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {
@@ -109,9 +109,9 @@ record HostedPartition(
     return use(version, store -> store.receipts(version, after));
   }
 
-  private static <R> R readAndClose(SnapshotLease lease, Function<PartitionSnapshot, R> reader) {
-    try (lease) {
-      return reader.apply(lease.snapshot());
+  private static <R> R readAndClose(SnapshotHandle handle, Function<PartitionSnapshot, R> reader) {
+    try (handle) {
+      return reader.apply(handle.snapshot());
     }
   }
 }

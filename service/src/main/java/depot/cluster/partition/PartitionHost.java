@@ -20,7 +20,7 @@ import depot.store.DurableFiles;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
-import depot.store.SnapshotLease;
+import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -122,8 +122,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
           .get(turn % replicas.size())
           .machine()
           .use(store -> {
-            try (SnapshotLease lease = store.peek()) {
-              QueryWarmUp.run(topology.map().space(), lease.snapshot());
+            try (SnapshotHandle handle = store.peek()) {
+              QueryWarmUp.run(topology.map().space(), handle.snapshot());
             }
             return Optional.empty();
           });

@@ -1,8 +1,8 @@
 package depot.raft.ratis;
 
 import depot.raft.transport.NettyResources;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ final class HeartbeatBatcher implements AutoCloseable {
 
   private record Message(List<Entry> entries, long sentAtNanos) {}
 
-  private final PeerClient peerClient;
+  private final ReplicationClient peerClient;
   private final Set<LogSender> senders = ConcurrentHashMap.newKeySet();
 
   /// Only the timer uses this.
@@ -41,7 +41,7 @@ final class HeartbeatBatcher implements AutoCloseable {
 
   private final Future<?> timer;
 
-  HeartbeatBatcher(PeerClient peerClient, NettyResources network) {
+  HeartbeatBatcher(ReplicationClient peerClient, NettyResources network) {
     this.peerClient = peerClient;
     long nanos = Timing.Raft.HEARTBEAT_PERIOD.toNanos();
     timer =
@@ -84,16 +84,16 @@ final class HeartbeatBatcher implements AutoCloseable {
   /// The stream to one peer.
   private final class HeartbeatStream extends ClientCall.Listener<byte[]> {
     private final String peer;
-    private final PeerClient.Connection connection;
+    private final ReplicationClient.Connection connection;
     private final ClientCall<byte[], byte[]> call;
     private final Queue<Message> unanswered = new ConcurrentLinkedQueue<>();
     private volatile boolean broken;
 
-    HeartbeatStream(String peer, PeerClient.Connection connection) {
+    HeartbeatStream(String peer, ReplicationClient.Connection connection) {
       this.peer = peer;
       this.connection = connection;
       CallOptions inPlace = CallOptions.DEFAULT.withExecutor(Runnable::run);
-      call = connection.channel.newCall(PeerMethod.HEARTBEATS.method(), inPlace);
+      call = connection.channel.newCall(ReplicationMethod.HEARTBEATS.method(), inPlace);
       call.start(this, new Metadata());
       call.request(Integer.MAX_VALUE);
     }

@@ -1,10 +1,10 @@
 package depot.raft.ratis;
 
 import depot.raft.storage.GroupMembers;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
-import depot.raft.transport.PeerStream;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
+import depot.raft.transport.ReplicationStream;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,11 +35,11 @@ import org.slf4j.LoggerFactory;
 public final class LogSender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(LogSender.class);
 
-  private final PeerClient peerClient;
+  private final ReplicationClient peerClient;
   private final HeartbeatBatcher heartbeatBatcher;
   private final RatisStateMachineAdapter adapter;
   private final String followerId;
-  private final PeerStream<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
+  private final ReplicationStream<AppendEntriesRequestProto, AppendEntriesReplyProto> appends;
   private final Semaphore wakeups = new Semaphore(0);
   private volatile long contactAtNanos = System.nanoTime();
   private volatile long raftReplyAtNanos = System.nanoTime();
@@ -57,14 +57,14 @@ public final class LogSender extends LogAppenderBase {
       RaftServer.Division division,
       LeaderState leader,
       FollowerInfo follower,
-      PeerClient peerClient,
+      ReplicationClient peerClient,
       HeartbeatBatcher heartbeatBatcher) {
     super(division, leader, follower);
     this.peerClient = peerClient;
     this.heartbeatBatcher = heartbeatBatcher;
     this.adapter = (RatisStateMachineAdapter) division.getStateMachine();
     this.followerId = follower.getId().toString();
-    this.appends = new PeerStream<>(peerClient, followerId, PeerMethod.APPEND);
+    this.appends = new ReplicationStream<>(peerClient, followerId, ReplicationMethod.APPEND);
     follower.setAttemptedToInstallSnapshot();
     follower.setNextIndex(division.getRaftLog().getNextIndex());
   }
@@ -190,9 +190,10 @@ public final class LogSender extends LogAppenderBase {
     // The next heartbeat learns where the follower really is.
     getFollower().setNextIndex(getRaftLog().getNextIndex());
     var notice =
-        new PeerMethod.LeaderNotice(adapter.replicaDir().group(), getServer().getId().toString());
+        new ReplicationMethod.LeaderNotice(
+            adapter.replicaDir().group(), getServer().getId().toString());
     if (reachable) {
-      peerClient.call(followerId, PeerMethod.LOG_TRIMMED, notice, Timing.Raft.SMALL_CALL);
+      peerClient.call(followerId, ReplicationMethod.LOG_TRIMMED, notice, Timing.Raft.SMALL_CALL);
     }
   }
 

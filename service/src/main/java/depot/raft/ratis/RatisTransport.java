@@ -2,8 +2,8 @@ package depot.raft.ratis;
 
 import depot.raft.Replication;
 import depot.raft.storage.GroupMembers;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -32,7 +32,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.ProtoUtils;
 
-/// Lets Ratis send its calls through a [PeerClient], as one of its transports.
+/// Lets Ratis send its calls through a [ReplicationClient], as one of its transports.
 final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER = "depot.transport";
 
@@ -49,13 +49,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private final PeerClient peerClient;
+  private final ReplicationClient peerClient;
   private final HeartbeatBatcher heartbeatBatcher;
   private final Replication.Settings settings;
   private final Function<RaftGroupId, RatisStateMachineAdapter> adapters;
 
   RatisTransport(
-      PeerClient peerClient,
+      ReplicationClient peerClient,
       HeartbeatBatcher heartbeatBatcher,
       Replication.Settings settings,
       Function<RaftGroupId, RatisStateMachineAdapter> adapters) {
@@ -90,14 +90,15 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       // Ratis has renamed its new term into place, but syncs no directory.
       DurableFiles.sync(adapter.replicaDir().log());
     }
-    return peerClient.probe(header.getReplyId().toStringUtf8(), PeerMethod.VOTE, request);
+    return peerClient.probe(header.getReplyId().toStringUtf8(), ReplicationMethod.VOTE, request);
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     String recipient = request.getServerRequest().getReplyId().toStringUtf8();
-    return peerClient.call(recipient, PeerMethod.START_ELECTION, request, Timing.Raft.SMALL_CALL);
+    return peerClient.call(
+        recipient, ReplicationMethod.START_ELECTION, request, Timing.Raft.SMALL_CALL);
   }
 
   @Override

@@ -18,7 +18,7 @@ public final class RatisWatchdog {
 
   private final RaftServer.Division division;
   private final RatisStateMachineAdapter adapter;
-  private final AppendHandler appendHandler;
+  private final AppendEntriesHandler appendHandler;
   private final RatisRequests requests;
   private final AdaptiveTimeout adaptiveTimeout;
   private long progress;
@@ -28,7 +28,7 @@ public final class RatisWatchdog {
   RatisWatchdog(
       RaftServer.Division division,
       RatisStateMachineAdapter adapter,
-      AppendHandler appendHandler,
+      AppendEntriesHandler appendHandler,
       RatisRequests requests,
       AdaptiveTimeout adaptiveTimeout) {
     this.division = division;

@@ -57,7 +57,7 @@ public final class RunningReplica {
   private final SharedRatisServer ratisServer;
   private final RatisStateMachineAdapter adapter;
   private final RaftServer.Division division;
-  private final AppendHandler appendHandler;
+  private final AppendEntriesHandler appendHandler;
   private final RatisRequests requests;
 
   public RunningReplica(SharedRatisServer ratisServer, RatisStateMachineAdapter adapter)
@@ -67,7 +67,7 @@ public final class RunningReplica {
     this.division = ratisServer.start(adapter);
     RatisInternals.wakeOnlyForCommits(division);
     this.appendHandler =
-        new AppendHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
+        new AppendEntriesHandler(division, adapter, ratisServer.peerClient.adaptiveTimeout());
     this.requests = new RatisRequests(ratisServer, division, this::leader);
   }
 
@@ -94,7 +94,7 @@ public final class RunningReplica {
     return requests;
   }
 
-  public AppendHandler appendHandler() {
+  public AppendEntriesHandler appendHandler() {
     return appendHandler;
   }
 

@@ -8,7 +8,7 @@ import depot.raft.recovery.DeclaredLosses;
 import depot.raft.recovery.PeerStateCollector;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.transport.NettyResources;
-import depot.raft.transport.PeerClient;
+import depot.raft.transport.ReplicationClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -40,7 +40,7 @@ public final class SharedRatisServer implements AutoCloseable {
 
   public final RaftMember self;
   final ClientId client = ClientId.randomId();
-  public final PeerClient peerClient;
+  public final ReplicationClient peerClient;
   public final PeerStateCollector peerStateCollector;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
@@ -52,7 +52,7 @@ public final class SharedRatisServer implements AutoCloseable {
   private final RaftServer server;
 
   public SharedRatisServer(
-      Replication.Settings settings, PeerClient peerClient, NettyResources network)
+      Replication.Settings settings, ReplicationClient peerClient, NettyResources network)
       throws IOException {
     this.self = settings.self();
     this.peerClient = peerClient;

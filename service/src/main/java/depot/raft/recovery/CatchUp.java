@@ -6,9 +6,9 @@ import depot.raft.storage.LogFile;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.StoredLog;
 import depot.raft.storage.StoredReplica;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -52,7 +52,7 @@ public final class CatchUp {
     }
   }
 
-  private final PeerClient peerClient;
+  private final ReplicationClient peerClient;
   private final Semaphore transfers;
   private final StoredReplica stored;
   private final String source;
@@ -62,7 +62,7 @@ public final class CatchUp {
   /// @param transfers bounds the node's pieces in flight, and so their memory
   /// @param onProgress is run whenever entries or a manifest have arrived
   public CatchUp(
-      PeerClient peerClient,
+      ReplicationClient peerClient,
       Semaphore transfers,
       StoredReplica stored,
       String source,
@@ -99,14 +99,16 @@ public final class CatchUp {
   private boolean checkpointIsCheaper() {
     try {
       long backlog =
-          ask(PeerMethod.BACKLOG, new PeerMethod.EntriesAfter(group, stored.log().last()));
+          ask(
+              ReplicationMethod.BACKLOG,
+              new ReplicationMethod.EntriesAfter(group, stored.log().last()));
       if (backlog < Checkpoint.MAX_REPLAY_BYTES) {
         return false;
       }
       Set<String> held =
           stored.items().stream().map(CheckpointManifest.Item::digest).collect(Collectors.toSet());
       return backlog
-          > ask(PeerMethod.MANIFEST, group).items().stream()
+          > ask(ReplicationMethod.MANIFEST, group).items().stream()
               .filter(item -> !held.contains(item.digest()))
               .mapToLong(CheckpointManifest.Item::bytes)
               .sum();
@@ -123,7 +125,7 @@ public final class CatchUp {
       transfers.acquire();
       try {
         AppendEntriesRequestProto reply =
-            ask(PeerMethod.ENTRIES, new PeerMethod.EntriesAfter(group, at));
+            ask(ReplicationMethod.ENTRIES, new ReplicationMethod.EntriesAfter(group, at));
         LogPosition sourceLast = LogPosition.of(TermIndex.valueOf(reply.getPreviousLog()));
         if (!log.last().precedes(sourceLast)) {
           throw new SourceException("the log of %s now ends at %s".formatted(source, sourceLast));
@@ -152,7 +154,7 @@ public final class CatchUp {
   }
 
   private void copyCheckpoint() throws IOException, InterruptedException {
-    CheckpointManifest manifest = ask(PeerMethod.MANIFEST, group);
+    CheckpointManifest manifest = ask(ReplicationMethod.MANIFEST, group);
     if (stored.hasValidCheckpoint() && !stored.checkpointPosition().precedes(manifest.position())) {
       throw new SourceException(source + " has neither the entries nor a newer checkpoint");
     }
@@ -202,7 +204,7 @@ public final class CatchUp {
     try (var out =
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (out.size() < item.bytes()) {
-        appendPiece(new PeerMethod.FileRange(group, item.digest(), out.size()), out);
+        appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
       }
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);
@@ -211,11 +213,11 @@ public final class CatchUp {
     return Files.move(syncing, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private void appendPiece(PeerMethod.FileRange range, FileChannel out)
+  private void appendPiece(ReplicationMethod.FileRange range, FileChannel out)
       throws IOException, InterruptedException {
     transfers.acquire();
     try {
-      ByteString piece = ask(PeerMethod.FILE, range).getValue();
+      ByteString piece = ask(ReplicationMethod.FILE, range).getValue();
       if (piece.isEmpty()) {
         throw new SourceException("%s has nothing at %s".formatted(source, range));
       }
@@ -225,7 +227,7 @@ public final class CatchUp {
     }
   }
 
-  private <Q, R> R ask(PeerMethod<Q, R> call, Q request) throws SourceException {
+  private <Q, R> R ask(ReplicationMethod<Q, R> call, Q request) throws SourceException {
     try {
       return peerClient.call(source, call, request, Timing.Raft.BULK_CALL);
     } catch (IOException e) {

@@ -5,8 +5,8 @@ import depot.raft.storage.CheckpointManifest;
 import depot.raft.storage.LogFile;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
-import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
+import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import depot.store.Digest;
 import java.io.IOException;
@@ -47,7 +47,8 @@ public final class CatchUpSource {
 
   /// The hash of what has been served of a file, keyed by the piece that comes next. A copy that is
   /// resumed after a pause has none, and is checked by the receiver alone.
-  private final Map<PeerMethod.FileRange, MessageDigest> hashedUpTo = new ConcurrentHashMap<>();
+  private final Map<ReplicationMethod.FileRange, MessageDigest> hashedUpTo =
+      new ConcurrentHashMap<>();
 
   public CatchUpSource(ReplicaDirectory replicaDir, Consumer<String> onDamage) {
     this.replicaDir = replicaDir;
@@ -78,7 +79,7 @@ public final class CatchUpSource {
   }
 
   /// The last piece of a file that fails its checksum is withheld.
-  public ByteString piece(PeerMethod.FileRange range) throws IOException {
+  public ByteString piece(ReplicationMethod.FileRange range) throws IOException {
     servedAtNanos = System.nanoTime();
     Offer offer = offered.get(range.digest());
     if (offer == null || range.offset() < 0 || range.offset() >= offer.item.bytes()) {
@@ -98,7 +99,7 @@ public final class CatchUpSource {
       hash.update(piece);
       long end = range.offset() + piece.length;
       if (end < offer.item.bytes()) {
-        hashedUpTo.put(new PeerMethod.FileRange(range.group(), range.digest(), end), hash);
+        hashedUpTo.put(new ReplicationMethod.FileRange(range.group(), range.digest(), end), hash);
       } else if (!HexFormat.of().formatHex(hash.digest()).equals(range.digest())) {
         throw reportAsDamage(new IOException(offer.file + " fails its checksum"));
       }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import depot.raft.RaftMember;
 import depot.raft.storage.PeerState;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,11 +27,11 @@ public final class PeerStateCollector {
 
   private record Batch(Set<String> groups, CompletableFuture<Map<String, PeerState>> answers) {}
 
-  private final PeerClient peerClient;
+  private final ReplicationClient peerClient;
   private final String self;
   private final Map<String, Batch> unsent = new HashMap<>();
 
-  public PeerStateCollector(PeerClient peerClient, String self) {
+  public PeerStateCollector(ReplicationClient peerClient, String self) {
     this.peerClient = peerClient;
     this.self = self;
   }
@@ -82,9 +82,9 @@ public final class PeerStateCollector {
   private void send(String id) {
     Batch batch = take(id);
     try {
-      var question = new PeerMethod.Groups(List.copyOf(batch.groups));
+      var question = new ReplicationMethod.Groups(List.copyOf(batch.groups));
       Map<String, PeerState> answers =
-          peerClient.probe(id, PeerMethod.PEER_STATES, question).byGroup();
+          peerClient.probe(id, ReplicationMethod.PEER_STATES, question).byGroup();
       batch.answers.complete(answers);
     } catch (IOException | RuntimeException unanswered) {
       batch.answers.complete(Map.of());

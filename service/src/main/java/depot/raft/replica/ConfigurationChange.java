@@ -7,7 +7,7 @@ import depot.raft.ratis.RatisRequests;
 import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.storage.GroupMembers;
-import depot.raft.transport.PeerMethod;
+import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
@@ -125,10 +125,11 @@ final class ConfigurationChange {
 
   private RaftReply add(List<RaftMember> members, RaftMember newcomer) {
     var notice =
-        new PeerMethod.LeaderNotice(replica.adapter().replicaDir().group(), ratisServer.self.id());
+        new ReplicationMethod.LeaderNotice(
+            replica.adapter().replicaDir().group(), ratisServer.self.id());
     try {
       if (!ratisServer.peerClient.call(
-          newcomer.id(), PeerMethod.INVITE, notice, Timing.Raft.SMALL_CALL)) {
+          newcomer.id(), ReplicationMethod.INVITE, notice, Timing.Raft.SMALL_CALL)) {
         return new RaftReply.Unavailable(newcomer.id() + " is catching up");
       }
     } catch (IOException e) {

@@ -10,9 +10,9 @@ import depot.raft.ratis.SharedRatisServer;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.transport.NettyResources;
-import depot.raft.transport.PeerClient;
-import depot.raft.transport.PeerMethod;
-import depot.raft.transport.PeerServer;
+import depot.raft.transport.ReplicationClient;
+import depot.raft.transport.ReplicationMethod;
+import depot.raft.transport.ReplicationServer;
 import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -40,7 +40,7 @@ public final class RatisReplication implements Replication {
   private final UUID cluster;
   private final NettyResources network = NettyResources.create();
   private final SharedRatisServer ratisServer;
-  private final PeerServer peerServer = new PeerServer();
+  private final ReplicationServer peerServer = new ReplicationServer();
   private final Semaphore copyPermits = new Semaphore(MAX_COPY_CALLS, true);
   private final Map<String, ReplicaLifecycle> byName = new ConcurrentHashMap<>();
   private final Map<RaftGroupId, ReplicaLifecycle> byId = new ConcurrentHashMap<>();
@@ -52,7 +52,8 @@ public final class RatisReplication implements Replication {
     cluster = settings.cluster();
     DurableFiles.createDirectories(root);
     ReplicaDirectory.emptyTrash(root);
-    ratisServer = new SharedRatisServer(settings, new PeerClient(settings, network), network);
+    ratisServer =
+        new SharedRatisServer(settings, new ReplicationClient(settings, network), network);
     scrubber = new Scrubber(byName.values());
   }
 
@@ -71,26 +72,30 @@ public final class RatisReplication implements Replication {
 
   private void route() {
     peerServer.onStream(
-        PeerMethod.APPEND, call -> serving(call.getServerRequest()).appendHandler().append(call));
-    peerServer.onStreamNonBlocking(PeerMethod.HEARTBEATS, this::acceptHeartbeats);
-    peerServer.on(PeerMethod.VOTE, call -> serving(call.getServerRequest()).vote(call));
+        ReplicationMethod.APPEND,
+        call -> serving(call.getServerRequest()).appendHandler().append(call));
+    peerServer.onStreamNonBlocking(ReplicationMethod.HEARTBEATS, this::acceptHeartbeats);
+    peerServer.on(ReplicationMethod.VOTE, call -> serving(call.getServerRequest()).vote(call));
     peerServer.on(
-        PeerMethod.START_ELECTION, call -> serving(call.getServerRequest()).startElection(call));
-    peerServer.on(PeerMethod.PEER_STATES, this::peerStates);
-    peerServer.on(PeerMethod.INVITE, call -> hosted(call.group()).invite(call.leader()));
+        ReplicationMethod.START_ELECTION,
+        call -> serving(call.getServerRequest()).startElection(call));
+    peerServer.on(ReplicationMethod.PEER_STATES, this::peerStates);
+    peerServer.on(ReplicationMethod.INVITE, call -> hosted(call.group()).invite(call.leader()));
     peerServer.on(
-        PeerMethod.LOG_TRIMMED,
+        ReplicationMethod.LOG_TRIMMED,
         call -> {
           hosted(call.group()).requestRestart();
           return true;
         });
-    peerServer.on(PeerMethod.MANIFEST, group -> hosted(group).handle().manifest());
+    peerServer.on(ReplicationMethod.MANIFEST, group -> hosted(group).handle().manifest());
     peerServer.on(
-        PeerMethod.BACKLOG,
+        ReplicationMethod.BACKLOG,
         call -> hosted(call.group()).handle().catchUpSource().backlogAfter(call.position()));
     onCopyCall(
-        PeerMethod.ENTRIES, call -> hosted(call.group()).handle().entriesAfter(call.position()));
-    onCopyCall(PeerMethod.FILE, call -> BytesValue.of(hosted(call.group()).handle().piece(call)));
+        ReplicationMethod.ENTRIES,
+        call -> hosted(call.group()).handle().entriesAfter(call.position()));
+    onCopyCall(
+        ReplicationMethod.FILE, call -> BytesValue.of(hosted(call.group()).handle().piece(call)));
   }
 
   /// One bit for each heartbeat: whether the replica here follows that leader, and lacks nothing.
@@ -110,7 +115,8 @@ public final class RatisReplication implements Replication {
   }
 
   /// Bounds the memory that peers' copies take up here.
-  private <Q, R> void onCopyCall(PeerMethod<Q, R> call, PeerServer.Handler<Q, R> handler) {
+  private <Q, R> void onCopyCall(
+      ReplicationMethod<Q, R> call, ReplicationServer.Handler<Q, R> handler) {
     peerServer.on(
         call,
         request -> {
@@ -145,7 +151,7 @@ public final class RatisReplication implements Replication {
         .orElseThrow(() -> new IOException(group + " is not hosted here"));
   }
 
-  private PeerMethod.PeerStates peerStates(PeerMethod.Groups groups) {
+  private ReplicationMethod.PeerStates peerStates(ReplicationMethod.Groups groups) {
     var answers = new TreeMap<String, PeerState>();
     for (String group : groups.names()) {
       ReplicaLifecycle replica = byName.get(group);
@@ -154,7 +160,7 @@ public final class RatisReplication implements Replication {
               : replica.handle().peerState())
           .ifPresent(peerState -> answers.put(group, peerState));
     }
-    return new PeerMethod.PeerStates(answers);
+    return new ReplicationMethod.PeerStates(answers);
   }
 
   @Override

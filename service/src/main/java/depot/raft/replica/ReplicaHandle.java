@@ -11,8 +11,8 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
-import depot.raft.transport.PeerMethod;
 import depot.raft.transport.PeerRefusedException;
+import depot.raft.transport.ReplicationMethod;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -165,7 +165,7 @@ public final class ReplicaHandle {
     return catchUpSource.manifest();
   }
 
-  ByteString piece(PeerMethod.FileRange range) throws IOException {
+  ByteString piece(ReplicationMethod.FileRange range) throws IOException {
     requireGoodCheckpoint();
     return catchUpSource.piece(range);
   }

@@ -191,7 +191,7 @@ class PlanRequestsTest {
   void aRequestThatWasToldToTryAgainIsTriedAgain() throws Exception {
     for (RequestState end :
         List.of(
-            new RequestState.Busy("no seat"),
+            new RequestState.Busy("no slot"),
             new RequestState.Unanswerable("no drops yet"),
             new RequestState.Unavailable("gone", List.of(2)),
             PUBLISHED)) {
@@ -310,7 +310,7 @@ class PlanRequestsTest {
     assertThat(node.withdraw("a", ADMINISTRATOR)).isTrue();
   }
 
-  /// The what-if that holds the only long seat does not even stop when it is told to.
+  /// The what-if that holds the only long slot does not even stop when it is told to.
   @Test
   void theScheduleTakesTheCoresOfAFullPlannerAndTheWhatIfResumesAfterIt() throws Exception {
     network.dead.addAll(List.of("n1", "n2"));
@@ -345,13 +345,13 @@ class PlanRequestsTest {
   @Test
   void theScheduleGetsAllCoresBesideLongWhatIfsAndLaterOnesGetOneThread() throws Exception {
     var capacity = new PlannerCapacity(16, 32L << 30);
-    PlannerCapacity.Seat first = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
-    PlannerCapacity.Seat second = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
-    PlannerCapacity.Seat night =
+    PlannerCapacity.Slot first = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
+    PlannerCapacity.Slot second = capacity.await(LONG, USER, after(600), after(0)).orElseThrow();
+    PlannerCapacity.Slot night =
         capacity.await(Question.of(5, 10), SCHEDULE, after(10), after(0)).orElseThrow();
 
     assertThat(night.threads()).isEqualTo(16);
-    assertThat(List.of(first, second)).allMatch(PlannerCapacity.Seat::isPreempted);
+    assertThat(List.of(first, second)).allMatch(PlannerCapacity.Slot::isPreempted);
     assertThat(capacity.await(Question.of(5, 5), USER, after(5), after(0)).orElseThrow().threads())
         .isOne();
     assertThat(capacity.await(LONG, USER, after(600), after(0))).isEmpty();
@@ -373,7 +373,7 @@ class PlanRequestsTest {
   void shortPlansNeitherStarveALongOneNorWaitForIt() throws InterruptedException {
     var capacity = new PlannerCapacity(16, 4L << 30);
     Question whatIf = Question.of(5, 1);
-    for (int seat = 0; seat < 3; seat++) {
+    for (int slot = 0; slot < 3; slot++) {
       assertThat(capacity.await(whatIf, USER, after(1), after(0))).isPresent();
     }
 
@@ -384,7 +384,7 @@ class PlanRequestsTest {
   }
 
   @Test
-  void aPartialPlanIsSeatedWhileOthersFillThePlanner() throws InterruptedException {
+  void aPartialPlanGetsASlotWhileOthersFillThePlanner() throws InterruptedException {
     var capacity = new PlannerCapacity(16, 0);
     var partial = Question.of(5, 1).withAllowPartial(true);
     assertThat(capacity.await(Question.of(5, 1), USER, after(1), after(0))).isPresent();
@@ -393,7 +393,7 @@ class PlanRequestsTest {
   }
 
   @Test
-  void allTheSeatsTogetherLeaveAQuarterOfTheHeapFree() throws InterruptedException {
+  void allTheSlotsTogetherLeaveAQuarterOfTheHeapFree() throws InterruptedException {
     for (long heapBytes : new long[] {1L << 28, 1L << 31, 1L << 34, 1L << 37}) {
       var capacity = new PlannerCapacity(16, heapBytes);
       long granted = 0;
@@ -402,7 +402,7 @@ class PlanRequestsTest {
         granted +=
             capacity
                 .await(question, USER, after(1), after(0))
-                .map(PlannerCapacity.Seat::heapBytes)
+                .map(PlannerCapacity.Slot::heapBytes)
                 .orElse(0L);
       }
       assertThat(granted).isEqualTo(heapBytes / 4 * 3);

@@ -23,7 +23,7 @@ class QueryExecutorTest {
 
   private final AtomicLong nanos = new AtomicLong();
   private final ExecutorService thread = Executors.newCachedThreadPool();
-  private final QueryExecutor surveyors =
+  private final QueryExecutor executor =
       new QueryExecutor(thread, 1, () -> nanos.addAndGet(1_000_000_000));
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
@@ -35,8 +35,8 @@ class QueryExecutorTest {
 
   @Test
   void aBlockedQueryHangsAndSoDoesOneBehindIt() {
-    QueryExecutor.Job blocked = surveyors.start(WHAT_IF, _ -> ended.join());
-    QueryExecutor.Job behind = surveyors.start(WHAT_IF, _ -> {});
+    QueryExecutor.Job blocked = executor.start(WHAT_IF, _ -> ended.join());
+    QueryExecutor.Job behind = executor.start(WHAT_IF, _ -> {});
     await().until(blocked::hangs);
     await().until(behind::hangs);
   }
@@ -45,14 +45,14 @@ class QueryExecutorTest {
   void aBusyQueryNeverHangsAndNorDoesOneBehindIt() {
     var steps = new AtomicLong();
     QueryExecutor.Job busy =
-        surveyors.start(
+        executor.start(
             WHAT_IF,
             _ -> {
               while (!ended.isDone()) {
                 steps.incrementAndGet();
               }
             });
-    QueryExecutor.Job behind = surveyors.start(WHAT_IF, _ -> {});
+    QueryExecutor.Job behind = executor.start(WHAT_IF, _ -> {});
     for (int look = 0; look < 15; look++) {
       long before = steps.get();
       await().until(() -> steps.get() > before);
@@ -98,12 +98,12 @@ class QueryExecutorTest {
             stopped.incrementAndGet();
           }
         };
-    QueryExecutor.Job paused = surveyors.start(WHAT_IF, endless);
-    QueryExecutor.Job waiting = surveyors.start(WHAT_IF, endless);
+    QueryExecutor.Job paused = executor.start(WHAT_IF, endless);
+    QueryExecutor.Job waiting = executor.start(WHAT_IF, endless);
     var hasSlot = new CompletableFuture<Boolean>();
     var mayGoOn = new CompletableFuture<Boolean>();
     QueryExecutor.Job running =
-        surveyors.start(
+        executor.start(
             OTHER,
             yieldPoint -> {
               hasSlot.complete(true);
@@ -116,7 +116,7 @@ class QueryExecutorTest {
     await().until(() -> stopped.get() == 1);
     running.cancel();
     mayGoOn.complete(true);
-    surveyors.start(NIGHTLY, _ -> ended.complete(true));
+    executor.start(NIGHTLY, _ -> ended.complete(true));
     ended.join();
     assertThat(stopped.get()).isEqualTo(2);
   }

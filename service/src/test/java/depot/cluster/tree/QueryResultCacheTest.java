@@ -31,7 +31,7 @@ class QueryResultCacheTest {
 
   @Test
   void everyAuditEqualsAPlainOneWhileSegmentsComeMergeAndAreReadAtOlderVersions() {
-    List<AuditQuery> tallies = List.of(tally(), tally());
+    List<AuditQuery> audits = List.of(countingAudit(), countingAudit());
     var segments = new ArrayList<>(List.of(segment(3_000)));
     for (int step = 0; step < 300; step++) {
       segments.add(segment(1 + random.nextInt(random.nextBoolean() ? 10 : 300)));
@@ -44,14 +44,14 @@ class QueryResultCacheTest {
       int older = random.nextInt(4) == 0 ? random.nextInt(segments.size() + 1) : 0;
       var snapshot =
           PartitionSnapshot.of(step / 100, step + 1, segments.subList(0, segments.size() - older));
-      AuditQuery query = tallies.get(random.nextInt(8) / 7);
+      AuditQuery query = audits.get(random.nextInt(8) / 7);
       assertSame(query, recall.run(query, query.encode(), snapshot, () -> {}), query.run(snapshot));
     }
   }
 
   @Test
   void theLargeSegmentsAreNotReadAgain() {
-    AuditQuery query = tally();
+    AuditQuery query = countingAudit();
     Segment large = segment(3_000);
     var later = PartitionSnapshot.of(0, 3, List.of(large, segment(9)));
     CoveredResult<AuditResult> expected = query.run(later);
@@ -63,23 +63,23 @@ class QueryResultCacheTest {
     assertSame(query, recall.run(query, query.encode(), later, () -> {}), expected);
   }
 
-  /// No partition is slow by itself, but the node is slow over all of them. A second plan's tally
+  /// No partition is slow by itself, but the node is slow over all of them. A second plan's audit
   /// comes in between.
   @Test
   void manyQuickPartitionsAreNotReadAgainEither() {
     var quick = new QueryResultCache(() -> nanos += 30_000_000);
-    List<AuditQuery> tallies = List.of(tally(), tally());
+    List<AuditQuery> audits = List.of(countingAudit(), countingAudit());
     List<PartitionSnapshot> snapshots =
         IntStream.range(0, 20)
             .mapToObj(p -> PartitionSnapshot.of(p, 1, List.of(segment(300))))
             .toList();
-    CoveredResult<AuditResult> expected = tallies.getFirst().run(snapshots.get(10));
-    for (AuditQuery query : tallies) {
+    CoveredResult<AuditResult> expected = audits.getFirst().run(snapshots.get(10));
+    for (AuditQuery query : audits) {
       snapshots.forEach(snapshot -> quick.run(query, query.encode(), snapshot, () -> {}));
     }
 
     snapshots.get(10).segments().getFirst().bytes().fill((byte) 0);
-    AuditQuery first = tallies.getFirst();
+    AuditQuery first = audits.getFirst();
     assertSame(first, quick.run(first, first.encode(), snapshots.get(10), () -> {}), expected);
   }
 
@@ -112,7 +112,7 @@ class QueryResultCacheTest {
     assertThat(query.encodeResult(found.result())).isEqualTo(query.encodeResult(plain.result()));
   }
 
-  private AuditQuery tally() {
+  private AuditQuery countingAudit() {
     return new AuditQuery(AuditRequest.counting(points(20)));
   }
 

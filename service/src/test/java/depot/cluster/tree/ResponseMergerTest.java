@@ -13,33 +13,33 @@ import org.junit.jupiter.api.Test;
 
 class ResponseMergerTest {
   private final TreeOperation.Pin pin = new TreeOperation.Pin();
-  private final ResponseMerger<TreeOperation.CoverageOnly> tally = new ResponseMerger<>(pin);
+  private final ResponseMerger<TreeOperation.CoverageOnly> merger = new ResponseMerger<>(pin);
 
   @Test
   void aSlowCallThatEndsTakesThePlaceOfItsHedgesParts() {
-    tally.offer(response("hedge", 1));
-    tally.mergeAllBut(Set.of(1, 2));
-    tally.offer(response("slow", 1, 2));
+    merger.offer(response("hedge", 1));
+    merger.mergeAllBut(Set.of(1, 2));
+    merger.offer(response("slow", 1, 2));
 
-    assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "slow", 2, "slow"));
+    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(1, "slow", 2, "slow"));
   }
 
   @Test
   void aResponseThatOverlapsWhatWasMergedIsDroppedWhole() {
-    tally.offer(response("first", 1));
-    tally.mergeAllBut(Set.of());
-    tally.offer(response("late", 1, 2));
+    merger.offer(response("first", 1));
+    merger.mergeAllBut(Set.of());
+    merger.offer(response("late", 1, 2));
 
-    assertThat(tally.covers(2)).isFalse();
-    assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "first"));
+    assertThat(merger.covers(2)).isFalse();
+    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(1, "first"));
   }
 
   @Test
   void aResponseThatCoversOnlyPartOfAnEarlierOneIsDropped() {
-    tally.offer(response("first", 1, 2));
-    tally.offer(response("late", 2, 3));
+    merger.offer(response("first", 1, 2));
+    merger.offer(response("late", 2, 3));
 
-    assertThat(tally.total(0).servedBy()).isEqualTo(Map.of(1, "first", 2, "first"));
+    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(1, "first", 2, "first"));
   }
 
   private TreeResponse<TreeOperation.CoverageOnly> response(String node, Integer... partitions) {

@@ -13,7 +13,7 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
 import depot.raft.transport.NettyResources;
-import depot.raft.transport.PeerClient;
+import depot.raft.transport.ReplicationClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -42,7 +42,8 @@ class RunningReplicaTest {
         new RatisStateMachineAdapter(
             directory, machine, stored.checkpoint().orElseThrow(), () -> {});
     NettyResources network = NettyResources.create();
-    try (var server = new SharedRatisServer(settings, new PeerClient(settings, network), network)) {
+    try (var server =
+        new SharedRatisServer(settings, new ReplicationClient(settings, network), network)) {
       var replica = new RunningReplica(server, adapter);
       await().until(() -> replica.leader().isPresent());
       assertThatIOException().isThrownBy(() -> replica.requireLogMatches(checked));

@@ -30,9 +30,12 @@ public enum PlantedBug {
   NO_WITHHOLDING(
       FaultSchedule.RESENT_APPENDS,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "tryLock", "pretendToLock"),
-      new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "unlock", "pretendToUnlock"),
-      new BytecodeEdit.Call(RAFT + "ratis.AppendHandler", "append", "withholdUntilSynced", "skip")),
+      new BytecodeEdit.Call(
+          RAFT + "ratis.AppendEntriesHandler", "append", "tryLock", "pretendToLock"),
+      new BytecodeEdit.Call(
+          RAFT + "ratis.AppendEntriesHandler", "append", "unlock", "pretendToUnlock"),
+      new BytecodeEdit.Call(
+          RAFT + "ratis.AppendEntriesHandler", "append", "withholdUntilSynced", "skip")),
 
   /// Guard 4: nothing helps a rolled-back follower whose leader remembers a higher match index.
   NO_HELP_AFTER_DISK_LOSS(

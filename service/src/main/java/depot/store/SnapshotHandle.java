@@ -5,11 +5,11 @@ import java.util.List;
 
 /// Keeps the segments of a snapshot mapped, whatever becomes of their files, until it is closed.
 /// For one thread.
-public final class SnapshotLease implements AutoCloseable {
+public final class SnapshotHandle implements AutoCloseable {
   private final PartitionSnapshot snapshot;
   private List<SortedRun> held;
 
-  SnapshotLease(PartitionSnapshot snapshot, List<SortedRun> held) {
+  SnapshotHandle(PartitionSnapshot snapshot, List<SortedRun> held) {
     this.snapshot = snapshot;
     this.held = held;
   }

@@ -25,7 +25,7 @@ import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 ///
 /// Ratis's own gRPC services are not used. They can't carry a secret without TLS, and would open
 /// its client and administration protocols to the network.
-public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
+public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   static final String SERVICE = "depot.Replication2";
 
   /// A log file, which is one entry over its limit at most, or a large manifest.
@@ -50,7 +50,7 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
 
   public record FileRange(String group, String digest, long offset) {}
 
-  public static final PeerMethod<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
+  public static final ReplicationMethod<AppendEntriesRequestProto, AppendEntriesReplyProto> APPEND =
       of(
               "Append",
               proto(AppendEntriesRequestProto.getDefaultInstance()),
@@ -58,46 +58,47 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
           .streaming();
 
   /// [GroupHeartbeat]s, and a bit for each.
-  public static final PeerMethod<byte[], byte[]> HEARTBEATS =
+  public static final ReplicationMethod<byte[], byte[]> HEARTBEATS =
       of("Pulse", bytes(), bytes()).streaming();
 
-  public static final PeerMethod<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
+  public static final ReplicationMethod<RequestVoteRequestProto, RequestVoteReplyProto> VOTE =
       of(
           "Vote",
           proto(RequestVoteRequestProto.getDefaultInstance()),
           proto(RequestVoteReplyProto.getDefaultInstance()));
-  public static final PeerMethod<StartLeaderElectionRequestProto, StartLeaderElectionReplyProto>
+  public static final ReplicationMethod<
+          StartLeaderElectionRequestProto, StartLeaderElectionReplyProto>
       START_ELECTION =
           of(
               "TakeOver",
               proto(StartLeaderElectionRequestProto.getDefaultInstance()),
               proto(StartLeaderElectionReplyProto.getDefaultInstance()));
 
-  public static final PeerMethod<Groups, PeerStates> PEER_STATES =
+  public static final ReplicationMethod<Groups, PeerStates> PEER_STATES =
       of("Standings", json(Groups.class), json(PeerStates.class));
 
   /// Asks a newcomer to copy the group and start. The reply says whether it is running.
-  public static final PeerMethod<LeaderNotice, Boolean> INVITE =
+  public static final ReplicationMethod<LeaderNotice, Boolean> INVITE =
       of("Invite", json(LeaderNotice.class), json(Boolean.class));
 
   /// Tells a follower that the entries it needs are trimmed, so it must copy a checkpoint.
-  public static final PeerMethod<LeaderNotice, Boolean> LOG_TRIMMED =
+  public static final ReplicationMethod<LeaderNotice, Boolean> LOG_TRIMMED =
       of("Overtaken", json(LeaderNotice.class), json(Boolean.class));
 
   /// The reply holds the entries, and the source's last position in place of the previous one.
-  public static final PeerMethod<EntriesAfter, AppendEntriesRequestProto> ENTRIES =
+  public static final ReplicationMethod<EntriesAfter, AppendEntriesRequestProto> ENTRIES =
       of(
           "Entries",
           json(EntriesAfter.class),
           proto(AppendEntriesRequestProto.getDefaultInstance()));
 
   /// The bytes of log between a position and the source's checkpoint.
-  public static final PeerMethod<EntriesAfter, Long> BACKLOG =
+  public static final ReplicationMethod<EntriesAfter, Long> BACKLOG =
       of("Backlog", json(EntriesAfter.class), json(Long.class));
 
-  public static final PeerMethod<String, CheckpointManifest> MANIFEST =
+  public static final ReplicationMethod<String, CheckpointManifest> MANIFEST =
       of("Manifest", json(String.class), json(CheckpointManifest.class));
-  public static final PeerMethod<FileRange, BytesValue> FILE =
+  public static final ReplicationMethod<FileRange, BytesValue> FILE =
       of("File", json(FileRange.class), proto(BytesValue.getDefaultInstance()));
 
   /// What a caller sends in place of the secret, which may protect other ports too.
@@ -105,9 +106,9 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
     return CheckpointManifest.digestOf((SERVICE + ":" + secret.orElse("")).getBytes(UTF_8));
   }
 
-  /// For a [PeerStream].
-  private PeerMethod<Q, R> streaming() {
-    return new PeerMethod<>(
+  /// For a [ReplicationStream].
+  private ReplicationMethod<Q, R> streaming() {
+    return new ReplicationMethod<>(
         method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build());
   }
 
@@ -115,9 +116,9 @@ public record PeerMethod<Q, R>(MethodDescriptor<Q, R> method) {
     return Metadata.Key.of(name, Metadata.BINARY_BYTE_MARSHALLER);
   }
 
-  private static <Q, R> PeerMethod<Q, R> of(
+  private static <Q, R> ReplicationMethod<Q, R> of(
       String name, MethodDescriptor.Marshaller<Q> request, MethodDescriptor.Marshaller<R> reply) {
-    return new PeerMethod<>(
+    return new ReplicationMethod<>(
         MethodDescriptor.newBuilder(request, reply)
             .setType(MethodDescriptor.MethodType.UNARY)
             .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))

@@ -30,7 +30,7 @@ import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketCh
 import org.jspecify.annotations.Nullable;
 
 /// The replication port. Each call runs on a virtual thread, and may block.
-public final class PeerServer implements AutoCloseable {
+public final class ReplicationServer implements AutoCloseable {
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
 
   public interface Handler<Q, R> {
@@ -38,28 +38,29 @@ public final class PeerServer implements AutoCloseable {
   }
 
   private final ServerServiceDefinition.Builder service =
-      ServerServiceDefinition.builder(PeerMethod.SERVICE);
+      ServerServiceDefinition.builder(ReplicationMethod.SERVICE);
   private final ExecutorService threads = Threads.virtualPerTask("raft-call");
   private @Nullable Server server;
 
-  public <Q, R> void on(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+  public <Q, R> void on(ReplicationMethod<Q, R> call, Handler<Q, R> handler) {
     service.addMethod(
         call.method(),
         ServerCalls.asyncUnaryCall((request, reply) ->
             threads.execute(() -> answer(handler, request, reply, reply::onCompleted))));
   }
 
-  /// Answers a [PeerStream], one request at a time.
-  public <Q, R> void onStream(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+  /// Answers a [ReplicationStream], one request at a time.
+  public <Q, R> void onStream(ReplicationMethod<Q, R> call, Handler<Q, R> handler) {
     onStream(call, handler, threads);
   }
 
   /// The same on the network's thread, for a handler that never blocks.
-  public <Q, R> void onStreamNonBlocking(PeerMethod<Q, R> call, Handler<Q, R> handler) {
+  public <Q, R> void onStreamNonBlocking(ReplicationMethod<Q, R> call, Handler<Q, R> handler) {
     onStream(call, handler, Runnable::run);
   }
 
-  private <Q, R> void onStream(PeerMethod<Q, R> call, Handler<Q, R> handler, Executor executor) {
+  private <Q, R> void onStream(
+      ReplicationMethod<Q, R> call, Handler<Q, R> handler, Executor executor) {
     service.addMethod(
         call.method(),
         ServerCalls.asyncBidiStreamingCall(
@@ -108,7 +109,7 @@ public final class PeerServer implements AutoCloseable {
             .channelType(NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .directExecutor()
-            .flowControlWindow(PeerMethod.WINDOW_BYTES)
+            .flowControlWindow(ReplicationMethod.WINDOW_BYTES)
             .maxInboundMessageSize(2 * Replica.MAX_COMMAND_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxConnectionIdle(2, TimeUnit.MINUTES)
@@ -127,7 +128,7 @@ public final class PeerServer implements AutoCloseable {
     private final Consumer<RaftMember> callers;
 
     Authenticator(Replication.Settings settings, Consumer<RaftMember> callers) {
-      this.credential = PeerMethod.credential(settings.secret());
+      this.credential = ReplicationMethod.credential(settings.secret());
       this.cluster = settings.cluster().toString();
       this.self = settings.self().id();
       this.callers = callers;
@@ -145,15 +146,15 @@ public final class PeerServer implements AutoCloseable {
     }
 
     private Status check(Metadata headers) {
-      if (!MessageDigest.isEqual(credential, headers.get(PeerMethod.CREDENTIAL))) {
+      if (!MessageDigest.isEqual(credential, headers.get(ReplicationMethod.CREDENTIAL))) {
         return Status.UNAUTHENTICATED.withDescription("the cluster secret is missing or wrong");
       }
-      if (!Arrays.equals(headers.get(PeerMethod.CLUSTER), cluster.getBytes(UTF_8))) {
+      if (!Arrays.equals(headers.get(ReplicationMethod.CLUSTER), cluster.getBytes(UTF_8))) {
         return Status.PERMISSION_DENIED.withDescription("this node belongs to cluster " + cluster);
       }
-      byte[] sender = headers.get(PeerMethod.SENDER);
+      byte[] sender = headers.get(ReplicationMethod.SENDER);
       if (sender == null
-          || !Arrays.equals(headers.get(PeerMethod.RECIPIENT), self.getBytes(UTF_8))) {
+          || !Arrays.equals(headers.get(ReplicationMethod.RECIPIENT), self.getBytes(UTF_8))) {
         return Status.PERMISSION_DENIED.withDescription("this is node " + self);
       }
       try {

@@ -14,8 +14,8 @@ import depot.raft.storage.LogPosition;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
 import depot.raft.transport.NettyResources;
-import depot.raft.transport.PeerClient;
 import depot.raft.transport.PeerRefusedException;
+import depot.raft.transport.ReplicationClient;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Appends that come twice, late or in conflict, put to one follower by hand.
-class AppendHandlerTest {
+class AppendEntriesHandlerTest {
   private static final RaftMember SELF = new RaftMember("intake", "127.0.0.1:1");
   private static final List<RaftMember> THREE = List.of(SELF, peer("x"), peer("y"));
   private static final List<RaftMember> FOUR = List.of(SELF, peer("x"), peer("y"), peer("z"));
@@ -60,7 +60,8 @@ class AppendHandlerTest {
         LOG_WRITER_STARTS,
         (id, _, _) -> SELF.id().equals(String.valueOf(id)) && diskMayWrite.join());
     var settings = new Replication.Settings(SELF, new InetSocketAddress(0), root, Optional.empty());
-    ratisServer = new SharedRatisServer(settings, new PeerClient(settings, network), network);
+    ratisServer =
+        new SharedRatisServer(settings, new ReplicationClient(settings, network), network);
     var stored = new StoredReplica(ReplicaDirectory.of(root, settings.cluster(), TestGroup.GROUP));
     stored.foundGroup(THREE);
     stored.prepareForRatis(1, SELF.id());

@@ -26,7 +26,7 @@ import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
 
 /// Calls peers by id, over one connection each.
-public final class PeerClient implements AutoCloseable {
+public final class ReplicationClient implements AutoCloseable {
 
   private final RaftMember self;
   private final byte[] credential;
@@ -48,10 +48,10 @@ public final class PeerClient implements AutoCloseable {
 
     Connection(String id, String address) {
       this.address = address;
-      headers.put(PeerMethod.CREDENTIAL, credential);
-      headers.put(PeerMethod.CLUSTER, cluster);
-      headers.put(PeerMethod.SENDER, ReplicationJson.encode(self));
-      headers.put(PeerMethod.RECIPIENT, id.getBytes(UTF_8));
+      headers.put(ReplicationMethod.CREDENTIAL, credential);
+      headers.put(ReplicationMethod.CLUSTER, cluster);
+      headers.put(ReplicationMethod.SENDER, ReplicationJson.encode(self));
+      headers.put(ReplicationMethod.RECIPIENT, id.getBytes(UTF_8));
       channel =
           NettyChannelBuilder.forTarget(address, encryption)
               .eventLoopGroup(network.loop())
@@ -59,10 +59,10 @@ public final class PeerClient implements AutoCloseable {
               .channelType(NioSocketChannel.class)
               .proxyDetector(_ -> null)
               .disableRetry()
-              .flowControlWindow(PeerMethod.WINDOW_BYTES)
+              .flowControlWindow(ReplicationMethod.WINDOW_BYTES)
               .disableServiceConfigLookUp()
               .idleTimeout(1, TimeUnit.MINUTES)
-              .maxInboundMessageSize(PeerMethod.MAX_MESSAGE_BYTES)
+              .maxInboundMessageSize(ReplicationMethod.MAX_MESSAGE_BYTES)
               .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
               .build();
     }
@@ -80,9 +80,9 @@ public final class PeerClient implements AutoCloseable {
     }
   }
 
-  public PeerClient(Replication.Settings settings, NettyResources network) {
+  public ReplicationClient(Replication.Settings settings, NettyResources network) {
     this.self = settings.self();
-    this.credential = PeerMethod.credential(settings.secret());
+    this.credential = ReplicationMethod.credential(settings.secret());
     this.cluster = settings.cluster().toString().getBytes(UTF_8);
     this.encryption = GrpcTls.forClient(settings.tls());
     this.network = network;
@@ -115,7 +115,7 @@ public final class PeerClient implements AutoCloseable {
   }
 
   /// @throws PeerRefusedException if the peer answered "not now"
-  public <Q, R> R call(String id, PeerMethod<Q, R> call, Q request, Duration timeout)
+  public <Q, R> R call(String id, ReplicationMethod<Q, R> call, Q request, Duration timeout)
       throws IOException {
     Connection connection = connection(id);
     try {
@@ -130,7 +130,7 @@ public final class PeerClient implements AutoCloseable {
 
   /// A call that the peer answers at once. Its timeout is long, because its duration is a sample
   /// for the [AdaptiveTimeout].
-  public <Q, R> R probe(String id, PeerMethod<Q, R> call, Q request) throws IOException {
+  public <Q, R> R probe(String id, ReplicationMethod<Q, R> call, Q request) throws IOException {
     long askedAtNanos = System.nanoTime();
     R reply = call(id, call, request, adaptiveTimeout.stretch(Timing.Raft.PROBE));
     adaptiveTimeout.noteArrival(askedAtNanos);

@@ -14,15 +14,16 @@ import org.jspecify.annotations.Nullable;
 /// One thread's repeated calls to one peer, over a stream that stays open. Setting up a call costs
 /// more than a heartbeat does. Any failure ends the stream, so a late reply is never taken for the
 /// reply to a later request.
-public final class PeerStream<Q, R> implements AutoCloseable {
-  private record Open<Q, R>(PeerClient.Connection connection, BlockingClientCall<Q, R> stream) {}
+public final class ReplicationStream<Q, R> implements AutoCloseable {
+  private record Open<Q, R>(
+      ReplicationClient.Connection connection, BlockingClientCall<Q, R> stream) {}
 
-  private final PeerClient peerClient;
+  private final ReplicationClient peerClient;
   private final String id;
-  private final PeerMethod<Q, R> call;
+  private final ReplicationMethod<Q, R> call;
   private @Nullable Open<Q, R> open;
 
-  public PeerStream(PeerClient peerClient, String id, PeerMethod<Q, R> call) {
+  public ReplicationStream(ReplicationClient peerClient, String id, ReplicationMethod<Q, R> call) {
     this.peerClient = peerClient;
     this.id = id;
     this.call = call;
@@ -31,7 +32,7 @@ public final class PeerStream<Q, R> implements AutoCloseable {
   /// @throws PeerRefusedException if the peer answered "not now"
   public R ask(Q request, Duration timeout) throws IOException, InterruptedException {
     if (open == null) {
-      PeerClient.Connection connection = peerClient.connection(id);
+      ReplicationClient.Connection connection = peerClient.connection(id);
       open =
           new Open<>(
               connection,

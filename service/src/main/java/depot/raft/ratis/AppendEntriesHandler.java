@@ -25,7 +25,7 @@ import org.apache.ratis.util.ProtoUtils;
 
 /// A follower's side of an append. Ratis is sound for appends that come once each and in order, so
 /// this takes them one at a time, and passes on only what is new.
-public final class AppendHandler {
+public final class AppendEntriesHandler {
 
   private record Contact(long term, long atNanos) {}
 
@@ -37,7 +37,7 @@ public final class AppendHandler {
   private volatile Contact lastContact = new Contact(-1, System.nanoTime());
   private volatile LogPosition acknowledged = LogPosition.NONE;
 
-  AppendHandler(
+  AppendEntriesHandler(
       RaftServer.Division division,
       RatisStateMachineAdapter adapter,
       AdaptiveTimeout adaptiveTimeout) {
