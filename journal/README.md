@@ -12,6 +12,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [One round or several](rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [One structure for storage, index and net](segments.md) | Drops in Z-order under the grid's own tree |
 | [How sites are searched for](search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
+| [Annealing against hulls](hull-annealing.md) | Where drops fill an area, one convex hull for each cell replaces fine nets and most audits |
 | [Constraint generation](constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [Closing the gaps between three balls](projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [A test of plan quality](quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |

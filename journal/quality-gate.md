@@ -26,6 +26,7 @@ reshuffles the random numbers should pass. The case with coarse nets takes the m
 | Courier, km | 500,000, 300, 3 | 95.66 to 96.12 | 96.6 | 1.073 to 1.080 | 1.086 |
 | Square, 30 ms a query | 1,000,000, 1,000, 3 | 0.02063 to 0.02095 | 0.0211 | 1.245 to 1.269 | 1.276 |
 | Courier, coarse nets, 50 ms a query | 3,000,000, 1,000, 3 | 50.31 to 50.84 | 50.95 | 1.150 to 1.162 | 1.166 |
+| Square, annealed against hulls (0.03777 to 0.03817 without) | 2,000,000, 300, 1.5 | 0.03709 to 0.03726 | 0.03745 | 1.176 to 1.188 | 1.195 |
 | Cube | 200,000, 100, 2 | 0.1637 to 0.1652 | 0.166 | 1.270 to 1.284 | 1.292 |
 | 4-cube | 100,000, 50, 2 | 0.3332 to 0.3376 | 0.3395 | 1.272 to 1.323 | 1.335 |
 | Courier at drops | 200,000, 200, 2 | 131.3 to 132.2 | 132.9 | 1.167 to 1.179 | 1.185 |

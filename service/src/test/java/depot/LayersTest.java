@@ -102,7 +102,7 @@ class LayersTest {
     oneWay(
         "cluster", "jobs", "archive", "tree", "partition", "membership", "catalog", "rpc", "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
-    oneWay("solver", "repair", "anneal", "cover", "state", "index", "greedy");
+    oneWay("solver", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
     oneWay("bound", "raster", "volume", "exact", "lp", "tiling");
     oneWay("search", "workingset", "schedule");
   }

@@ -45,6 +45,12 @@ public final class NetCache {
   /// last such net, for each level that had [#MIN_DROPS_PER_CELL].
   private int[] staleCellsByLevel = {};
 
+  private final HullCache hulls = new HullCache();
+
+  HullCache hulls() {
+    return hulls;
+  }
+
   /// The bitmaps of the same drops.
   OccupancyCache occupancy() {
     return occupancy;

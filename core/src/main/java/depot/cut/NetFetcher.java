@@ -8,6 +8,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.NetQuery;
+import depot.search.HullSource;
 import depot.search.NetSource;
 import depot.spatial.NestedGrid;
 import java.util.Map;
@@ -109,6 +110,11 @@ public final class NetFetcher implements NetSource {
   @Override
   public int cachedCells() {
     return nets.isEmpty() ? 0 : finest().net().size();
+  }
+
+  @Override
+  public HullSource hulls() {
+    return cache.hulls().sourceFor(cut, maxCells);
   }
 
   private int finestLevelWith(int cells) {

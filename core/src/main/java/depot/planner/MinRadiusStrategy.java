@@ -159,6 +159,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       searchedCoverage = cut.coverage();
       searchedRadius = searches.radius();
       timer.charge("search");
+      searches.siteMethod().ifPresent(timer::name);
       searches.boundMethod().ifPresent(method -> timer.name(method.stepName()));
     }
   }

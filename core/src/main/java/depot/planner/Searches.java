@@ -51,6 +51,7 @@ final class Searches {
   private volatile DraftPlan best;
   private volatile double radius;
   private volatile @Nullable BoundMethod boundMethod;
+  private volatile Optional<String> siteMethod = Optional.empty();
 
   /// @param radius the audited radius of the draft's sites
   /// @param targetFactor the factor at which both searches stop
@@ -81,6 +82,11 @@ final class Searches {
 
   double radius() {
     return radius;
+  }
+
+  /// The name of the method that searched for sites, if one did.
+  Optional<String> siteMethod() {
+    return siteMethod;
   }
 
   /// Empty if the search for a bound had no time.
@@ -128,14 +134,15 @@ final class Searches {
     if (!scheduler.isOver()
         && !start.sites().isEmpty()
         && !start.meetsFactor(OPTIMAL_FACTOR, radius)) {
-      RadiusSearch.improve(
-          start.problem().withK(siteCount).withMaxMoved(movesLeft),
-          new Solution(start.sites(), radius),
-          start.searched(),
-          workingSet,
-          cut.withFixed(start.problem().fixed()),
-          scheduler,
-          this::offer);
+      siteMethod =
+          RadiusSearch.improve(
+              start.problem().withK(siteCount).withMaxMoved(movesLeft),
+              new Solution(start.sites(), radius),
+              start.searched(),
+              workingSet,
+              cut.withFixed(start.problem().fixed()),
+              scheduler,
+              this::offer);
     }
   }
 

@@ -49,6 +49,7 @@ final class QueryCodec {
   private static final byte NEAREST = 7;
   private static final byte DENSITY = 9;
   private static final byte OCCUPANCY = 12;
+  static final byte HULLS = 13;
 
   private QueryCodec() {}
 
@@ -144,6 +145,7 @@ final class QueryCodec {
             case COUNT -> new CountQuery(space);
             case ANCESTRY -> ancestryQuery(bytes, space);
             case OCCUPANCY -> occupancyQuery(bytes, space);
+            case HULLS -> HullQuery.decode(bytes, space);
             case AREA -> AreaCodec.decode(bytes, space);
             default -> throw new IllegalArgumentException("no query is of kind " + kind);
           };

@@ -18,6 +18,9 @@ public final class QueryWarmUp {
   /// About where a search's audits begin, as a share of the radius.
   private static final double AUDIT_THRESHOLD_SHARE = 0.8;
 
+  /// A quarter of the slices.
+  private static final long HULL_SLICES = 0xffff;
+
   private QueryWarmUp() {}
 
   public static void run(Space space, PartitionSnapshot snapshot) {
@@ -26,6 +29,13 @@ public final class QueryWarmUp {
       return;
     }
     answerThroughCodec(new NetQuery(space, net.level(), CELLS), snapshot);
+    // Cells about as large as the net's.
+    int exponent = Math.ceilDiv(NestedGrid.levelOfSquares(0) - net.level(), 2);
+    if (space.axes() == 2
+        && exponent >= HullQuery.MIN_EXPONENT
+        && exponent <= HullQuery.MAX_EXPONENT) {
+      answerThroughCodec(new HullQuery(space, exponent, HULL_SLICES, Coverage.NONE), snapshot);
+    }
     Points sites =
         net.points()
             .select(IntStream.iterate(0, i -> i < net.size(), i -> i + CELLS_PER_SITE).toArray());

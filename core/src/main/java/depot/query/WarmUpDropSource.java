@@ -16,10 +16,16 @@ import java.util.stream.Stream;
 public final class WarmUpDropSource implements DropSource {
   private static final int PARTITIONS = 4;
   private static final int RUNS = 2;
-  private static final int SOLID_RUNS = 4;
+  private static final int SOLID_RUNS = 10;
   private static final double SOLID_MIDDLE = 35;
   private static final int DROPS_PER_RUN = 16_000;
   private static final int TOWNS = 100;
+
+  /// This gives the grid of hulls cells of side 1/32, on the sphere and in the plane.
+  private static final double SOLID_HALF_SIDE = 1.25;
+
+  /// With this many sites, a plan for the [#solid] drops uses hulls and solid discs.
+  public static final int SOLID_SITES = 100;
 
   private final Space space;
   private final boolean solid;
@@ -30,7 +36,7 @@ public final class WarmUpDropSource implements DropSource {
     this(space, false);
   }
 
-  /// Drops that fill a square evenly, so that a search for a few sites uses solid discs.
+  /// Drops that fill a square evenly.
   public static WarmUpDropSource solid(Space space) {
     return new WarmUpDropSource(space, true);
   }
@@ -88,7 +94,7 @@ public final class WarmUpDropSource implements DropSource {
     var coordinates = new double[DROPS_PER_RUN * axes];
     for (int drop = 0; drop < DROPS_PER_RUN; drop++) {
       int town = random.nextInt(1 + random.nextInt(TOWNS));
-      double spread = solid ? 1 : Math.pow(random.nextDouble(), 3);
+      double spread = solid ? SOLID_HALF_SIDE : Math.pow(random.nextDouble(), 3);
       for (int axis = 0; axis < axes; axis++) {
         double value =
             (solid ? SOLID_MIDDLE : towns[town * axes + axis]) + spread * random.nextDouble(-1, 1);

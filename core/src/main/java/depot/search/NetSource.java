@@ -14,6 +14,11 @@ public interface NetSource {
     return 0;
   }
 
+  /// The hulls of the same drops.
+  default HullSource hulls() {
+    return HullSource.NONE;
+  }
+
   /// Real drops, in Z-order, one from each occupied cell of a grid.
   ///
   /// @param error every drop is within this distance of one of the points: a cell's diagonal, or

@@ -1,30 +1,58 @@
 package depot.solver;
 
-import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.geometry.Sphere;
 import depot.plan.Siting;
 import depot.search.Auditor;
+import depot.search.HullSource.HullSummary;
 import depot.search.Problem;
 import depot.search.Solution;
+import depot.search.schedule.AsyncCall;
+import depot.search.schedule.HullSchedule;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.SiteSchedule;
-import depot.search.workingset.NetRefiner;
 import depot.search.workingset.WorkingSet;
-import depot.solver.index.BucketIndex;
+import depot.solver.hull.HullRegion;
 import depot.solver.state.Incumbent;
-import depot.solver.state.SearchState;
-import depot.spatial.Vec;
+import depot.spatial.KdTree;
 import depot.spatial.Vectors;
-import depot.spatial.ZOrder;
-import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/// The anytime search for sites with a smaller radius.
+/// The anytime search for sites with a smaller radius. It trusts nothing but audits: they give the
+/// radius of some sites, and the drops that a summary lacks.
 ///
-/// It works on a [WorkingSet], and trusts nothing but audits: they give the radius of some sites,
-/// and the drops that the working set lacks. [FreshStart] and [WarmStart] choose the methods.
+/// The [SiteMethod] is chosen here. A fresh plan on a surface, with sites anywhere, uses the
+/// [HullMethod] if *the drops fill their cells*: in a grid about a fifth of the radius wide, enough
+/// of the occupied cells have a drop near each corner. Hulls fill in the gaps between sparser
+/// drops, of which the [NetMethod] makes good use. journal/hull-annealing.md has the measurements.
 public final class RadiusSearch {
-  /// Threads with fewer sites each would interfere, and do better as independent searches.
-  private static final int MIN_SITES_PER_THREAD = 50;
+  /// The share of the cells that must be full.
+  private static final double MIN_FULL_SHARE = 0.45;
+
+  /// Fewer sites are mostly on the boundary, where a lattice does not help.
+  private static final int MIN_SITES_FOR_HULLS = 100;
+
+  /// Beyond this radius, a Voronoi cell on the sphere is too curved for its tangent plane.
+  private static final double MAX_GEO_RADIUS_FOR_HULLS = 0.1 * Sphere.RADIUS_METRES;
+
+  /// A search ends at about these shares of the greedy radius, and of the median distance between
+  /// adjacent greedy sites. Drops that the greedy sites missed inflate only the first.
+  private static final double EXPECTED_SHARE_OF_RADIUS = 0.8;
+
+  private static final double EXPECTED_SHARE_OF_SPACING = 0.75;
+
+  /// The search waits for the hulls for this share of its time, and then works on nets until they
+  /// arrive. After the second share it is too late to change the method.
+  private static final double HULL_WAIT_SHARE = 0.2;
+
+  private static final double LAST_CHANGE_SHARE = 0.6;
+
+  /// The work of fetching a cell's hull and indexing it, for a work clock.
+  private static final long OPERATIONS_PER_HULL = 1_000;
 
   private RadiusSearch() {}
 
@@ -32,7 +60,8 @@ public final class RadiusSearch {
   ///
   /// @param warm whether `start` has an earlier plan's sites, which should not move without need. A
   ///   solution must then also beat its [MovePenalty].
-  public static void improve(
+  /// @return the name of the last method that was used, if any was
+  public static Optional<String> improve(
       Problem problem,
       Solution start,
       boolean warm,
@@ -41,7 +70,7 @@ public final class RadiusSearch {
       Scheduler scheduler,
       Consumer<Solution> better) {
     if (start.radius() == 0) {
-      return;
+      return Optional.empty();
     }
     var schedule = new SiteSchedule(scheduler);
     try (var incumbent =
@@ -50,46 +79,79 @@ public final class RadiusSearch {
         // Only to time an audit. If audits fail, the next one will report it.
         var _ = incumbent.startAudit(start.sites(), incumbent.radius());
       }
-      int depots = problem.k() + problem.fixed().size();
-      NetRefiner.NetIndexer<BucketIndex> indexer =
-          (net, radius) -> scheduler.compute(loop -> BucketIndex.of(net, depots, radius, loop));
-      var nets = NetRefiner.forSites(workingSet, problem, start.radius(), warm, schedule, indexer);
-      BucketIndex candidates = null;
-      if (problem.siting() instanceof Siting.Among among) {
-        Points points = among.candidates();
-        candidates =
-            scheduler
-                .await(
-                    scheduler.start(
-                        () -> indexer.index(points.select(ZOrder.of(points)), start.radius())))
-                .orElse(null);
-        if (candidates == null) {
-          return;
-        }
+      SiteMethod nets = new NetMethod(problem, start, warm, workingSet, incumbent, schedule);
+      if (warm || !mayUseHulls(problem, start)) {
+        nets.improve(scheduler);
+        return Optional.of(nets.name());
       }
-      if (nets.refine(scheduler)) {
-        var shared =
-            new SearchState.SharedState(problem, workingSet, nets, candidates, incumbent, schedule);
-        int copies =
-            Math.max(1, scheduler.threads() / Math.ceilDiv(problem.k(), MIN_SITES_PER_THREAD));
-        scheduler.runPortfolio(
-            copies, (own, loop) -> search(new SearchState(shared, own, loop), start.sites(), warm));
-      }
+      double radius = expectedRadius(start);
+      AsyncCall<Optional<SiteMethod>> hulls =
+          scheduler.start(() ->
+              fetchRegion(problem, radius, workingSet, scheduler)
+                  .map(region ->
+                      new HullMethod(problem, region, radius, workingSet, incumbent, schedule)));
+      return Optional.of(run(hulls, nets, scheduler).name());
     }
   }
 
-  private static void search(SearchState state, Points start, boolean warm) {
-    if (state.problem().siting() instanceof Siting.AtDrops) {
-      state.addPositions(start);
+  /// Runs the preferred method if it turns out to exist, and the other at all other times.
+  private static SiteMethod run(
+      AsyncCall<Optional<SiteMethod>> preferred, SiteMethod other, Scheduler scheduler) {
+    Scheduler early = scheduler.share(LAST_CHANGE_SHARE);
+    var chosen = new AtomicReference<SiteMethod>();
+    BooleanSupplier choose =
+        () -> {
+          if (chosen.get() == null && preferred.isDone() && !early.isOver()) {
+            early.await(preferred).orElseThrow().ifPresent(chosen::set);
+          }
+          return chosen.get() != null;
+        };
+    var _ = scheduler.share(HULL_WAIT_SHARE).await(preferred);
+    if (!choose.getAsBoolean()) {
+      other.improve(scheduler.until(choose));
     }
-    // A spare site starts on top of another, so moving it uncovers nothing.
-    double[][] given = Vec.unpack(Vectors.of(start));
-    var sites = new double[state.problem().k()][];
-    Arrays.setAll(sites, site -> given[site % given.length]);
-    if (warm) {
-      new WarmStart(state, sites).run();
-    } else {
-      new FreshStart(state).run(sites);
+    SiteMethod method = chosen.get();
+    if (method == null) {
+      return other;
     }
+    if (method.improve(scheduler)) {
+      return method;
+    }
+    other.improve(scheduler);
+    return other;
+  }
+
+  private static boolean mayUseHulls(Problem problem, Solution start) {
+    return problem.space().axes() == 2
+        && problem.siting() instanceof Siting.Anywhere
+        && start.sites().size() >= MIN_SITES_FOR_HULLS
+        && (problem.space() != Space.GEO || expectedRadius(start) <= MAX_GEO_RADIUS_FOR_HULLS);
+  }
+
+  private static double expectedRadius(Solution start) {
+    Vectors sites = Vectors.of(start.sites());
+    var tree = new KdTree(sites);
+    double[] spacings =
+        IntStream.range(0, sites.size())
+            .mapToDouble(site -> {
+              int nearest = tree.nearestExcept(sites.values(), sites.offset(site), site);
+              return start.sites().distance(site, start.sites(), nearest);
+            })
+            .sorted()
+            .toArray();
+    return Math.min(
+        EXPECTED_SHARE_OF_RADIUS * start.radius(),
+        EXPECTED_SHARE_OF_SPACING * spacings[spacings.length / 2]);
+  }
+
+  private static Optional<HullRegion> fetchRegion(
+      Problem problem, double radius, WorkingSet workingSet, Scheduler scheduler) {
+    boolean brief = HullSchedule.isBrief(scheduler, problem.k());
+    Optional<HullSummary> summary =
+        workingSet
+            .hulls()
+            .fetch(radius, problem.k() + problem.fixed().size(), MIN_FULL_SHARE, brief);
+    summary.ifPresent(found -> scheduler.countWork(OPERATIONS_PER_HULL * found.hulls().size()));
+    return summary.map(found -> new HullRegion(problem.space(), found));
   }
 }

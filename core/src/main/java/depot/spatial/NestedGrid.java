@@ -74,6 +74,11 @@ public final class NestedGrid {
     return level;
   }
 
+  /// In two dimensions, the level whose cells are squares of side `2^exponent`.
+  public static int levelOfSquares(int exponent) {
+    return 2 * (SIGN_EXPONENT + 1 - exponent);
+  }
+
   /// The middle of each point's cell, on each axis where the space allows it.
   public static Points middles(Points points, int level) {
     Space space = points.space();

@@ -46,6 +46,8 @@ class QualityGateTest {
     COURIER_WITH_COARSE_NETS("courier", 3_000_000, 1_000, 3, 50_950, 1.166),
     /// The drops fill the square, so the bound has solid discs.
     SOLID_SQUARE("uniform-2d", 2_000_000, 100, 3, 0.0666, 1.082),
+    /// The drops fill their cells, so the sites are annealed against hulls.
+    DENSE_SQUARE("uniform-2d", 2_000_000, 300, 1.5, 0.03745, 1.195),
     CUBE("uniform-3d", 200_000, 100, 2, 0.166, 1.292),
     HYPERCUBE("uniform-4d", 100_000, 50, 2, 0.3395, 1.335),
     COURIER_AT_DROPS("courier", 200_000, 200, 2, 132_900, 1.185),

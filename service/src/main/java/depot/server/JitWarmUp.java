@@ -35,7 +35,6 @@ final class JitWarmUp implements AutoCloseable {
   private static final int MIN_CORES_TO_START_AT_ONCE = 8;
 
   static final int SITES = 300;
-  static final int SITES_WITH_DISCS = 50;
   private static final int TYPICAL_SITES = 2_000;
   private static final int THREADS = 4;
   private static final double SEARCH_SECONDS = 1;
@@ -84,7 +83,10 @@ final class JitWarmUp implements AutoCloseable {
         rehearse(drops, SITES, SEARCH_SECONDS);
       }
       if (planner && drops.space().axes() == 2) {
-        rehearse(WarmUpDropSource.solid(drops.space()), SITES_WITH_DISCS, SEARCH_SECONDS);
+        var solid = WarmUpDropSource.solid(drops.space());
+        for (int search = 0; search < SEARCHES; search++) {
+          rehearse(solid, WarmUpDropSource.SOLID_SITES, SEARCH_SECONDS);
+        }
       }
       awaitDrops();
       runQueryRounds(0, EARLY_ROUNDS);

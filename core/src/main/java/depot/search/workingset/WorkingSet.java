@@ -3,6 +3,7 @@ package depot.search.workingset;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.HoleSource;
+import depot.search.HullSource;
 import depot.search.NetSource;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayDeque;
@@ -62,6 +63,11 @@ public final class WorkingSet implements AutoCloseable {
   /// See [NetSource#cachedCells].
   public int cachedCells() {
     return nets.cachedCells();
+  }
+
+  /// See [NetSource#hulls].
+  public HullSource hulls() {
+    return nets.hulls();
   }
 
   NetSource.Coreset fetch(double error, int cells, Scheduler scheduler) {

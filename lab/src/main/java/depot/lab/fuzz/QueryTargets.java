@@ -1,6 +1,7 @@
 package depot.lab.fuzz;
 
 import depot.audit.AuditRequest;
+import depot.coreset.HullExtractor;
 import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -13,6 +14,7 @@ import depot.query.AuditQuery;
 import depot.query.CountQuery;
 import depot.query.DensityQuery;
 import depot.query.DropLookupQuery;
+import depot.query.HullQuery;
 import depot.query.InternalQuerySeeds;
 import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
@@ -83,6 +85,7 @@ public final class QueryTargets {
       queries.add(new DensityQuery(space, 0.25, 16));
       if (space.axes() == 2) {
         queries.add(new OccupancyQuery(space, 134, List.of(0L, -1L), Coverage.NONE));
+        queries.add(new HullQuery(space, 1, HullExtractor.ALL_SLICES, Coverage.NONE));
       }
       queries.addAll(InternalQuerySeeds.of(space, FuzzSeeds.area(space)));
     }

@@ -1,0 +1,172 @@
+package depot.cut;
+
+import depot.coreset.HullExtractor;
+import depot.geometry.Space;
+import depot.geometry.Sphere;
+import depot.plan.Coverage;
+import depot.query.HullQuery;
+import depot.search.HullSource;
+import depot.search.HullSource.HullSummary;
+import depot.spatial.CellHulls;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/// Fetches the [CellHulls] of a cut, and keeps them from one plan to the next. A later cut is asked
+/// only about the segments that have newer drops. Hulls are hints: losing them costs time alone.
+public final class HullCache {
+  /// The side of a new grid's cells is between this share of the radius and half of that. A grid
+  /// twice as coarse or as fine gave radii 0.2% longer: see journal/hull-annealing.md.
+  private static final double MAX_SIDE_RADII = 1 / 3.5;
+
+  private static final double MAX_COARSE_SIDE_RADII = 1 / 2.2;
+
+  /// A remembered grid serves while its exponent is no further than this outside that range.
+  private static final double EXPONENT_TOLERANCE = 0.2;
+
+  /// With fewer drops for each depot, few cells can be full.
+  private static final int MIN_DROPS_PER_DEPOT = 1_000;
+
+  /// The sample covers the area of about this many depots, and at least one slice.
+  private static final int SAMPLED_DEPOTS = 50;
+
+  /// A grid that is expected to have more cells gives way to a coarser one: about 30 MB.
+  private static final int MAX_CELLS = 1 << 20;
+
+  /// Annealing needs under a quarter of the memory for a cell that a search on a net does.
+  private static final int CELLS_PER_NET_CELL = 4;
+
+  private static final int CELLS_PER_QUERY = HullQuery.MAX_CELLS / 3;
+  private static final int CONCURRENT_QUERIES = 8;
+  private static final int MAX_GRIDS = 3;
+
+  /// The hulls of exactly these versions.
+  private record Remembered(CellHulls hulls, Coverage coverage) {}
+
+  /// A grid whose sample was too sparse is not sampled again until the drops have grown by this.
+  private static final double GROWTH_TO_SAMPLE_AGAIN = 1.1;
+
+  private final SequencedMap<Integer, Remembered> byExponent = new LinkedHashMap<>();
+
+  /// By exponent, how many drops there were when a sample was last too sparse, or overflowed.
+  private final Map<Integer, Long> sparseAtDrops = new ConcurrentHashMap<>();
+
+  /// @param maxNetCells the largest net for which the plan has memory
+  public HullSource sourceFor(Cut cut, int maxNetCells) {
+    return new Source(cut, (int) Math.min(MAX_CELLS, (long) CELLS_PER_NET_CELL * maxNetCells));
+  }
+
+  private final class Source implements HullSource {
+    private final Cut cut;
+    private final int maxCells;
+
+    Source(Cut cut, int maxCells) {
+      this.cut = cut;
+      this.maxCells = maxCells;
+    }
+
+    @Override
+    public Optional<HullSummary> fetch(
+        double radius, int depots, double minFullShare, boolean coarse) {
+      double units = cut.drops().space() == Space.GEO ? radius / Sphere.METRES_PER_DEGREE : radius;
+      double minExponent = log2(MAX_SIDE_RADII * units) - 1;
+      double maxExponent = log2((coarse ? MAX_COARSE_SIDE_RADII : MAX_SIDE_RADII) * units);
+      if (cut.coverage().drops() < (long) MIN_DROPS_PER_DEPOT * depots
+          || !(minExponent > HullQuery.MIN_EXPONENT && maxExponent < HullQuery.MAX_EXPONENT)) {
+        return Optional.empty();
+      }
+      int exponent =
+          rememberedBetween(minExponent, maxExponent).orElse((int) Math.floor(maxExponent));
+      Remembered known = remembered(exponent).orElse(null);
+      CellHulls hulls =
+          known != null && cut.descendsFrom(known.coverage())
+              ? updated(cut, exponent, known)
+              : fetchIfDense(exponent, depots, minFullShare);
+      keep(exponent, new Remembered(hulls, cut.coverage()));
+      if (hulls.overflows() && !coarse) {
+        return fetch(radius, depots, minFullShare, true);
+      }
+      return hulls.size() == 0 || hulls.fullShare() < minFullShare
+          ? Optional.empty()
+          : Optional.of(new HullSummary(exponent, hulls));
+    }
+
+    /// Starts with a sample. No cells if it is too sparse, and an overflow if it has too many.
+    private CellHulls fetchIfDense(int exponent, int depots, double minFullShare) {
+      long drops = cut.coverage().drops();
+      if (drops < GROWTH_TO_SAMPLE_AGAIN * sparseAtDrops.getOrDefault(exponent, 0L)) {
+        return CellHulls.EMPTY;
+      }
+      int sampled = Math.min(Long.SIZE, Math.ceilDiv(Long.SIZE * SAMPLED_DEPOTS, depots));
+      CellHulls sample = ask(cut, exponent, slices(0, sampled), Coverage.NONE);
+      if (sample.fullShare() < minFullShare) {
+        sparseAtDrops.put(exponent, drops);
+        return CellHulls.EMPTY;
+      }
+      long expectedCells = (long) sample.size() * Long.SIZE / sampled;
+      return expectedCells > maxCells
+          ? CellHulls.OVERFLOW
+          : sample.merge(
+              askInParts(cut, exponent, sampled, expectedCells, Coverage.NONE), 2 * MAX_CELLS);
+    }
+  }
+
+  private static CellHulls updated(Cut cut, int exponent, Remembered known) {
+    Cut changed = cut.restrictedTo(cut.coverage().differingFrom(known.coverage()).partitions());
+    if (changed.coverage().entries().isEmpty()) {
+      return known.hulls();
+    }
+    // Compaction may have merged a new drop into a segment with all the old ones.
+    CellHulls growth = askInParts(changed, exponent, 0, known.hulls().size(), known.coverage());
+    return known.hulls().merge(growth, 2 * MAX_CELLS);
+  }
+
+  /// Asks for the slices from `first` on, in parts that each fit in a message.
+  private static CellHulls askInParts(
+      Cut cut, int exponent, int first, long expectedCells, Coverage known) {
+    int step = Math.clamp((long) Long.SIZE * CELLS_PER_QUERY / (expectedCells + 1), 1, Long.SIZE);
+    List<CellHulls> parts =
+        IntStream.iterate(first, from -> from < Long.SIZE, from -> from + step)
+            .mapToObj(from -> slices(from, Math.min(Long.SIZE, from + step)))
+            .gather(Gatherers.mapConcurrent(CONCURRENT_QUERIES, s -> ask(cut, exponent, s, known)))
+            .toList();
+    return parts.stream().reduce(CellHulls.EMPTY, (all, part) -> all.merge(part, 2 * MAX_CELLS));
+  }
+
+  private static CellHulls ask(Cut cut, int exponent, long slices, Coverage known) {
+    return cut.ask(new HullQuery(cut.drops().space(), exponent, slices, known));
+  }
+
+  private static long slices(int from, int to) {
+    return HullExtractor.ALL_SLICES >>> (Long.SIZE - (to - from)) << from;
+  }
+
+  private static double log2(double value) {
+    return StrictMath.log(value) / StrictMath.log(2);
+  }
+
+  private synchronized Optional<Integer> rememberedBetween(double min, double max) {
+    return byExponent.reversed().keySet().stream()
+        .filter(known -> known > min - EXPONENT_TOLERANCE && known < max + EXPONENT_TOLERANCE)
+        .findFirst();
+  }
+
+  private synchronized Optional<Remembered> remembered(int exponent) {
+    return Optional.ofNullable(byExponent.get(exponent));
+  }
+
+  private synchronized void keep(int exponent, Remembered grid) {
+    byExponent.remove(exponent);
+    if (grid.hulls().size() > 0) {
+      byExponent.putLast(exponent, grid);
+    }
+    if (byExponent.size() > MAX_GRIDS) {
+      byExponent.pollFirstEntry();
+    }
+  }
+}

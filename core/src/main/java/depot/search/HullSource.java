@@ -1,0 +1,22 @@
+package depot.search;
+
+import depot.spatial.CellHulls;
+import java.util.Optional;
+
+/// The convex hulls of the drops in the cells of a grid, fetched on demand and cached. Safe to call
+/// from several threads.
+public interface HullSource {
+  /// For a search that must not use hulls.
+  HullSource NONE = (_, _, _, _) -> Optional.empty();
+
+  /// Hulls whose cells suit a radius. Empty if there are no such hulls, or if a sample of the cells
+  /// shows that too few are full.
+  ///
+  /// @param depots how many balls of that radius will cover the drops
+  /// @param minFullShare see [CellHulls#fullShare]
+  /// @param coarse whether larger cells will do, which are quicker to fetch and to use
+  Optional<HullSummary> fetch(double radius, int depots, double minFullShare, boolean coarse);
+
+  /// The hulls of all drops, in cells of side `2^exponent`.
+  record HullSummary(int exponent, CellHulls hulls) {}
+}

@@ -1,0 +1,107 @@
+package depot.search.schedule;
+
+import java.util.Optional;
+
+/// The timing of annealing against hulls. It runs in *stages*, each of which cools from the sites
+/// of the one before and ends with an audit. Each stage is several times as long as the last, so
+/// that a good radius is known early and most of the time still goes to one slow cooling.
+public final class HullSchedule {
+  /// Each stage is about this many times as long as the one before.
+  private static final int STAGE_GROWTH = 8;
+
+  /// The first of several stages has this much processor time for each site.
+  private static final double FIRST_STAGE_SECONDS_PER_SITE = 3e-4;
+
+  /// There is only one stage unless the time would hold this many first ones.
+  private static final double MIN_FIRST_STAGES = 5;
+
+  /// A stage has this many rounds, times the root of its processor seconds for each site.
+  private static final double ROUNDS_FACTOR = 900;
+
+  private static final int MIN_ROUNDS = 8;
+
+  /// The last stage leaves time for an audit, a repair and a second audit, but only for one slow
+  /// audit if that would be more than a share of its time.
+  private static final double RESERVED_AUDITS = 3;
+
+  private static final double MIN_RESERVED_AUDITS = 1.4;
+  private static final double MAX_RESERVED_SHARE = 0.15;
+  private static final double MIN_RESERVED_SHARE = 0.03;
+
+  /// Without an early stage, only an audit of greedy sites has been timed, and that is far quicker.
+  private static final double SINGLE_STAGE_RESERVED_SHARE = 0.18;
+
+  /// The share of the time before the last audit that polishing or a repair may take.
+  private static final double REPAIR_SHARE = 0.6;
+
+  private final SiteSchedule audits;
+  private final Scheduler span;
+  private final int sites;
+
+  /// How many first stages the time would hold.
+  private final double firstStages;
+
+  public HullSchedule(SiteSchedule audits, Scheduler span, int sites) {
+    this.audits = audits;
+    this.span = span;
+    this.sites = sites;
+    this.firstStages = span.secondsLeft() * span.threads() / sites / FIRST_STAGE_SECONDS_PER_SITE;
+  }
+
+  /// Whether a search has so little time that a coarser grid serves it better.
+  public static boolean isBrief(Scheduler span, int sites) {
+    return span.secondsLeft() * span.threads() / sites
+        < MIN_FIRST_STAGES * FIRST_STAGE_SECONDS_PER_SITE;
+  }
+
+  /// How many stages should come before the last.
+  public int earlyStages() {
+    return firstStages < MIN_FIRST_STAGES
+        ? 0
+        : (int) Math.round(StrictMath.log(firstStages) / StrictMath.log(STAGE_GROWTH));
+  }
+
+  /// The span of a stage that is followed by this many more.
+  public Scheduler stage(int following) {
+    double left = span.secondsLeft();
+    double audit = audits.auditSeconds();
+    double reserve =
+        Math.max(
+            MIN_RESERVED_AUDITS * audit,
+            Math.min(RESERVED_AUDITS * audit, MAX_RESERVED_SHARE * left));
+    double share = earlyStages() == 0 ? SINGLE_STAGE_RESERVED_SHARE : MIN_RESERVED_SHARE;
+    double seconds = Math.max(left / 3, (1 - share) * left - reserve);
+    double exponent = following == 0 ? 0 : (double) following / earlyStages();
+    return span.forSeconds(seconds / StrictMath.pow(firstStages, exponent));
+  }
+
+  /// The number of rounds into which a stage is divided.
+  public int rounds(Scheduler stage) {
+    double secondsPerSite = stage.secondsLeft() * stage.threads() / sites;
+    return Math.max(MIN_ROUNDS, (int) (ROUNDS_FACTOR * Math.sqrt(secondsPerSite)));
+  }
+
+  /// The span for a repair after the last stage, or empty if no audit could follow it.
+  public Optional<Scheduler> repair() {
+    Scheduler usable = beforeLastAudit();
+    return usable.isOver() ? Optional.empty() : Optional.of(usable.share(REPAIR_SHARE));
+  }
+
+  /// The span from now until which polishing may overrun its stage.
+  public Scheduler overtime() {
+    return beforeLastAudit().share(REPAIR_SHARE);
+  }
+
+  /// The span from now after which there is just time for one audit.
+  private Scheduler beforeLastAudit() {
+    return span.forSeconds(
+        (1 - MIN_RESERVED_SHARE) * span.secondsLeft()
+            - MIN_RESERVED_AUDITS * audits.auditSeconds());
+  }
+
+  /// A span from now, for a share of the whole length of a phase. It ends with the phase.
+  public static Scheduler slice(Scheduler phase, double share) {
+    double left = phase.secondsLeft();
+    return phase.forSeconds(Math.min(left, share * (phase.secondsElapsed() + left)));
+  }
+}

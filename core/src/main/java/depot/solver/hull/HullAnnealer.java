@@ -1,0 +1,380 @@
+package depot.solver.hull;
+
+import depot.geometry.Points;
+import depot.search.schedule.HullSchedule;
+import depot.search.schedule.ParallelLoop;
+import depot.search.schedule.Scheduler;
+import depot.spatial.KdTree;
+import depot.spatial.Vec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/// Anneals sites against a [HullRegion], in rounds. Each round cuts the map into new patches, and
+/// gives each a [MetropolisWalk].
+///
+/// The walks choose how many sites cover the region at a target radius, and the target follows that
+/// number towards k. The constants come from trials: see journal/hull-annealing.md.
+public final class HullAnnealer {
+  /// The band narrows geometrically, as a share of the radius.
+  private static final double FIRST_BAND = 0.12;
+
+  private static final double LAST_BAND = 0.006;
+
+  /// The price of a site is this many radii over the band, times `exp(PRICE_GROWTH · excess / k)`.
+  private static final double PRICE_FACTOR = 1.6;
+
+  private static final double PRICE_GROWTH = 40;
+
+  /// The temperature falls geometrically, as a share of the price, and then to zero.
+  private static final double FIRST_TEMPERATURE = 0.1;
+
+  private static final double LAST_TEMPERATURE = 0.04;
+  private static final double QUENCH_SHARE = 0.1;
+
+  /// The rates below are for one round of a cooling with up to this many. Longer ones scale them.
+  private static final double NOMINAL_ROUNDS = 50;
+
+  private static final double FIRST_WEIGHT_GROWTH = 0.05;
+  private static final double LAST_WEIGHT_GROWTH = 1.2;
+  private static final double WEIGHT_DECAY = 0.01;
+  private static final double RADIUS_GAIN = 0.3;
+
+  /// The count may at first exceed k by this share, and by nothing after this share of the time.
+  /// Without that, the control of the radius could not see a demand for more sites.
+  private static final double MAX_EXCESS = 0.03;
+
+  private static final double EXCESS_ENDS = 0.8;
+
+  /// Cooling leaves a share of k for the worst places that remain: this over its number of rounds,
+  /// and at least the second figure.
+  private static final double SPARE_SHARE_ROUNDS = 0.1;
+
+  private static final double MIN_SPARE_SHARE = 0.002;
+
+  /// The lattice start has this share of k, less the second figure over the number of rounds. A
+  /// short search ends at a longer radius, and the lattice's spacing should be right for that.
+  private static final double START_SHARE = 0.99;
+
+  private static final double START_SHORTFALL_ROUNDS = 0.3;
+
+  private static final int FIRST_SWEEPS = 10;
+  private static final int ROUNDS_BETWEEN_GAP_CHECKS = 8;
+
+  /// In polishing, every weight is the same, and the band narrows to this share of the radius.
+  private static final float POLISH_WEIGHT = 50;
+
+  private static final double LAST_POLISH_BAND = 0.004;
+  private static final double POLISH_OVER_RELAXATION = 1.4;
+  private static final double POLISH_DAMPING = 0.3;
+
+  /// Each round of polishing moves the target this share of the way to just below the best radius.
+  private static final double POLISH_RADIUS_GAIN = 0.25;
+
+  private static final double POLISH_TARGET = 0.999;
+
+  /// A feature beyond this many radii is a *violation*, which sweeps alone are slow to close. While
+  /// there is one, polishing has at least this many rounds, even if its phase is over.
+  private static final double VIOLATION_RADII = 1.04;
+
+  private static final int MIN_ROUNDS_WITH_VIOLATIONS = 4;
+  private static final int MAX_SWAPS_PER_ROUND = 2;
+  private static final int SPARE_SITES_PER_INSERTION = 4;
+  private static final int MAX_REMOVAL_PASSES = 8;
+  private static final int OPERATIONS_PER_GAP_CHECK = 200;
+
+  /// At most k sites, and their radius over the region.
+  public record Cover(Points sites, double radius) {}
+
+  private final HullRegion region;
+  private final int k;
+  private final int fixedCount;
+  private final ParallelLoop loop;
+  private RimPoints rim;
+
+  /// The new sites and the fixed depots.
+  private List<Site> sites = new ArrayList<>();
+
+  private double radius;
+  private double wantedCount;
+
+  /// Lays the first sites.
+  ///
+  /// @param guess at the radius that k sites need
+  /// @param rounds about how many there will be in all
+  public HullAnnealer(
+      HullRegion region, Points depots, int k, double guess, int rounds, ParallelLoop loop) {
+    List<Frame> fixed = region.surface().framesOf(depots);
+    this.region = region;
+    this.k = k;
+    this.fixedCount = fixed.size();
+    this.loop = loop;
+    this.rim = region.rim();
+    fixed.forEach(depot -> sites.add(new Site(depot, true)));
+    double count = k * (START_SHARE - START_SHORTFALL_ROUNDS / rounds);
+    LatticeStart.Start start =
+        LatticeStart.of(region, fixed, count, region.surface().toLength(guess), loop);
+    start.sites().forEach(site -> sites.add(new Site(site, false)));
+    radius = start.radius();
+  }
+
+  /// Adds points that the sites must cover from now on.
+  public void require(Points points) {
+    rim = rim.with(region.surface().framesOf(points));
+  }
+
+  private int count() {
+    return sites.size() - fixedCount;
+  }
+
+  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
+  public void cool(Scheduler phase, int rounds) {
+    double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
+    wantedCount = k * (1 - Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds));
+    var weights = new PenaltyWeights(sites.size(), radius);
+    for (int round = 0; !phase.isOver(); round++) {
+      if (round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
+        fillGaps();
+      }
+      double progress = phase.progress();
+      double band = radius * geometric(FIRST_BAND, LAST_BAND, progress);
+      var objective = new Objective(region, rim, weights, radius, band);
+      List<Patch> patches = split();
+      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, patches.size());
+      double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
+      int sweeps = round == 0 ? FIRST_SWEEPS : 0;
+      loop.forEach(
+          patches.size(),
+          index -> {
+            Scheduler slice = HullSchedule.slice(phase, share);
+            patches.get(index).findNeighbours();
+            var relaxer = new Relaxer(patches.get(index), objective);
+            for (int sweep = 0; sweep < sweeps; sweep++) {
+              relaxer.sweepAll(Relaxer.OVER_RELAXATION, Relaxer.DAMPING);
+            }
+            new MetropolisWalk(relaxer, objective, conditions).run(slice);
+          });
+      gather(patches);
+      radius *= 1 + rate * RADIUS_GAIN * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
+      weights.decay(rate * WEIGHT_DECAY);
+    }
+  }
+
+  private double excess() {
+    return (count() - wantedCount) / k;
+  }
+
+  private MetropolisWalk.Conditions conditions(
+      double progress, double band, double rate, int patches) {
+    double price = PRICE_FACTOR * radius / band;
+    double quench = Math.min(1, (1 - progress) / QUENCH_SHARE);
+    int overdraft = (int) (MAX_EXCESS * k * Math.max(0, 1 - progress / EXCESS_ENDS));
+    return new MetropolisWalk.Conditions(
+        price * quench * geometric(FIRST_TEMPERATURE, LAST_TEMPERATURE, progress),
+        price * StrictMath.exp(Math.clamp(PRICE_GROWTH * excess(), -1.0, 1.0)),
+        // A patch prices its own insertions as if half of all patches had made as many.
+        PRICE_GROWTH * patches / 2 / k,
+        rate * geometric(FIRST_WEIGHT_GROWTH, LAST_WEIGHT_GROWTH, progress),
+        new AtomicInteger(k + overdraft - count()));
+  }
+
+  /// Brings the count to k, and lowers the greatest distance by sweeps alone. Empty if k sites
+  /// cannot keep the whole region in sight.
+  ///
+  /// @param limit a span that violations may use up, if it outlasts the phase
+  /// @param firstBand as a share of the radius. A wider band moves more sites, and moves them
+  ///   farther.
+  public Optional<Cover> polish(Scheduler phase, Scheduler limit, int rounds, double firstBand) {
+    var weights = new PenaltyWeights(sites.size(), radius);
+    weights.setAll(POLISH_WEIGHT);
+    fillGaps();
+    List<Site> best = sites;
+    double bestRadius = Double.POSITIVE_INFINITY;
+    for (int round = 0; ; round++) {
+      for (int pass = 0; pass < MAX_REMOVAL_PASSES && count() > k; pass++) {
+        removeCheapest(new Objective(region, rim, weights, radius, firstBand * radius), pass);
+      }
+      if (count() > k) {
+        return round == 0 ? Optional.empty() : restore(best, bestRadius);
+      }
+      List<Patch> patches = split();
+      double band = geometric(firstBand, LAST_POLISH_BAND, phase.progress());
+      List<Site> byFarthest =
+          measure(patches, new Objective(region, rim, weights, radius, band * radius));
+      // A site with no feature is within the band.
+      double reached = Math.max(byFarthest.getFirst().farthest, radius * (1 - band));
+      if (reached < bestRadius) {
+        // Patches change only their own copies.
+        best = sites;
+        bestRadius = reached;
+      }
+      boolean violation = bestRadius > VIOLATION_RADII * radius;
+      if (phase.isOver() && (!violation || round >= MIN_ROUNDS_WITH_VIOLATIONS || limit.isOver())) {
+        return restore(best, bestRadius);
+      }
+      double goal = Math.min(VIOLATION_RADII * radius, POLISH_TARGET * bestRadius);
+      radius += round == 0 ? 0 : POLISH_RADIUS_GAIN * (goal - radius);
+      List<Site> worst = worstServed(byFarthest);
+      double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
+      forEach(
+          patches,
+          new Objective(region, rim, weights, radius, band * radius),
+          relaxer -> polish(relaxer, worst, HullSchedule.slice(phase, share)));
+      gather(patches);
+    }
+  }
+
+  private Optional<Cover> restore(List<Site> best, double reached) {
+    sites = best;
+    List<Frame> frames = best.stream().filter(site -> !site.fixed).map(site -> site.frame).toList();
+    var cover = new Cover(region.surface().pointsOf(frames), region.surface().toDistance(reached));
+    return frames.isEmpty() ? Optional.empty() : Optional.of(cover);
+  }
+
+  /// The sites that get a new one at their farthest feature: those with violations, and the worst
+  /// few while sites are spare. A violation is worth the removal of a site elsewhere.
+  private List<Site> worstServed(List<Site> byFarthest) {
+    long violations =
+        byFarthest.stream().filter(site -> site.farthest > VIOLATION_RADII * radius).count();
+    int spare = k - count();
+    int forViolations = (int) Math.min(violations, Math.max(spare, MAX_SWAPS_PER_ROUND));
+    int wanted = Math.max(forViolations, Math.ceilDiv(spare, SPARE_SITES_PER_INSERTION));
+    return byFarthest.subList(0, Math.min(wanted, byFarthest.size()));
+  }
+
+  private void polish(Relaxer relaxer, List<Site> worst, Scheduler slice) {
+    List<Site> here = worst.stream().filter(relaxer.patch().own()::contains).toList();
+    if (!here.isEmpty()) {
+      relaxer.evaluateAll();
+    }
+    for (Site site : here) {
+      Features features = relaxer.inspect(site).features();
+      // An insertion before this one may have served the same place.
+      if (site.farthest > (site == worst.getFirst() ? 0 : radius)) {
+        relaxer.settle(relaxer.tryInsert(features.farthest(site.frame), Double.MAX_VALUE));
+      }
+    }
+    do {
+      relaxer.sweepAll(POLISH_OVER_RELAXATION, POLISH_DAMPING);
+      slice.countWork(VoronoiCell.OPERATIONS + relaxer.takeOperations());
+    } while (!slice.isOver());
+    relaxer.sweepAll(1, POLISH_DAMPING);
+    relaxer.sweepAll(1, POLISH_DAMPING);
+  }
+
+  /// Prepares new patches, and sorts their sites by the distance of their farthest feature.
+  private List<Site> measure(List<Patch> patches, Objective objective) {
+    forEach(
+        patches,
+        objective,
+        relaxer -> {
+          relaxer.patch().findNeighbours();
+          relaxer.patch().own().forEach(relaxer::inspect);
+        });
+    return patches.stream()
+        .flatMap(patch -> patch.own().stream())
+        .sorted(Comparator.comparingDouble(site -> -site.farthest))
+        .toList();
+  }
+
+  /// Removes sites above k, those first whose loss adds least energy. Each pass allows more.
+  private void removeCheapest(Objective objective, int pass) {
+    record Removal(Relaxer relaxer, Site site, double cost) {}
+    double limit = StrictMath.pow(4, pass + 1) * PRICE_FACTOR * radius / objective.band();
+    List<Patch> patches = split();
+    List<List<Removal>> options =
+        loop.map(
+            patches.size(),
+            index -> {
+              patches.get(index).findNeighbours();
+              var relaxer = new Relaxer(patches.get(index), objective);
+              relaxer.evaluateAll();
+              var found = new ArrayList<Removal>();
+              // A trial costs dozens of evaluations, and a site of little energy is the likeliest.
+              List<Site> likely =
+                  patches.get(index).own().stream()
+                      .filter(site -> site.movable && (!site.regular || pass > 0))
+                      .sorted(Comparator.comparingDouble(site -> site.energy))
+                      .limit((long) (pass + 1) * (10 + 4 * (count() - k) / patches.size()))
+                      .toList();
+              for (Site site : likely) {
+                if (relaxer.tryRemove(site, limit)) {
+                  found.add(new Removal(relaxer, site, relaxer.energyChange()));
+                }
+                relaxer.settle(false);
+              }
+              loop.countWork(relaxer.takeOperations());
+              return found;
+            });
+    int excess = count() - k;
+    for (Removal removal :
+        options.stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingDouble(Removal::cost))
+            .toList()) {
+      // An earlier removal nearby may have made this one dearer.
+      double allowed = removal.cost() + 0.3 * Math.abs(removal.cost()) + 1;
+      Relaxer relaxer = removal.relaxer();
+      if (excess > 0 && relaxer.settle(relaxer.tryRemove(removal.site(), allowed))) {
+        excess--;
+      }
+    }
+    gather(patches);
+  }
+
+  /// Puts a site at every rim point that is out of sight of all.
+  private void fillGaps() {
+    List<Frame> frames = sites.stream().map(site -> site.frame).toList();
+    var tree = new KdTree(Surface.vectorsOf(frames));
+    double sight = Objective.SIGHT_RADII * radius;
+    for (RimPoints.Block block : rim.blocks()) {
+      double[] centre = {block.x(), block.y(), block.z()};
+      double sure = Vec.square(sight - block.radius());
+      Frame near = frames.get(tree.nearEnough(centre, 0, sure));
+      if (near.squaredChord(block.x(), block.y(), block.z()) <= sure) {
+        continue;
+      }
+      for (int at = 0; at < block.points().length; at += 3) {
+        double[] point = Arrays.copyOfRange(block.points(), at, at + 3);
+        if (Vec.squaredChord(frames.get(tree.nearest(point, 0)).vector(), point) > sight * sight
+            && sites.subList(frames.size(), sites.size()).stream()
+                .allMatch(added -> Vec.squaredChord(added.frame.vector(), point) > sight * sight)) {
+          sites.add(new Site(region.surface().frameAt(point), false));
+        }
+      }
+    }
+    loop.countWork((long) OPERATIONS_PER_GAP_CHECK * rim.blocks().size());
+  }
+
+  private List<Patch> split() {
+    loop.countWork((long) Patch.OPERATIONS_PER_SITE * sites.size());
+    return Patch.split(sites, radius, loop.threads(), loop.random());
+  }
+
+  private void forEach(List<Patch> patches, Objective objective, Consumer<Relaxer> task) {
+    loop.forEach(
+        patches.size(),
+        index -> {
+          var relaxer = new Relaxer(patches.get(index), objective);
+          task.accept(relaxer);
+          loop.countWork(relaxer.takeOperations());
+        });
+  }
+
+  private void gather(List<Patch> patches) {
+    sites = new ArrayList<>();
+    patches.forEach(patch -> patch.own().stream().filter(s -> s.present).forEach(sites::add));
+    for (Site site : sites) {
+      // Each step adds a little error to a frame's grid coordinates.
+      site.frame = site.fixed ? site.frame : region.surface().frameAt(site.frame.vector());
+    }
+  }
+
+  private static double geometric(double first, double last, double progress) {
+    return first * StrictMath.pow(last / first, progress);
+  }
+}

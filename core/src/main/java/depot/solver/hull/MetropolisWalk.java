@@ -1,0 +1,180 @@
+package depot.solver.hull;
+
+import depot.search.schedule.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/// One round of annealing in one patch: random trials, accepted by the Metropolis rule. The number
+/// of sites may change, and each has a price in energy.
+final class MetropolisWalk {
+  private static final double REMOVAL_SHARE = 0.3;
+  private static final double INSERTION_SHARE = 0.35;
+
+  /// A site with a regular cell is picked this much less often than another.
+  private static final double REGULAR_PICK_RATE = 0.1;
+
+  /// This share of the insertions and moves starts at the farthest feature of many sites.
+  private static final double WORST_FEATURE_SHARE = 0.15;
+
+  private static final int WORST_FEATURE_PICKS = 30;
+
+  /// This share of the moves goes towards a costly feature, within an angle in radians. Most of
+  /// those move a neighbour of the feature's site.
+  private static final double AIMED_MOVE_SHARE = 0.75;
+
+  private static final double AIM_ERROR = 0.4;
+  private static final double NEIGHBOUR_MOVE_SHARE = 0.8;
+  private static final double MIN_MOVE_RADII = 0.3;
+
+  /// A weight grows at the full rate where a feature is this many bands beyond the radius.
+  private static final double FULL_GROWTH_BANDS = 0.4;
+
+  /// What all patches share in a round.
+  ///
+  /// @param price the energy that one site is worth
+  /// @param priceGrowth the logarithm of the factor by which each net insertion raises the price
+  /// @param weightGrowth the share by which a penalty weight grows
+  /// @param spareSites how many more sites there may be
+  record Conditions(
+      double temperature,
+      double price,
+      double priceGrowth,
+      double weightGrowth,
+      AtomicInteger spareSites) {}
+
+  private final Relaxer relaxer;
+  private final Objective objective;
+  private final Conditions conditions;
+  private final SplittableRandom random;
+
+  /// The sites at which a trial may start: movable ones, and the patch's fixed depots.
+  private final List<Site> candidates = new ArrayList<>();
+
+  private int netInsertions;
+
+  MetropolisWalk(Relaxer relaxer, Objective objective, Conditions conditions) {
+    this.relaxer = relaxer;
+    this.objective = objective;
+    this.conditions = conditions;
+    this.random = relaxer.patch().random();
+    relaxer.patch().own().stream().filter(s -> s.movable || s.fixed).forEach(candidates::add);
+  }
+
+  void run(Scheduler span) {
+    raiseWeights();
+    relaxer.evaluateAll();
+    span.countWork(relaxer.takeOperations());
+    while (!candidates.isEmpty() && !span.isOver()) {
+      double limit = conditions.temperature() * random.nextExponential();
+      double price = conditions.price() * StrictMath.exp(conditions.priceGrowth() * netInsertions);
+      double kind = random.nextDouble();
+      if (kind < REMOVAL_SHARE) {
+        remove(limit + price);
+      } else if (kind < REMOVAL_SHARE + INSERTION_SHARE) {
+        insert(limit - price);
+      } else {
+        move(limit);
+      }
+      span.countWork(VoronoiCell.OPERATIONS + relaxer.takeOperations());
+    }
+  }
+
+  /// Steps every site once, and raises the weight of its farthest feature if that is too far.
+  private void raiseWeights() {
+    for (Site site : candidates) {
+      Features features = relaxer.inspect(site).features();
+      double excess = (site.farthest - objective.radius()) / (FULL_GROWTH_BANDS * objective.band());
+      if (excess > 0 && !site.regular) {
+        double factor = 1 + conditions.weightGrowth() * Math.min(1, excess);
+        objective.weights().raise(features.farthestWeightSlot(), factor);
+      }
+      if (site.movable) {
+        features.step(site, Relaxer.OVER_RELAXATION, Relaxer.DAMPING);
+      }
+    }
+  }
+
+  private void remove(double limit) {
+    Site site = pick();
+    for (int picks = 1 + random.nextInt(2); picks > 0; picks--) {
+      Site other = pick();
+      site = other.energy < site.energy ? other : site;
+    }
+    if (site.movable && relaxer.settle(relaxer.tryRemove(site, limit))) {
+      candidates.remove(site);
+      netInsertions--;
+      conditions.spareSites().incrementAndGet();
+    }
+  }
+
+  private void insert(double limit) {
+    AtomicInteger spare = conditions.spareSites();
+    if (spare.get() <= 0) {
+      return;
+    }
+    Site site = pickCostly(3);
+    Features features = relaxer.inspect(site).features();
+    if (features.isEmpty()) {
+      return;
+    }
+    double jitter = 0.05 * objective.radius();
+    Frame at =
+        features
+            .sampleCostly(site.frame, random)
+            .moved(random.nextDouble(-jitter, jitter), random.nextDouble(-jitter, jitter));
+    if (relaxer.settle(
+        relaxer.tryInsert(at, limit) && spare.getAndUpdate(n -> n > 0 ? n - 1 : n) > 0)) {
+      candidates.add(relaxer.patch().own().getLast());
+      netInsertions++;
+    }
+  }
+
+  private void move(double limit) {
+    Site site = pickCostly(random.nextInt(3));
+    VoronoiCell cell = relaxer.inspect(site);
+    double length = objective.radius() * random.nextDouble(MIN_MOVE_RADII, 1);
+    double angle = random.nextDouble(2 * Math.PI);
+    if (!cell.features().isEmpty() && random.nextDouble() < AIMED_MOVE_SHARE) {
+      Frame target = cell.features().sampleCostly(site.frame, random);
+      if (cell.adjacentCount() > 0 && random.nextDouble() < NEIGHBOUR_MOVE_SHARE) {
+        site = cell.adjacent(random.nextInt(cell.adjacentCount()));
+      }
+      double east = site.frame.east(target.x, target.y);
+      double north = site.frame.north(target.x, target.y, target.z);
+      double distance = Math.sqrt(east * east + north * north);
+      angle = StrictMath.atan2(north, east) + random.nextDouble(-AIM_ERROR, AIM_ERROR);
+      length = Math.max(length, distance - objective.radius() * random.nextDouble(1.3));
+      length = Math.min(length, distance);
+    }
+    if (site.movable) {
+      Frame to = site.frame.moved(length * StrictMath.cos(angle), length * StrictMath.sin(angle));
+      relaxer.settle(relaxer.tryMove(site, to, limit));
+    }
+  }
+
+  private Site pickCostly(int rivals) {
+    Site site = pick();
+    for (int i = 0; i < rivals; i++) {
+      Site other = pick();
+      site = other.energy > site.energy ? other : site;
+    }
+    if (random.nextDouble() < WORST_FEATURE_SHARE) {
+      for (int i = 0; i < WORST_FEATURE_PICKS; i++) {
+        Site other = pick();
+        site = other.farthest > site.farthest ? other : site;
+      }
+    }
+    return site;
+  }
+
+  private Site pick() {
+    while (true) {
+      Site site = candidates.get(random.nextInt(candidates.size()));
+      if (!site.regular || random.nextDouble() < REGULAR_PICK_RATE) {
+        return site;
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package depot.solver.hull;
+
+import org.jspecify.annotations.Nullable;
+
+/// A site or a fixed depot, with what was last computed about its Voronoi cell.
+final class Site {
+  final boolean fixed;
+  Frame frame;
+  boolean present = true;
+
+  /// The sites that may bound its cell, nearest first. The array is replaced, never changed.
+  Site[] neighbours = {};
+
+  RimPoints.@Nullable Nearby nearby;
+  double energy;
+
+  /// The distance of its farthest feature, or 0 if it has none.
+  double farthest;
+
+  /// Whether its cell is a nearly regular hexagon, on which nothing can improve.
+  boolean regular;
+
+  /// Its role in a [Patch]: whether it may move there, and whether the patch knows all of its cell.
+  boolean movable;
+
+  boolean evaluated;
+
+  /// The numbers of the last trial that saved its state, and of the last sweep that queued it.
+  int savedInTrial;
+
+  int queuedInSweep;
+
+  Site(Frame frame, boolean fixed) {
+    this.frame = frame;
+    this.fixed = fixed;
+  }
+
+  /// A copy with no role and no neighbours, for another patch.
+  Site copy() {
+    var copy = new Site(frame, fixed);
+    copy.nearby = nearby;
+    return copy;
+  }
+
+  /// A list with all the rim points within `range` of the site.
+  RimPoints.Nearby nearby(RimPoints rim, double range) {
+    RimPoints.Nearby list = nearby;
+    if (list == null
+        || list.source() != rim
+        || Math.sqrt(frame.squaredChord(list.anchor())) + range > list.range()) {
+      list = rim.near(frame, range);
+      nearby = list;
+    }
+    return list;
+  }
+}
