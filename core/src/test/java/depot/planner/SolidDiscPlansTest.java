@@ -168,8 +168,8 @@ class SolidDiscPlansTest {
         new Polygon(
             List.of(Points.of(PLANE, 0.47, 0.47, 0.53, 0.47, 0.53, 0.53, 0.47, 0.53, 0.47, 0.47)));
 
-    withDiscs(plan(QUESTION.withScope(new Scope(List.of(0), List.of(), List.of())), whole));
     withDiscs(plan(QUESTION.withScope(new Scope(List.of(), List.of(), List.of(patch))), whole));
+    withDiscs(plan(QUESTION.withScope(new Scope(List.of(0), List.of(), List.of())), whole));
   }
 
   private static Plan withDiscs(Plan plan) {
