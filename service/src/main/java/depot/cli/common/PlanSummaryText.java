@@ -111,7 +111,10 @@ public final class PlanSummaryText {
   }
 
   private static List<String> proof(Plan plan) {
-    String rows = count(plan.certificate().rows().size(), "drop");
+    int discs = plan.certificate().discs().count();
+    String rows =
+        count(plan.certificate().rows().size(), "drop")
+            + (discs == 0 ? "" : " and " + count(discs, "solid disc"));
     return switch (plan.question().kind()) {
       case PLAN ->
           List.of(
