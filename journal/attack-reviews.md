@@ -107,8 +107,8 @@ and the forwarding of batches and pins. Not read: runs and merges, Raft's transp
 
 `reserve-name`, `move-body`, listings and the chain's checkpoint changed at format level 1, so a catalog from before this change is not readable.
 
-**A limit that stays: closed requests are forgotten after 1,000 newer notes.** A planner that missed the withdrawal can then publish. The plan is correct and has a fresh cut, but it was not wanted. To refuse every plan
-that began before a forgotten note would let a flood of what-ifs keep the nightly plan out. To keep the ids without their notes would leave a refused id closed for good. The documents now state the limit.
+**A limit that stayed until the fifth reading: closed requests are forgotten after 1,000 newer notes.** A planner that missed the withdrawal can then publish. The plan is correct and has a fresh cut, but it was not wanted. To refuse every plan
+that began before a forgotten note would let a flood of what-ifs keep the nightly plan out. To keep the ids without their notes would leave a refused id closed for good.
 
 **Suspicions, not shown.**
 - A planner whose first `publish` succeeded without a reply, and whose plan is deleted at once, pins again and publishes a second plan.
@@ -120,3 +120,22 @@ the seeds draw an identity, and the forwarder's rule that a batch with an unknow
 
 **Changes to tests.** `PlanArchiveTest.aClosedRequestGetsNoPlanUntilItIsAskedAgain` no longer expects a note to reopen a request, which was the defect; the opposite has its own test. `TestCluster.awaitStatus` keeps its limit and its
 assertions, and a refused connection never counts as success. It now passes if every node is briefly down, which `awaitStatus` was not there to catch.
+
+## A fifth reading: the latest fixes, and closed requests
+
+**Read:** the chain, the publisher, the moves, repair and sweep of bodies, the reading of the leader's clock without a commit, plan requests, the schedule, the map's commands, and `ingest`, `backup` and `restore`.
+Not read: replication, the store, identity and the status. No way was found to lose acknowledged drops or a named plan.
+
+**The limit on closed requests is gone.** A request was withdrawn, 1,000 newer notes displaced it, and a planner that had missed the withdrawal published. Closed requests now have a table of their own, of 16 MiB, and their notes
+omit the question. When one is dropped, the chain keeps the time at which it was closed. A `publish` says how old its request is, and is refused if the request had begun by then, or up to 30 s later.
+The tests are in `PlanArchiveTest`. `publish` and the chain's checkpoint changed at format level 1, so a catalog from before this change is not readable.
+
+| Option | Why not |
+|---|---|
+| Keep each closed id for as long as a planner may work | A question may take a day, so the table has no bound. With a bound, a full table would have to turn cancellations away |
+| Refuse whatever began before any forgotten note | 1,000 ordinary what-ifs would keep the nightly plan out. Now that takes 16 MiB of refusals and cancellations during each attempt |
+
+**Suspicions, not shown.**
+- Two planners work on one request, the first publishes, and its plan is deleted before the second is done. The second then publishes too.
+- A node that holds no plan asks the catalog only at its start. If a late command lists a plan on it afterwards, it is `ready` without that copy until a holder's next round. The status counts the copy as missing.
+- A node reads a request's note and is paused at once, until a later withdrawal has been forgotten. It caps the request's age at the question's seconds, so its planner could still publish.

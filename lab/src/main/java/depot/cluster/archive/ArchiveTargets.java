@@ -79,7 +79,7 @@ public final class ArchiveTargets {
     return Stream.of(
             new PlanChainCommand.JoinQueue("t", true, List.of(new PublicationQueue.Place("u", 1))),
             new PlanChainCommand.Publish(
-                header("a", null), Requester.USER, TIME, new long[] {1, -1}, holders, 0, 100),
+                header("a", null), Requester.USER, TIME, new long[] {1, -1}, holders, 0, 100, 0),
             new PlanChainCommand.Publish(
                 header("b", "nightly"),
                 Requester.SCHEDULE,
@@ -87,7 +87,8 @@ public final class ArchiveTargets {
                 new long[] {2, 1},
                 holders,
                 1,
-                100),
+                100,
+                7),
             new PlanChainCommand.ReserveName("n0", "nightly", TIME),
             new PlanChainCommand.ReadClock(),
             new PlanChainCommand.Delete(2),

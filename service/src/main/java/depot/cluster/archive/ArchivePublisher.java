@@ -39,6 +39,7 @@ public final class ArchivePublisher implements PlanPublisher {
   private final PlanBodyClient bodies;
   private final String request;
   private final Requester requester;
+  private final Deadline asked;
   private final String ticketPrefix;
   private final long unnamedLimitBytes;
   private int turnsTaken;
@@ -53,6 +54,7 @@ public final class ArchivePublisher implements PlanPublisher {
       PlanBodyClient bodies,
       String request,
       Requester requester,
+      Deadline asked,
       String ticketPrefix,
       long unnamedLimitBytes) {
     this.archive = archive;
@@ -60,6 +62,7 @@ public final class ArchivePublisher implements PlanPublisher {
     this.bodies = bodies;
     this.request = request;
     this.requester = requester;
+    this.asked = asked;
     this.ticketPrefix = ticketPrefix;
     this.unnamedLimitBytes = unnamedLimitBytes;
   }
@@ -159,7 +162,8 @@ public final class ArchivePublisher implements PlanPublisher {
                   versionsOf(plan),
                   holders,
                   newestSeen,
-                  unnamedLimitBytes),
+                  unnamedLimitBytes,
+                  (long) (1e9 * asked.secondsElapsed())),
               Duration.ofMillis((long) (1e3 * seconds)));
       newestSeen = reply.newestId();
       listing = reply.first();

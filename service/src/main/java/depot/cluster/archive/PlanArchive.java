@@ -9,6 +9,7 @@ import depot.cluster.rpc.Peers;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.runtime.Timing;
+import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,9 +46,17 @@ public final class PlanArchive {
   }
 
   /// Publishes at most one plan for a request, however many planners work on it.
-  public ArchivePublisher publisherFor(String request, Requester requester) {
+  ///
+  /// @param asked a span that began when the request was asked
+  public ArchivePublisher publisherFor(String request, Requester requester, Deadline asked) {
     String ticket = request + "@" + topology.self().id();
-    return new ArchivePublisher(this, chain, bodies, request, requester, ticket, unnamedLimitBytes);
+    return new ArchivePublisher(
+        this, chain, bodies, request, requester, asked, ticket, unnamedLimitBytes);
+  }
+
+  /// The same for a request that is asked now.
+  public ArchivePublisher publisherFor(String request, Requester requester) {
+    return publisherFor(request, requester, Deadline.after(0, System::nanoTime));
   }
 
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
@@ -179,7 +188,7 @@ public final class PlanArchive {
     return chain
         .submit(
             new PlanChainCommand.Publish(
-                header, Requester.USER, LeaderTime.NONE, new long[0], List.of(), 0, 0),
+                header, Requester.USER, LeaderTime.NONE, new long[0], List.of(), 0, 0, 0),
             Timing.CLIENT_COMMIT)
         .first()
         .orElseThrow();

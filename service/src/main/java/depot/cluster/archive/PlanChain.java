@@ -7,17 +7,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,19 +45,18 @@ public final class PlanChain implements CatalogTable {
 
   private static final int FORMAT = 1;
   private static final int MAX_UNNAMED = 5_000;
-  private static final int MAX_NOTES = 1_000;
 
   private record Saved(
       int format,
       long newestId,
       LeaderTime time,
+      long elapsedNanos,
       Map<String, Long> latestIds,
       Map<String, String> scheduleNames,
       Map<String, LeaderTime> reservedAt,
       Collection<PlanListing> listings,
       long[] floors,
-      Map<String, String> notes,
-      @Nullable Collection<String> closed,
+      RequestNotes.Stored notes,
       List<PublicationQueue.Place> turns) {
     Saved {
       Objects.requireNonNull(time, "time");
@@ -80,6 +75,9 @@ public final class PlanChain implements CatalogTable {
   /// The latest time of any command so far.
   private LeaderTime now = LeaderTime.NONE;
 
+  /// The chain's own clock: the sum of the times that each leader has measured between commands.
+  private long elapsedNanos;
+
   /// The id of the latest plan of each name, and of [#ANY_NAME].
   private SortedMap<String, Long> latestIds = new TreeMap<>();
 
@@ -94,10 +92,7 @@ public final class PlanChain implements CatalogTable {
   /// Each partition's greatest version in any plan so far, whether partial or expired.
   private long[] floors = {};
 
-  private SequencedMap<String, String> notes = new LinkedHashMap<>();
-
-  /// The requests with a note whose clients may have been told that there will be no plan.
-  private SortedSet<String> closed = new TreeSet<>();
+  private RequestNotes notes = new RequestNotes();
 
   private PublicationQueue turns = new PublicationQueue(List.of());
 
@@ -113,7 +108,9 @@ public final class PlanChain implements CatalogTable {
   }
 
   PlanChainReply apply(PlanChainCommand command, LeaderTime time) {
+    LeaderTime previous = now;
     now = now.advancedTo(time);
+    elapsedNanos += now.since(previous).orElse(Duration.ZERO).toNanos();
     return switch (command) {
       case PlanChainCommand.Publish publish -> found(publish(publish, time).stream());
       case PlanChainCommand.Latest(String name) -> latest(name);
@@ -132,9 +129,7 @@ public final class PlanChain implements CatalogTable {
       case PlanChainCommand.Trace trace -> trace(trace);
       case PlanChainCommand.Close close -> close(close);
       case PlanChainCommand.Reopen(String request, String note) -> {
-        if (note.equals(notes.get(request))) {
-          closed.remove(request);
-        }
+        notes.reopen(request, note);
         yield found(Stream.empty());
       }
       case PlanChainCommand.JoinQueue attend -> reply(0, List.of(), turns.attend(attend), null);
@@ -156,7 +151,7 @@ public final class PlanChain implements CatalogTable {
     Optional<Duration> age = ageOfFreshCut(publish.cutBegan(), time);
     if (answer.isPresent()
         || age.isEmpty()
-        || closed.contains(header.request())
+        || notes.mayBeClosed(header.request(), elapsedNanos - publish.requestAgeNanos())
         || (publish.requester() == Requester.USER && isReserved(header.name()))
         || lowersAVersion(publish.versions())
         || mayBeSwept(publish.newestSeen())
@@ -254,9 +249,7 @@ public final class PlanChain implements CatalogTable {
   /// An open request's note says that it is running. Without its plan, the next node that is asked
   /// about the request would run it again.
   private void forgetRequestOf(PlanListing removed) {
-    if (!closed.contains(removed.header().request())) {
-      notes.remove(removed.header().request());
-    }
+    notes.removeIfOpen(removed.header().request());
   }
 
   private Optional<PlanListing> earlier(PlanChainCommand.Earlier earlier) {
@@ -276,20 +269,16 @@ public final class PlanChain implements CatalogTable {
   }
 
   private PlanChainReply trace(PlanChainCommand.Trace trace) {
-    if (trace.note() != null && !closed.contains(trace.request())) {
-      notes.putLast(trace.request(), trace.note());
-      if (notes.size() > MAX_NOTES) {
-        closed.remove(notes.pollFirstEntry().getKey());
-      }
+    if (trace.note() != null) {
+      notes.put(trace.request(), trace.note());
     }
     List<PlanListing> answer = answerTo(trace.request()).stream().toList();
     return reply(0, answer, List.of(), notes.get(trace.request()));
   }
 
   private PlanChainReply close(PlanChainCommand.Close close) {
-    PlanChainReply reply = trace(new PlanChainCommand.Trace(close.request(), close.note()));
-    closed.add(close.request());
-    return reply;
+    notes.close(close.request(), close.note(), elapsedNanos);
+    return trace(new PlanChainCommand.Trace(close.request(), null));
   }
 
   private Optional<PlanListing> answerTo(String request) {
@@ -337,13 +326,13 @@ public final class PlanChain implements CatalogTable {
                 FORMAT,
                 newestId,
                 now,
+                elapsedNanos,
                 latestIds,
                 scheduleNames,
                 reservedAt,
                 listings.values(),
                 floors,
-                notes,
-                closed,
+                notes.stored(),
                 turns.places()));
   }
 
@@ -356,14 +345,14 @@ public final class PlanChain implements CatalogTable {
     }
     newestId = saved.newestId();
     now = saved.time();
+    elapsedNanos = saved.elapsedNanos();
     latestIds = new TreeMap<>(saved.latestIds());
     scheduleNames = new TreeMap<>(saved.scheduleNames());
     reservedAt = new TreeMap<>(saved.reservedAt());
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
     floors = saved.floors();
-    notes = new LinkedHashMap<>(saved.notes());
-    closed = new TreeSet<>(Objects.requireNonNullElse(saved.closed(), List.of()));
+    notes = new RequestNotes(saved.notes());
     turns = new PublicationQueue(saved.turns());
   }
 

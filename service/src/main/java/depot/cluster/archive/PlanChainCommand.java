@@ -24,6 +24,7 @@ sealed interface PlanChainCommand {
   /// @param cutBegan the chain's time from before the plan's cut was pinned
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
+  /// @param requestAgeNanos how long ago the request was asked; see [RequestNotes]
   @JsonTypeName("publish")
   record Publish(
       PlanHeader header,
@@ -32,7 +33,8 @@ sealed interface PlanChainCommand {
       long[] versions,
       List<String> holders,
       long newestSeen,
-      long unnamedLimitBytes)
+      long unnamedLimitBytes,
+      long requestAgeNanos)
       implements PlanChainCommand {
     public Publish {
       Objects.requireNonNull(header, "header");

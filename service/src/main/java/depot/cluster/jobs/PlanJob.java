@@ -30,6 +30,10 @@ record PlanJob(byte[] json, double seconds, Requester requester) {
 
   /// The same job, but without its question if that is large.
   PlanJob withoutLargeQuestion() {
-    return largeBytes() > 0 ? new PlanJob(new byte[0], seconds, requester) : this;
+    return largeBytes() > 0 ? withoutQuestion() : this;
+  }
+
+  PlanJob withoutQuestion() {
+    return new PlanJob(new byte[0], seconds, requester);
   }
 }

@@ -67,7 +67,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       long heapBytes,
       Consumer<PlanProgress> progress) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
-    ArchivePublisher publication = archive.publisherFor(request, requester);
+    ArchivePublisher publication = archive.publisherFor(request, requester, deadline);
     AggregationTree.Priority priority =
         requester == Requester.USER
             ? AggregationTree.Priority.NORMAL

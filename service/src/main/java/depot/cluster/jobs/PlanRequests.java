@@ -347,7 +347,7 @@ public final class PlanRequests {
   /// Returns the request's actual final state: this refusal, an earlier one, or a plan.
   private RequestState close(String request, Note note, RequestState refusal)
       throws ArchiveUnavailableException {
-    var last = new Note(note.question(), note.askedAtMillis(), refusal);
+    var last = new Note(note.question().withoutQuestion(), note.askedAtMillis(), refusal);
     return stateIn(archive.close(request, JsonMapper.shared().writeValueAsString(last)))
         .orElseThrow();
   }

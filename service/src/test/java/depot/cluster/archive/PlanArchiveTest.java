@@ -232,6 +232,38 @@ class PlanArchiveTest {
   }
 
   @Test
+  void newerNotesDoNotDisplaceAWithdrawal() throws IOException {
+    archives.get(4).close("a", "withdrawn");
+    for (int request = 0; request <= 1_000; request++) {
+      archives.get(4).trace("open " + request, "started");
+      archives.get(4).close("closed " + request, "refused");
+    }
+
+    assertThat(publish(0, "a", at(null, 1, 1))).isEmpty();
+    assertThat(archives.get(3).trace("a", null).note()).isEqualTo("withdrawn");
+  }
+
+  @Test
+  void aWithdrawnRequestGetsNoPlanEvenOnceItIsForgotten() throws IOException {
+    var nanos = new AtomicLong();
+    PlanPublisher missedIt =
+        archives.getFirst().publisherFor("a", Requester.USER, Deadline.after(600, nanos::get));
+    archives.get(4).close("a", "withdrawn");
+    String large = "x".repeat(RequestNotes.MAX_CLOSED_CHARS);
+    archives.get(4).close("large", large);
+    archives.get(4).close("small", "refused");
+    assertThat(archives.get(3).trace("a", null).note()).isNull();
+    Duration later = Duration.ofMinutes(5);
+    catalog.advance(later);
+    nanos.addAndGet(later.toNanos());
+
+    assertThat(publish(missedIt, at(null, 1, 1), () -> {})).isEmpty();
+    assertThat(publish(0, "asked since", at(null, 1, 1))).isPresent();
+    catalog.changeTerm(1);
+    assertThat(publish(missedIt, at(null, 1, 1), () -> {})).isEmpty();
+  }
+
+  @Test
   void aRepeatedReopeningDoesNotUndoALaterWithdrawal() throws IOException {
     PlanArchive archive = archives.get(4);
     archive.close("a", "refused");

@@ -1,0 +1,115 @@
+package depot.cluster.archive;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/// The [PlanChain]'s notes on requests, and which requests are closed to plans.
+///
+/// Only so many closed requests are kept. Once one has been forgotten, any request that had begun
+/// when it was closed may be that one, and gets no plan.
+///
+/// Times are on the chain's own clock, which stands still between two leaders. That can only make a
+/// request seem to have begun earlier.
+final class RequestNotes {
+  static final int MAX_OPEN = 1_000;
+
+  /// Enough for tens of thousands of closed requests.
+  static final int MAX_CLOSED_CHARS = 16 << 20;
+
+  /// A planner counts a request's age without the time that messages took, and without the credit
+  /// that it gets for taking the request over.
+  static final Duration AGE_MARGIN = Duration.ofSeconds(30);
+
+  /// The final note of a request whose clients may have been told that there will be no plan.
+  record FinalNote(String text, long closedAtNanos) {
+    FinalNote {
+      Objects.requireNonNull(text, "text");
+    }
+  }
+
+  /// The stored form. Both maps have the oldest note first.
+  ///
+  /// @param forgottenAtNanos when the last of the forgotten requests was closed, if there is one
+  record Stored(
+      Map<String, String> open, Map<String, FinalNote> closed, @Nullable Long forgottenAtNanos) {
+    Stored {
+      open.values().forEach(Objects::requireNonNull);
+      closed.values().forEach(Objects::requireNonNull);
+    }
+  }
+
+  private final SequencedMap<String, String> open = new LinkedHashMap<>();
+  private final SequencedMap<String, FinalNote> closed = new LinkedHashMap<>();
+  private long closedChars;
+  private @Nullable Long forgottenAtNanos;
+
+  RequestNotes() {}
+
+  RequestNotes(Stored stored) {
+    open.putAll(stored.open());
+    closed.putAll(stored.closed());
+    closed.forEach((request, note) -> closedChars += chars(request, note));
+    forgottenAtNanos = stored.forgottenAtNanos();
+  }
+
+  Stored stored() {
+    return new Stored(open, closed, forgottenAtNanos);
+  }
+
+  @Nullable String get(String request) {
+    FinalNote last = closed.get(request);
+    return last != null ? last.text() : open.get(request);
+  }
+
+  /// Has no effect on a closed request.
+  void put(String request, String note) {
+    if (!closed.containsKey(request)) {
+      open.putLast(request, note);
+      if (open.size() > MAX_OPEN) {
+        open.pollFirstEntry();
+      }
+    }
+  }
+
+  void removeIfOpen(String request) {
+    open.remove(request);
+  }
+
+  /// Has no effect on a closed request.
+  void close(String request, String text, long nowNanos) {
+    var note = new FinalNote(text, nowNanos);
+    if (closed.putIfAbsent(request, note) == null) {
+      open.remove(request);
+      closedChars += chars(request, note);
+      while (closedChars > MAX_CLOSED_CHARS && closed.size() > 1) {
+        Map.Entry<String, FinalNote> oldest = closed.pollFirstEntry();
+        closedChars -= chars(oldest.getKey(), oldest.getValue());
+        forgottenAtNanos = oldest.getValue().closedAtNanos();
+      }
+    }
+  }
+
+  /// Has no effect unless the request was closed with that note.
+  void reopen(String request, String text) {
+    FinalNote note = closed.get(request);
+    if (note != null && note.text().equals(text)) {
+      closed.remove(request);
+      closedChars -= chars(request, note);
+      put(request, text);
+    }
+  }
+
+  /// Whether a request that began at that time is closed, or may have been closed and forgotten.
+  boolean mayBeClosed(String request, long beganAtNanos) {
+    return closed.containsKey(request)
+        || (forgottenAtNanos != null && beganAtNanos - AGE_MARGIN.toNanos() <= forgottenAtNanos);
+  }
+
+  private static long chars(String request, FinalNote note) {
+    return (long) request.length() + note.text().length();
+  }
+}
