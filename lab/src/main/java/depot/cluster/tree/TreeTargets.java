@@ -38,15 +38,28 @@ public final class TreeTargets {
 
   private static void forward(byte[] input) {
     TreeRequest<?> request = TreeRequest.unpack(BranchCaller.GATHER.request().decode(input));
-    TreeBranch.split(request.tasks(), 2, request.depth());
-    request.pack();
+    use(() -> {
+      TreeBranch.split(request.tasks(), 2, request.depth());
+      request.pack();
+    });
   }
 
   private static <R> void merge(TreeOperation<R> operation, byte[] bytes) {
     TreeResponse<R> response =
         TreeResponse.unpack(operation, BranchCaller.GATHER.reply().decode(bytes));
-    operation.merge(operation.none(), response.covered());
-    response.pack(operation);
+    use(() -> {
+      operation.merge(operation.none(), response.covered());
+      response.pack(operation);
+    });
+  }
+
+  /// Only decoding may refuse a message. The same exception from a later step is a bug.
+  private static void use(Runnable steps) {
+    try {
+      steps.run();
+    } catch (IllegalArgumentException e) {
+      throw new AssertionError("a message was decoded, but could not be used", e);
+    }
   }
 
   private static List<byte[]> requests() {
