@@ -28,3 +28,21 @@ The options that were not built were weighed on paper only.
 
 On a busy machine, one run each. The example certificate (692 discs, 292,681 drops, across the date line) is accepted by `depot verify` in 4.4 s,
 from the launcher to the exit. All five of its kinds of forgery are rejected. The lemma's proof for the six kernels takes 990 processor seconds.
+
+## An independent reading
+
+A second developer compared the lemma's prover with the reference program, formula by formula, and found no difference. `RandomDiscsTest` compares both
+checks with a direct evaluation of the claims: at the poles, on the date line, with bounds from 10⁻⁹⁰ to 10¹³ and weights up to 2⁵⁸. They agreed on 84 random cases.
+
+**Two false certificates passed**, both only through the library, since the readers of files refuse them. A disc with a centre of NaN added to W, but weighed
+on no centre and claimed no area. And rows of another space than the plan's were measured in that space. Both are now rejected.
+
+**A dense cluster was kept 28 times over.** Every leaf at one hole's radius from it is partly empty, so each kept all of it: 2,805,908 copies of 100,000 drops.
+Such a leaf now removes a drop if another is at least as near to all its points, which leaves 17,468.
+
+Limits that remain:
+
+- Drops in random order are kept until their area is full. With δ = L/50, the peak was 14,000 drops of 32 bytes for each L² of the discs' area. It grows as (L/δ)².
+- A disc whose whole rim is within the required margin of failing took 2.7 s on its own.
+- On the plane, regions are no smaller than 8 units in the last place. So a hole with only the required margin may be rejected beyond about 3·10⁸ L from the origin (from reading).
+- A verifier that merges partial verifications rejects every certificate with discs, because the parts carry nothing about holes.

@@ -3,6 +3,7 @@ package depot.verify;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ final class DiscSolidityCheck {
   /// Halving a leaf that is this many times narrower than its hole would leave most of its drops in
   /// both halves. Such a leaf grows instead.
   private static final double MAX_LEAVES_PER_HOLE = 4;
+
+  /// Keeps the removal of dominated drops linear where few are dominated, as along a straight line.
+  private static final int MAX_DOMINANCE_TESTS = 32;
 
   /// A claim must still hold with a hole radius that is smaller by L/10⁶, for the lower bound L. So
   /// regions need be no smaller than a quarter of that.
@@ -66,6 +70,11 @@ final class DiscSolidityCheck {
             "%s is not solid: no covered drop is within its hole of %s of the point %s"
                 .formatted(
                     discs.name(gap.discs[0]), discs.hole(gap.discs[0]), gap.region.middleText()));
+  }
+
+  /// How many drops the leaves hold. Call it only while no drops are being added.
+  long heldDrops() {
+    return root.heldDrops();
   }
 
   /// What the discs claim about one region.
@@ -233,6 +242,11 @@ final class DiscSolidityCheck {
           .orElse(null);
     }
 
+    long heldDrops() {
+      List<RegionNode> halves = children;
+      return halves == null ? heldCount : halves.stream().mapToLong(RegionNode::heldDrops).sum();
+    }
+
     /// Takes drops for as long as this is a leaf, and says how many it took.
     private synchronized int addToLeaf(double[] vectors, int[] drops) {
       int taken = 0;
@@ -262,6 +276,7 @@ final class DiscSolidityCheck {
         if (claims.isIndivisible()
             || claims.boundingRadius * MAX_LEAVES_PER_HOLE < claims.maxHole) {
           removeDuplicates();
+          removeDominated();
           capacity = Math.max(capacity, 2 * heldCount);
           return;
         }
@@ -288,6 +303,44 @@ final class DiscSolidityCheck {
         }
       }
       heldCount = kept;
+    }
+
+    /// A dense cluster beside an empty area would otherwise be kept whole, by every leaf that is
+    /// one hole's radius from it. Removing a drop can never make a false claim pass.
+    private void removeDominated() {
+      double[] all = held;
+      held = new double[all.length];
+      int[] order =
+          IntStream.range(0, heldCount)
+              .boxed()
+              .sorted(Comparator.comparingDouble(it -> claims.squaredChordToMiddle(all, it)))
+              .mapToInt(it -> it)
+              .toArray();
+      heldCount = 0;
+      for (int drop : order) {
+        if (!isDominated(all, drop)) {
+          System.arraycopy(
+              all,
+              drop * ReferenceGeometry.STRIDE,
+              held,
+              heldCount++ * ReferenceGeometry.STRIDE,
+              ReferenceGeometry.STRIDE);
+        }
+      }
+    }
+
+    /// Whether one of the first drops held is at least as near as this one to every point of the
+    /// region. That is so if the plane that bisects the two misses the region's bounding ball.
+    private boolean isDominated(double[] vectors, int drop) {
+      double square = claims.squaredChordToMiddle(vectors, drop);
+      for (int other = 0; other < Math.min(heldCount, MAX_DOMINANCE_TESTS); other++) {
+        double apart = Math.sqrt(ReferenceGeometry.squaredChord(vectors, drop, held, other));
+        if (square - claims.squaredChordToMiddle(held, other)
+            >= 2 * claims.boundingRadius * apart) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private int[] allHeld() {

@@ -46,6 +46,14 @@ final class ScaledDiscs {
   ScaledDiscs(Certificate certificate, int threads) throws InvalidDiscException {
     discs = certificate.discs();
     geometry = new ReferenceGeometry(certificate.rows().space());
+    // Files are checked as they are read, but a caller of the library can pass any coordinates.
+    Optional<String> error =
+        discs.isEmpty() || centres().space() == geometry.space()
+            ? centres().firstError()
+            : Optional.of("it is not of space " + geometry.space());
+    if (error.isPresent()) {
+      throw new InvalidDiscException("a disc's centre is invalid: " + error.get());
+    }
     kernels = new RadialSpline[discs.count()];
     scales = new double[discs.count()];
     Map<Double, RadialSpline> bySize = new HashMap<>();

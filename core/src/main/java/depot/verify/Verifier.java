@@ -256,6 +256,11 @@ public final class Verifier {
 
   private void checkRows(VerificationErrors errors) {
     Points rows = plan.certificate().rows();
+    errors.require(
+        rows.space() == plan.space(),
+        "the certificate is of space %s, but the plan is of space %s",
+        rows.space(),
+        plan.space());
     certificateRows
         .unmatched()
         .forEach(row ->

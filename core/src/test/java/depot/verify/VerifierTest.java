@@ -93,6 +93,17 @@ class VerifierTest {
         draft -> draft.witnesses = line(0, 4, 8, 100, Math.nextUp(103.0)), "certificate's row");
   }
 
+  /// Taken as degrees, the same coordinates are hundreds of kilometres apart.
+  @Test
+  void rejectsACertificateOfAnotherSpace() {
+    assertRejected(
+        draft -> {
+          draft.witnesses = new Points(Space.GEO, draft.witnesses.coordinates());
+          draft.bound = 2.9;
+        },
+        "the certificate is of space");
+  }
+
   @Test
   void rejectsDroppedAndDoubledPartitions() {
     assertRejected(draft -> draft.entries.remove(0), "partition 0 is neither covered nor");
