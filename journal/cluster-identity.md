@@ -28,7 +28,12 @@ recovery from one surviving disk.
 **The decision is taken once, before the disk is changed.** Starting at once and looking again later would have meant restarting a node inside its
 process, and its start would already have changed the foreign disk. The price is that a node that hears from nobody waits, where it used to serve its status.
 
+**Two known nodes were too many.** In the fault suite (seed 6102), one of three seeds had been replaced, and another then got a foreign disk. It knew only one
+holder of the true identity, so it waited for good, and three partitions and the catalog waited for it. Now one known holder is enough if that cluster's map
+has the starting node at its own address. A cluster that merely runs elsewhere does not have it.
+
 **What remains.**
+- A node with a foreign disk waits, and says why, if none of its seeds answers.
 - Two disks of three from a cluster that was founded *later*, or under a wrong clock, make the third set itself aside when it restarts. Nothing is deleted.
 - One old disk among emptied seeds is taken for the last survivor. The two cases cannot be told apart.
 - A single foreign log file inside a good replica is not recognised as foreign: Ratis's files bear no identity.

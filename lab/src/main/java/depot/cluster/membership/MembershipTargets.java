@@ -56,7 +56,7 @@ public final class MembershipTargets {
             member,
             Optional.of(new ClusterConfig(Space.GEO, 2, 3, 3)),
             Optional.of(new UUID(1, 2)),
-            Optional.of(new BootstrapMessage.MapSummary(1, 1, List.of(member.endpoint()))),
+            Optional.of(new BootstrapMessage.MapSummary(1, 1, List.of(member.endpoint()), true)),
             true,
             List.of("n1")));
     calls.add(new AddressAnnouncements.Notice(member, member));

@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +33,8 @@ import org.slf4j.LoggerFactory;
 /// start and all others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
-  private static final RpcMethod<RpcMethod.Empty, BootstrapMessage> HELLO =
-      RpcMethod.of(RpcTransport.HELLO, BootstrapMessage.class);
+  private static final RpcMethod<RpcEndpoint, BootstrapMessage> HELLO =
+      RpcMethod.of(RpcTransport.HELLO, RpcEndpoint.class, BootstrapMessage.class);
   private static final int ROUNDS_BETWEEN_POLLS = 10;
   private static final int MAX_GROUP_PEERS_ASKED = 8;
 
@@ -44,7 +43,10 @@ public final class Bootstrap {
   private final List<RpcEndpoint> seeds;
   private final Optional<ClusterConfig> config;
   private final List<RpcEndpoint> groupPeers;
-  private volatile Supplier<BootstrapMessage> own;
+
+  /// This node's answer to a caller.
+  private volatile Function<RpcEndpoint, BootstrapMessage> own;
+
   private volatile String waitingFor = "starting";
   private List<RpcEndpoint> catalogMembers;
   private boolean isSeed;
@@ -64,22 +66,31 @@ public final class Bootstrap {
     this.seeds = seeds;
     this.config = config;
     Optional<BootstrapMessage.MapSummary> summary =
-        storedMap.map(map -> summary(map, Member::endpoint));
-    var stored = new BootstrapMessage(self, config, storedCluster, summary, false, List.of());
-    this.own = () -> stored;
+        storedMap.map(map -> summary(map, Member::endpoint, self.endpoint()));
+    this.own =
+        caller ->
+            new BootstrapMessage(
+                self,
+                config,
+                storedCluster,
+                storedMap.map(map -> summary(map, Member::endpoint, caller)),
+                false,
+                List.of());
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
-    transport.serve(HELLO, (_, _) -> own.get());
+    transport.serve(HELLO, (caller, _) -> own.apply(caller));
   }
 
   private static BootstrapMessage.MapSummary summary(
-      CatalogMap map, Function<Member, RpcEndpoint> endpoints) {
+      CatalogMap map, Function<Member, RpcEndpoint> endpoints, RpcEndpoint caller) {
     List<RpcEndpoint> catalog =
         map.assignment(GroupAssignment.CATALOG).stream()
             .flatMap(group -> group.replicas().stream())
             .map(node -> endpoints.apply(map.requireNode(node).member()))
             .toList();
-    return new BootstrapMessage.MapSummary(map.epoch(), map.formatLevel(), catalog);
+    boolean listsCaller =
+        map.member(caller.node()).map(Member::endpoint).filter(caller::equals).isPresent();
+    return new BootstrapMessage.MapSummary(map.epoch(), map.formatLevel(), catalog, listsCaller);
   }
 
   /// Nodes that share a group with this one. They are polled too, so that a node can start while
@@ -135,12 +146,12 @@ public final class Bootstrap {
       AddressAnnouncements announcements)
       throws InterruptedException {
     own =
-        () ->
+        caller ->
             new BootstrapMessage(
                 self,
                 config,
                 Optional.of(cluster),
-                cache.known().map(map -> summary(map, announcements::endpoint)),
+                cache.known().map(map -> summary(map, announcements::endpoint, caller)),
                 replicas
                     .get(GroupAssignment.CATALOG)
                     .filter(it -> it.status().phase() == Phase.LEADING)
@@ -211,7 +222,7 @@ public final class Bootstrap {
     List<Optional<BootstrapMessage>> answers = BoundedFanOut.map(asked, this::hello);
     var poll =
         new IdentityPoll(
-            own.get(),
+            own.apply(self.endpoint()),
             answers.stream()
                 .flatMap(Optional::stream)
                 .filter(node -> !node.member().equals(self))
@@ -280,7 +291,7 @@ public final class Bootstrap {
 
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
-      return Optional.of(transport.call(node, HELLO, new RpcMethod.Empty(), Timeouts.CALL));
+      return Optional.of(transport.call(node, HELLO, self.endpoint(), Timeouts.CALL));
     } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();

@@ -23,7 +23,8 @@ record BootstrapMessage(
     boolean leadsCatalog,
     List<String> declaredLost) {
   /// @param catalog the catalog's members
-  record MapSummary(long epoch, int formatLevel, List<RpcEndpoint> catalog) {}
+  /// @param listsCaller whether the map has the node that asked, at the address where it now is
+  record MapSummary(long epoch, int formatLevel, List<RpcEndpoint> catalog, boolean listsCaller) {}
 
   boolean belongsTo(UUID identity) {
     return cluster.equals(Optional.of(identity));

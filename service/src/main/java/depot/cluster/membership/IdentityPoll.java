@@ -144,7 +144,8 @@ record IdentityPoll(
 
   /// The map on a foreign disk can lead to a cluster that is running elsewhere, so that cluster's
   /// own members prove nothing. Among several identities, this node's own counts unless the other
-  /// seeds hold only others. Any other needs two holders that this node knew of before it asked.
+  /// seeds hold only others. Any other needs two holders that this node knew of before it asked; or
+  /// one, if that cluster's map has this node at its address, since seeds get replaced.
   private boolean isCorroborated(UUID cluster) {
     if (own.belongsTo(cluster)) {
       List<UUID> ofSeeds =
@@ -154,8 +155,11 @@ record IdentityPoll(
               .toList();
       return ofSeeds.isEmpty() || ofSeeds.contains(cluster);
     }
-    return clusters().size() == 1
-        || others.stream().filter(node -> node.belongsTo(cluster) && wasKnown(node)).count() > 1;
+    long knownHolders =
+        others.stream().filter(node -> node.belongsTo(cluster) && wasKnown(node)).count();
+    boolean listsThisNode =
+        newestMap(cluster).filter(BootstrapMessage.MapSummary::listsCaller).isPresent();
+    return clusters().size() == 1 || knownHolders >= (listsThisNode ? 1 : 2);
   }
 
   private boolean wasKnown(BootstrapMessage node) {

@@ -103,6 +103,13 @@ class IdentityPollTest {
     assertThat(decide(disks, "Yyy")).isEqualTo(expected);
   }
 
+  /// The true cluster is `y`. One of its seeds is gone for good, and its catalog has moved on.
+  @ParameterizedTest
+  @CsvSource({"xy?, yyy, y", "xy?, Yyy, y", "x??, Yyy, wait", "xy?, y??, wait"})
+  void aForeignDiskIsSetAsideAfterASeedWasReplaced(String seeds, String others, String expected) {
+    assertThat(decide(seeds, others, true)).isEqualTo(expected);
+  }
+
   private static long count(String disks, char kind) {
     return disks.chars().filter(disk -> disk == kind).count();
   }
@@ -121,6 +128,11 @@ class IdentityPollTest {
 
   /// @param elsewhere nodes that are no seeds; if there are any, they are the catalog of `y`
   private static String decide(String seeds, String elsewhere) {
+    return decide(seeds, elsewhere, false);
+  }
+
+  /// @param listedElsewhere whether the map of `y` has the node that decides, all the same
+  private static String decide(String seeds, String elsewhere, boolean listedElsewhere) {
     String disks = seeds + elsewhere;
     List<Member> nodes =
         IntStream.range(0, disks.length())
@@ -150,7 +162,9 @@ class IdentityPollTest {
                 nodes.get(i),
                 Optional.empty(),
                 cluster,
-                cluster.map(_ -> new BootstrapMessage.MapSummary(1, 1, catalog)),
+                cluster.map(_ ->
+                    new BootstrapMessage.MapSummary(
+                        1, 1, catalog, catalog.contains(endpoints.getFirst()) || listedElsewhere)),
                 Character.isUpperCase(disk),
                 cluster.isPresent() ? lost : List.of()));
       }
