@@ -28,6 +28,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [The fewest sites for a radius](fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Sites at drops, in a volume](sites-at-drops.md) | A query for the nearest drops, and annealing from drop to drop |
 | [A plan on billions in four dimensions](billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
+| [The bound in a solid volume](solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [Distributions that the searches were not tuned to](shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Areas, and questions of many megabytes](scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Cancelling queries, and sharing a node's cores](sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |

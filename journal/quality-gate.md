@@ -35,6 +35,7 @@ reshuffles the random numbers should pass. The case with coarse nets takes the m
 | Courier, warm | 202,000, 200, 1 | 121.2 to 122.0 | 122.6 | 1.078 to 1.086 | 1.091 |
 
 They were set at 80e598c, before the searches were [restructured](search-structure.md), and were not changed for it. When a search gets better, lower them.
+With [soft balls](solid-volumes.md), eight seeds gave factors of 1.175 to 1.188 on the cube and 1.159 to 1.185 on the 4-cube, whose ceilings are now 1.194 and 1.191.
 
 ## What it catches
 

@@ -103,7 +103,7 @@ class LayersTest {
         "cluster", "jobs", "archive", "tree", "partition", "membership", "catalog", "rpc", "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay("solver", "hull", "repair", "anneal", "cover", "state", "index", "greedy");
-    oneWay("bound", "raster", "volume", "exact", "lp", "tiling");
+    oneWay("bound", "raster", "lattice", "volume", "exact", "lp", "tiling");
     oneWay("search", "workingset", "schedule");
   }
 

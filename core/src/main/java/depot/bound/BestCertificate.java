@@ -58,6 +58,7 @@ final class BestCertificate {
 
   /// Reports a certificate if the weights add up to more than k, and the bound is the best yet.
   ///
+  /// @param drops the rows, by slot
   /// @param feasible multiples of the weight unit, of which no closed ball of the radius holds more
   ///   than 1
   void offer(Points drops, WeightedTiling feasible, double radius) {

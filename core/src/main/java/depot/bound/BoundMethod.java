@@ -1,13 +1,17 @@
 package depot.bound;
 
+import depot.bound.lattice.IndexedNet;
 import depot.bound.raster.RasterLp;
+import depot.bound.tiling.WeightedTiling;
 import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.plan.Siting;
 import depot.search.HoleMap;
 import depot.search.HoleSource;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.RasterLpSchedule;
+import depot.search.schedule.SoftBallSchedule;
 import depot.search.workingset.NetLevels;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -23,7 +27,9 @@ public enum BoundMethod {
   /// Weights on drops and solid discs, proved on a raster.
   SOLID_DISCS("bound by solid discs"),
   /// Weights on drops in three or four dimensions, proved by branch and bound.
-  VOLUME("bound in a volume");
+  VOLUME("bound in a volume"),
+  /// The same proof, of weights that are fitted to soft balls on a lattice.
+  SOFT_BALLS("bound by soft balls");
 
   /// Drops fill areas if their box-counting dimension is at least this, at about a quarter of the
   /// bound. Elsewhere the sweep does as well, and loses nothing to a raster.
@@ -49,8 +55,24 @@ public enum BoundMethod {
   /// The memory of a long search with discs. One stage takes half of it.
   private static final long RASTER_BYTES_PER_SITE = 400_000;
 
-  /// On the plane, the raster needs coordinates that resolve a small part of the bound.
+  /// A raster or a lattice needs coordinates that resolve a small part of the bound.
   private static final double MAX_COORDINATE_BOUNDS = 1 << 27;
+
+  /// A row is *sparse* if fewer than so many drops of the first net are within so many bounds,
+  /// unless it is an outlier that no ball holds together with another drop.
+  private static final int MIN_SOLID_NEIGHBOURS = 4;
+
+  private static final double NEIGHBOUR_RANGE_BOUNDS = 0.75;
+
+  /// Drops fill volumes if sparse rows hold at most this share of a certificate's weight.
+  private static final double MAX_SPARSE_SHARE = 0.02;
+
+  /// And if rows above this weight hold at most this share of a first fit, in which a ball holds 1.
+  private static final double HEAVY_ROW_WEIGHT = 0.2;
+
+  private static final double MAX_HEAVY_SHARE = 0.15;
+  private static final long MIN_VOLUME_CELLS_PER_SITE = 30;
+  private static final int SPARSE_SAMPLES = 4_096;
 
   private final String stepName;
 
@@ -86,11 +108,7 @@ public enum BoundMethod {
   ///
   /// @param bound about the one that will be proved
   static boolean fillAreas(Problem problem, Points net, double bound, ParallelLoop loop) {
-    double farthest = Arrays.stream(net.coordinates()).map(Math::abs).max().orElse(0);
-    return RasterLp.serves(problem.space(), bound)
-        && farthest < MAX_COORDINATE_BOUNDS * bound
-        && new NetLevels(net, loop).dimension(DIMENSION_CELLS_PER_SITE * problem.k())
-            >= MIN_SOLID_DIMENSION;
+    return RasterLp.serves(problem.space(), bound) && isSolid(problem, net, bound, loop);
   }
 
   /// The last test: whether the smallest disc has narrow holes around enough of a net's drops.
@@ -103,5 +121,47 @@ public enum BoundMethod {
     return solid
         >= (schedule.hasTimeForTwoStages() ? MIN_SOLID_SHARE : MIN_SOLID_SHARE_IN_ONE_STAGE)
             * SOLID_SAMPLES;
+  }
+
+  /// The first of three tests for [#SOFT_BALLS], by what is known before any query.
+  static boolean mayUseSoftBalls(Problem problem, SoftBallSchedule schedule) {
+    return forDrops(problem) == VOLUME
+        && problem.fixed().isEmpty()
+        && schedule.hasTimeForStage(problem.k());
+  }
+
+  /// The second test: whether the drops are dense where a certificate has its weight. A soft ball
+  /// says little about real ones that hold a few heavy rows.
+  ///
+  /// @param bound about the one that will be proved
+  static boolean fillVolumes(
+      Problem problem, IndexedNet net, Certificate certificate, double bound, ParallelLoop loop) {
+    Points rows = certificate.rows();
+    double sampled = 0;
+    double sparse = 0;
+    for (int row = 0; row < rows.size(); row += Math.ceilDiv(rows.size(), SPARSE_SAMPLES)) {
+      double[] at = rows.at(row);
+      boolean isSparse =
+          !net.hasDropsNear(at, NEIGHBOUR_RANGE_BOUNDS * bound, MIN_SOLID_NEIGHBOURS)
+              && net.hasDropsNear(at, 2 * bound, 2);
+      sampled += certificate.weights()[row];
+      sparse += isSparse ? certificate.weights()[row] : 0;
+    }
+    return net.drops().size() >= MIN_VOLUME_CELLS_PER_SITE * problem.k()
+        && sparse < MAX_SPARSE_SHARE * sampled
+        && isSolid(problem, net.drops(), bound, loop);
+  }
+
+  /// The last test: whether a first fit has spread its weight over light rows.
+  static boolean areLight(WeightedTiling rows) {
+    double heavy = Arrays.stream(rows.weights()).filter(weight -> weight > HEAVY_ROW_WEIGHT).sum();
+    return heavy <= MAX_HEAVY_SHARE * rows.total();
+  }
+
+  private static boolean isSolid(Problem problem, Points net, double bound, ParallelLoop loop) {
+    double farthest = Arrays.stream(net.coordinates()).map(Math::abs).max().orElse(0);
+    return farthest < MAX_COORDINATE_BOUNDS * bound
+        && new NetLevels(net, loop).dimension(DIMENSION_CELLS_PER_SITE * problem.k())
+            >= MIN_SOLID_DIMENSION;
   }
 }

@@ -3,6 +3,7 @@ package depot.bound;
 import depot.bound.exact.CandidateOracle;
 import depot.bound.exact.ExactLpStrategy;
 import depot.bound.exact.SweepOracle;
+import depot.bound.lattice.IndexedNet;
 import depot.bound.lp.LpStrategy;
 import depot.bound.lp.PackingLp;
 import depot.bound.lp.PricingPool;
@@ -19,6 +20,7 @@ import depot.search.schedule.BoundSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.RasterLpSchedule;
 import depot.search.schedule.Scheduler;
+import depot.search.schedule.SoftBallSchedule;
 import depot.search.workingset.NetRefiner;
 import depot.search.workingset.WorkingSet;
 import java.util.Arrays;
@@ -35,7 +37,8 @@ import java.util.stream.IntStream;
 /// It starts with a [GreedyPacking], and then runs a [StagedLpSearch] on the [PackingLp]. The
 /// search itself is heuristic and proves nothing. A bound rests on one step alone,
 /// [LpStrategy#makeFeasible], which leaves no ball with a weight above 1 wherever a site may stand.
-/// Where drops fill areas, a [RasterSearch] takes the place of the stages: see [BoundMethod].
+/// Where drops fill areas, a [RasterSearch] takes the place of the stages, and where they fill
+/// volumes a [SolidVolumeSearch]: see [BoundMethod].
 public final class BoundSearch {
   /// A greedy packing is sought up to this multiple of the bound that is known.
   private static final double MAX_PACKING_GAIN = 1.5;
@@ -81,6 +84,15 @@ public final class BoundSearch {
             improveWithDrops(problem, best.best(), bestRadius, workingSet, span, best::offer);
           }
         };
+    var softBalls = new SoftBallSchedule(scheduler);
+    if (start.lowerBound() > 0
+        && !best.isGapClosed()
+        && BoundMethod.mayUseSoftBalls(problem, softBalls)) {
+      boolean raised = searchWithSoftBalls(problem, workingSet, best, softBalls);
+      double bound = best.minRadius();
+      weighDrops.accept(scheduler);
+      return raised && best.minRadius() == bound ? BoundMethod.SOFT_BALLS : BoundMethod.VOLUME;
+    }
     var schedule = new RasterLpSchedule(scheduler, problem.k());
     if (start.lowerBound() > 0
         && !best.isGapClosed()
@@ -143,6 +155,35 @@ public final class BoundSearch {
                   .run(bound));
     }
     weighDrops.accept(scheduler);
+  }
+
+  /// Runs a [SolidVolumeSearch] if it suits the drops, and says whether it raised the bound. With
+  /// few sites it leaves most of the time unused.
+  private static boolean searchWithSoftBalls(
+      Problem problem, WorkingSet workingSet, BestCertificate best, SoftBallSchedule schedule) {
+    Scheduler scheduler = schedule.scheduler();
+    NetRefiner<Points> nets =
+        NetRefiner.forSolidVolume(workingSet, problem.k(), best.minRadius(), scheduler);
+    if (!nets.refine(scheduler)) {
+      return false;
+    }
+    boolean warm = isWeighted(best.best(), problem.k());
+    if (!warm) {
+      scheduler.runAbortably(
+          loop -> pack(problem, PricingPool.of(nets.current(), best.minRadius()), best, loop));
+    }
+    double before = best.minRadius();
+    double guess = before * (warm ? FIRST_GAIN_IF_WARM : FIRST_GAIN_IN_VOLUME);
+    IndexedNet net = scheduler.compute(loop -> IndexedNet.of(nets.current(), loop));
+    if (!scheduler.compute(
+        loop -> BoundMethod.fillVolumes(problem, net, best.best(), guess, loop))) {
+      return false;
+    }
+    schedule
+        .withOvertime()
+        .runAbortably(loop ->
+            new SolidVolumeSearch(problem, nets, workingSet, best, schedule, loop).run(net, guess));
+    return best.minRadius() > before;
   }
 
   /// Whether it is more than k + 1 witnesses.

@@ -8,6 +8,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.query.NetQuery;
+import depot.query.OutermostDropsQuery;
 import depot.search.HullSource;
 import depot.search.NetSource;
 import depot.spatial.NestedGrid;
@@ -52,6 +53,7 @@ public final class NetFetcher implements NetSource {
   private final int updatedCells;
   private final NavigableMap<Integer, CachedNet> nets;
   private final Map<Integer, Net> served = new ConcurrentHashMap<>();
+  private final Map<Integer, Points> outermostByLevel = new ConcurrentHashMap<>();
   private final ReentrantLock refineLock = new ReentrantLock();
 
   /// With nothing cached and every partition asked, so that every sample's error holds for all of
@@ -135,6 +137,21 @@ public final class NetFetcher implements NetSource {
     }
     int coarseLevel = Math.min(net.level(), finestLevelWith(updatedCells));
     return net.including(served.computeIfAbsent(coarseLevel, this::upToDate));
+  }
+
+  @Override
+  public Points outermost(Coreset net) {
+    if (net.error() == 0) {
+      return Points.of(space);
+    }
+    int level = NestedGrid.levelFor(space, net.error());
+    Points found = outermostByLevel.get(level);
+    if (found == null) {
+      var query = OutermostDropsQuery.ofBorder(net.points(), level);
+      found = query.sites().isEmpty() ? query.sites() : cut.ask(query).drops(space);
+      outermostByLevel.put(level, found);
+    }
+    return found;
   }
 
   private Net upToDate(int level) {

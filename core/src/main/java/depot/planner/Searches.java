@@ -80,6 +80,10 @@ final class Searches {
     return best;
   }
 
+  WorkingSet workingSet() {
+    return workingSet;
+  }
+
   double radius() {
     return radius;
   }

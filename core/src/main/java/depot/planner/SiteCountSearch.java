@@ -28,6 +28,12 @@ final class SiteCountSearch {
       List.of(0.1, 0.13, 0.18, 0.26, 0.44, 1.0);
   private static final int FEW_SITES = 200;
 
+  /// In a volume, a short round ends several per cent above the radius of a long one, and the
+  /// estimate raises that error to the power of the dimension. So there are two equal rounds.
+  private static final List<Double> ROUND_SHARES_IN_VOLUME = List.of(0.5, 1.0);
+
+  private static final double MIN_VOLUME_DIMENSION = 2.3;
+
   /// A round shorter than this many tallies would tell less than the first guess does. The last two
   /// are always tried, since that guess alone would often miss.
   private static final int MIN_TALLIES_PER_ROUND = 12;
@@ -38,11 +44,16 @@ final class SiteCountSearch {
   /// with the dimension, by a step for each.
   private static final double BOUND_PER_GAP = 0.6;
 
+  private static final double BOUND_PER_GAP_IN_VOLUME = 0.64;
   private static final double RADIUS_PER_GAP = 0.5;
   private static final double RADIUS_PER_GAP_PER_DIMENSION = 0.12;
+  private static final double MAX_RADIUS_PER_GAP = 0.875;
 
   /// After a miss, the next round aims this much beyond the radius.
   private static final double MARGIN_AFTER_MISS = 0.015;
+
+  /// The same after a success in a volume, where the next round is no longer.
+  private static final double MARGIN_IN_VOLUME = 0.006;
 
   /// A searched layout is tight in every cell, so it can be patched only if it misses by less.
   private static final double MAX_PATCHABLE_RATIO = 1.002;
@@ -82,8 +93,11 @@ final class SiteCountSearch {
   private void lowerSiteCount(Scheduler scheduler) {
     double guess =
         Math.min(
-            picks(RADIUS_PER_GAP + RADIUS_PER_GAP_PER_DIMENSION * dimension),
+            picks(
+                Math.min(
+                    MAX_RADIUS_PER_GAP, RADIUS_PER_GAP + RADIUS_PER_GAP_PER_DIMENSION * dimension)),
             guessFromLowerBound(scheduler));
+    Points audited = Points.of(space);
     DraftPlan last = null;
     for (double round : rounds(guess, scheduler)) {
       OptionalInt k = nearestUndecided(Math.ceil(guess), scheduler);
@@ -94,20 +108,34 @@ final class SiteCountSearch {
       int sites = k.getAsInt();
       Searches searches =
           searches(last != null && last.problem().k() <= sites ? grown(last, sites) : fresh(sites));
+      searches.workingSet().add(audited);
       searches.shrinkRadius(sites, scheduler.share(round));
+      audited = searches.workingSet().added();
       last = searches.best();
       boolean met = cover.isMetBy(searches.radius());
       if (met || cover.isMetBy(searches.radius() / MAX_PATCHABLE_RATIO)) {
         bounds.offer(met ? last.sites() : cover.completed(last.sites()));
       }
-      guess = estimate(sites, searches.radius() * (met ? 1 : 1 + MARGIN_AFTER_MISS));
+      guess = estimate(sites, searches.radius() * (1 + margin(met)));
     }
   }
 
   private List<Double> rounds(double guess, Scheduler scheduler) {
     double min = scheduler.shareOfTimeLeft(MIN_TALLIES_PER_ROUND * tallySeconds);
-    return (guess < FEW_SITES ? ROUND_SHARES_FOR_FEW_SITES : ROUND_SHARES)
+    List<Double> forManySites = isVolume() ? ROUND_SHARES_IN_VOLUME : ROUND_SHARES;
+    return (guess < FEW_SITES ? ROUND_SHARES_FOR_FEW_SITES : forManySites)
         .stream().filter(share -> share >= Math.min(ALWAYS_TRIED_SHARE, min)).toList();
+  }
+
+  private boolean isVolume() {
+    return dimension >= MIN_VOLUME_DIMENSION;
+  }
+
+  private double margin(boolean succeeded) {
+    if (!succeeded) {
+      return MARGIN_AFTER_MISS;
+    }
+    return isVolume() ? MARGIN_IN_VOLUME : 0;
   }
 
   /// How many picks farthest-first makes before the question's radius is this fraction of their
@@ -136,7 +164,7 @@ final class SiteCountSearch {
   }
 
   private void raiseLowerBound(Scheduler scheduler) {
-    double guess = picks(BOUND_PER_GAP);
+    double guess = picks(isVolume() ? BOUND_PER_GAP_IN_VOLUME : BOUND_PER_GAP);
     DraftPlan last = null;
     for (double round : rounds(guess, scheduler)) {
       OptionalInt k = nearestUndecided(Math.floor(guess), scheduler);
@@ -157,7 +185,7 @@ final class SiteCountSearch {
       if (proved) {
         bounds.offer(last.certificate(), k.getAsInt());
       }
-      guess = estimate(k.getAsInt(), bound * (proved ? 1 : 1 - MARGIN_AFTER_MISS));
+      guess = estimate(k.getAsInt(), bound * (1 - margin(proved)));
     }
   }
 

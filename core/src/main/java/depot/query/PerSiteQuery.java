@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 
 /// A query that finds drops around each of some sites.
 public sealed interface PerSiteQuery extends PartitionQuery<AuditResult>
-    permits AuditQuery, NearestDropsQuery {
+    permits AuditQuery, NearestDropsQuery, OutermostDropsQuery {
   Points sites();
 
   @Override

@@ -24,12 +24,13 @@ import java.util.List;
 ///
 /// ```
 /// query    = version:1 kind:1 space:1 (net | density | audit | nearest | lookup | count |
-///            ancestry | area | occupancy)
+///            ancestry | area | occupancy | outermost)
 /// net      = level:4 budget:4 from to entry*
 ///   from, to = count:1 point?
 /// density  = side:8 budget:4
 /// audit    = beyond:8 points
 /// nearest  = within:8 points
+/// outermost = level:4 points direction:1*, with one direction for each coordinate
 /// lookup   = points
 /// count    = nothing
 /// ancestry = (count:4 entry*)*
@@ -50,6 +51,7 @@ final class QueryCodec {
   private static final byte DENSITY = 9;
   private static final byte OCCUPANCY = 12;
   static final byte HULLS = 13;
+  private static final byte OUTERMOST = 14;
 
   private QueryCodec() {}
 
@@ -91,6 +93,15 @@ final class QueryCodec {
     Points points = query.sites();
     return endWith(
         header(NEAREST, points.space(), 8 + size(points)).putDouble(query.within()), points);
+  }
+
+  static byte[] encode(OutermostDropsQuery query) {
+    Points middles = query.sites();
+    ByteBuffer bytes =
+        header(OUTERMOST, middles.space(), 4 + size(middles) + query.directions().length)
+            .putInt(query.level());
+    Arrays.stream(middles.coordinates()).forEach(bytes::putDouble);
+    return bytes.put(query.directions()).array();
   }
 
   static byte[] encode(DropLookupQuery query) {
@@ -141,6 +152,7 @@ final class QueryCodec {
               double within = bytes.getDouble();
               yield new NearestDropsQuery(points(bytes, space, bytes.remaining()), within);
             }
+            case OUTERMOST -> outermostQuery(bytes, space);
             case DROP_LOOKUP -> new DropLookupQuery(points(bytes, space, bytes.remaining()));
             case COUNT -> new CountQuery(space);
             case ANCESTRY -> ancestryQuery(bytes, space);
@@ -158,6 +170,14 @@ final class QueryCodec {
       earlier.add(coverage(bytes, bytes.getInt()));
     }
     return new AncestryQuery(space, earlier);
+  }
+
+  private static OutermostDropsQuery outermostQuery(ByteBuffer bytes, Space space) {
+    int level = bytes.getInt();
+    var directions = new byte[bytes.remaining() / (Double.BYTES + 1)];
+    Points middles = points(bytes, space, directions.length * Double.BYTES);
+    bytes.get(directions);
+    return new OutermostDropsQuery(middles, level, directions);
   }
 
   private static NetQuery netQuery(ByteBuffer bytes, Space space) {

@@ -19,6 +19,12 @@ public interface NetSource {
     return HullSource.NONE;
   }
 
+  /// More drops for a net of a Euclidean space: the outermost ones of the cells at its border. They
+  /// are only a hint, and cost about as much as an audit.
+  default Points outermost(Coreset net) {
+    return Points.of(net.points().space());
+  }
+
   /// Real drops, in Z-order, one from each occupied cell of a grid.
   ///
   /// @param error every drop is within this distance of one of the points: a cell's diagonal, or

@@ -1,5 +1,6 @@
 package depot.spatial;
 
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,9 @@ public final class KdTree {
   /// Larger nodes keep a box. Their middle slots are over half of this apart, so each has its own
   /// entry in [#boxes].
   private static final int MAX_UNBOXED_SIZE = 64;
+
+  /// Inside a pool, the halves of a node of this size are built in parallel.
+  private static final int MIN_FORK_SIZE = 1 << 17;
 
   private final int components;
   private final double[] values;
@@ -42,6 +46,14 @@ public final class KdTree {
   /// The index of the nearest vector other than `excluded`, or -1 if there is none.
   public int nearestExcept(double[] query, int offset, int excluded) {
     var search = new NearestSearch(query, offset, excluded, -1);
+    search.visit(0, vectorAtSlot.length);
+    return search.nearest;
+  }
+
+  /// The index of the nearest vector that is closer than a chord, or -1 if there is none.
+  public int nearestWithin(double[] query, int offset, double chord) {
+    var search = new NearestSearch(query, offset, -1, -1);
+    search.leastSquare = chord * chord;
     search.visit(0, vectorAtSlot.length);
     return search.nearest;
   }
@@ -128,8 +140,14 @@ public final class KdTree {
       int component = widestComponent(from, to);
       select(from, to - 1, middle, component);
       componentAtSlot[middle] = (byte) component;
-      build(from, middle);
-      build(middle + 1, to);
+      if (to - from >= MIN_FORK_SIZE && ForkJoinTask.inForkJoinPool()) {
+        ForkJoinTask.invokeAll(
+            ForkJoinTask.adapt(() -> build(from, middle)),
+            ForkJoinTask.adapt(() -> build(middle + 1, to)));
+      } else {
+        build(from, middle);
+        build(middle + 1, to);
+      }
       if (to - from > MAX_UNBOXED_SIZE) {
         int box = boxOf(middle);
         System.arraycopy(values, middle * components, boxes, box, components);
@@ -239,7 +257,8 @@ public final class KdTree {
         }
         return;
       }
-      if (nearest >= 0 && squaredChordToBox(from, to, query, offset) >= leastSquare) {
+      if (leastSquare < Double.POSITIVE_INFINITY
+          && squaredChordToBox(from, to, query, offset) >= leastSquare) {
         return;
       }
       int middle = (from + to) >>> 1;

@@ -9,9 +9,11 @@ import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Siting;
 import depot.planner.BruteForce;
+import depot.search.Deadline;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
+import depot.search.schedule.WorkClock;
 import depot.search.workingset.WorkingSet;
 import depot.solver.greedy.FarthestFirst;
 import depot.spatial.ZOrder;
@@ -26,6 +28,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BoundSearchTest {
@@ -97,6 +100,43 @@ class BoundSearchTest {
     Points drops = square();
     Certificate best = search(drops, 50, witnesses(drops, 50), Schedulers.ofTicks(60_000, 2, 1));
     assertThat(best.lowerBound()).isGreaterThan(Math.sqrt(1 / (50 * Math.PI)));
+  }
+
+  /// Twenty balls that cover a unit cube have at least its volume.
+  @ParameterizedTest
+  @CsvSource({"EUCLIDEAN_3, 0.2286", "EUCLIDEAN_4, 0.3173"})
+  void softBallsProveAFilledCubeAboveTheBoundOfItsVolume(Space space, double byVolume) {
+    Points cube =
+        new Points(space, new SplittableRandom(1).doubles(30_000L * space.axes()).toArray());
+    Points outlier =
+        new Points(space, new SplittableRandom(2).doubles(space.axes(), 1e3, 1e4).toArray());
+    var found = new ArrayList<Certificate>();
+
+    assertThat(methodFor(cube.concat(outlier), 21, found)).isEqualTo(BoundMethod.SOFT_BALLS);
+
+    Points rows = found.getLast().rows();
+    assertThat(found.getLast().lowerBound()).isGreaterThan(byVolume);
+    assertProved(found.getLast(), problem(cube, 21));
+    assertThat(distinct(rows.select(ZOrder.of(rows)))).hasSize(rows.size());
+  }
+
+  @Test
+  void theTailsOfAGaussianAreTooSparseForSoftBalls() {
+    var random = new SplittableRandom(1);
+    var coordinates = new double[4 * 30_000];
+    Arrays.setAll(coordinates, _ -> random.nextGaussian());
+    assertThat(methodFor(new Points(Space.EUCLIDEAN_4, coordinates), 50, new ArrayList<>()))
+        .isEqualTo(BoundMethod.VOLUME);
+  }
+
+  /// Audits have found every drop again, and none may become two rows.
+  private static BoundMethod methodFor(Points drops, int k, List<Certificate> found) {
+    var net = new NetSource.Coreset(drops.select(ZOrder.of(drops)), 0);
+    var workingSet = new WorkingSet(drops.space(), (_, _) -> net);
+    workingSet.add(drops);
+    var scheduler = new Scheduler(1, Deadline.after(0.7, new WorkClock()), 1);
+    return BoundSearch.improve(
+        problem(drops, k), witnesses(drops, k), () -> 1e20, workingSet, scheduler, found::add);
   }
 
   @Test

@@ -48,8 +48,9 @@ class QualityGateTest {
     SOLID_SQUARE("uniform-2d", 2_000_000, 100, 3, 0.0666, 1.082),
     /// The drops fill their cells, so the sites are annealed against hulls.
     DENSE_SQUARE("uniform-2d", 2_000_000, 300, 1.5, 0.03745, 1.195),
-    CUBE("uniform-3d", 200_000, 100, 2, 0.166, 1.292),
-    HYPERCUBE("uniform-4d", 100_000, 50, 2, 0.3395, 1.335),
+    /// These two fill a volume, so the bound is fitted to soft balls.
+    CUBE("uniform-3d", 200_000, 100, 2, 0.166, 1.194),
+    HYPERCUBE("uniform-4d", 100_000, 50, 2, 0.3395, 1.191),
     COURIER_AT_DROPS("courier", 200_000, 200, 2, 132_900, 1.185),
     SQUARE_AT_DROPS("uniform-2d", 200_000, 200, 1, 0.0475, 1.222),
     COURIER_AMONG_CANDIDATES("courier", 200_000, 200, 1, 134_500, 1.077),

@@ -18,7 +18,7 @@ public final class BoundSchedule {
 
   /// A stage without its proof adds nothing, and one pause of the machine can make a proof late. So
   /// a proof may overrun the deadline by this share of the search's time.
-  private static final double MAX_OVERTIME_SHARE = 0.06;
+  static final double MAX_OVERTIME_SHARE = 0.06;
 
   /// But only if its stage has had at least this share of all the time so far.
   private static final double MIN_STAGE_SHARE_FOR_OVERTIME = 1.0 / 8;

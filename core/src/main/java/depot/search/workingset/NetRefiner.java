@@ -76,6 +76,16 @@ public final class NetRefiner<T> {
     return refiner;
   }
 
+  /// The same, starting with a net that shows whether drops fill a volume.
+  public static NetRefiner<Points> forSolidVolume(
+      WorkingSet workingSet, int k, double radius, Scheduler scheduler) {
+    var refiner =
+        new NetRefiner<Points>(
+            workingSet, scheduler, (net, _) -> net, new ConcurrentSkipListMap<>());
+    refiner.requestForBound(NetSizes.firstForSolidVolume(k), radius);
+    return refiner;
+  }
+
   /// For another thread: the same nets, which it takes up in its own time.
   public NetRefiner<T> copy() {
     var copy = new NetRefiner<>(workingSet, scheduler, indexer, requests);

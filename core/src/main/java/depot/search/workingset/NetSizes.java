@@ -51,6 +51,8 @@ public final class NetSizes {
   private static final int FIRST_BOUND_CELLS_PER_SITE = 50;
   private static final int PRICED_CELLS_PER_ROW = 16;
   private static final int THINNED_CELLS_PER_ROW = 40;
+  private static final int FIRST_SOLID_CELLS_PER_SITE = 140;
+  private static final double CELLS_PER_LATTICE_NODE = 2.2;
 
   /// A net for pricing that is larger than this many coarse nets gains too little to be worth a
   /// fetch, which would delay audits. It is used only if it is cached.
@@ -100,6 +102,15 @@ public final class NetSizes {
     return forBound(
         Math.min(
             MAX_RASTER_COARSE_NETS * coarse(k), Math.max(cachedCells, coarseNets * coarse(k))));
+  }
+
+  /// For a lattice of this many nodes, each of which chooses its nearest drop.
+  public static int forLattice(double nodes) {
+    return forBound(CELLS_PER_LATTICE_NODE * nodes);
+  }
+
+  static int firstForSolidVolume(int k) {
+    return forBound((double) FIRST_SOLID_CELLS_PER_SITE * k);
   }
 
   static int firstForBound(int k) {

@@ -5,6 +5,7 @@ import depot.geometry.Space;
 import depot.search.HoleSource;
 import depot.search.HullSource;
 import depot.search.NetSource;
+import depot.search.schedule.AsyncCall;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -68,6 +69,12 @@ public final class WorkingSet implements AutoCloseable {
   /// See [NetSource#hulls].
   public HullSource hulls() {
     return nets.hulls();
+  }
+
+  /// Starts to fetch the [NetSource#outermost] drops for the first net of a solid volume.
+  public AsyncCall<Points> fetchOutermost(int k, Scheduler scheduler) {
+    return scheduler.start(
+        () -> nets.outermost(fetch(0, NetSizes.firstForSolidVolume(k), scheduler)));
   }
 
   NetSource.Coreset fetch(double error, int cells, Scheduler scheduler) {

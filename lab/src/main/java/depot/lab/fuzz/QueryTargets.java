@@ -19,6 +19,7 @@ import depot.query.InternalQuerySeeds;
 import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.OccupancyQuery;
+import depot.query.OutermostDropsQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.spatial.Area;
@@ -75,6 +76,11 @@ public final class QueryTargets {
       queries.add(new AuditQuery(AuditRequest.counting(points)));
       queries.add(new AuditQuery(AuditRequest.beyond(points, 0.5)));
       queries.add(new NearestDropsQuery(points, 0.5));
+      if (space != Space.GEO) {
+        queries.add(
+            new OutermostDropsQuery(
+                points, 64 * space.axes(), new byte[points.coordinates().length]));
+      }
       queries.add(new DropLookupQuery(points.concat(FuzzSeeds.extremes(space))));
       var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
       var area = new Area(space, List.of(), List.of(triangle));
