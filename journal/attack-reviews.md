@@ -123,12 +123,13 @@ assertions, and a refused connection never counts as success. It now passes if e
 
 ## A fifth reading: the latest fixes, and closed requests
 
-**Read:** the chain, the publisher, the moves, repair and sweep of bodies, the reading of the leader's clock without a commit, plan requests, the schedule, the map's commands, and `ingest`, `backup` and `restore`.
-Not read: replication, the store, identity and the status. No way was found to lose acknowledged drops or a named plan.
+**Read:** the chain, the publisher, the moves, repair and sweep of bodies, the reading of the leader's clock without a commit, plan requests, the schedule, the map's commands, and `ingest`, `backup` and `restore`;
+more quickly, the status, the restart gate, catching up, a partition's contents and its loads. Not read: identity, the log's files, runs, merges and the transport. No way was found to lose acknowledged drops or a named plan.
 
 **The limit on closed requests is gone.** A request was withdrawn, 1,000 newer notes displaced it, and a planner that had missed the withdrawal published. Closed requests now have a table of their own, of 16 MiB, and their notes
 omit the question. When one is dropped, the chain keeps the time at which it was closed. A `publish` says how old its request is, and is refused if the request had begun by then, or up to 30 s later.
-The tests are in `PlanArchiveTest`. `publish` and the chain's checkpoint changed at format level 1, so a catalog from before this change is not readable.
+The tests are in `PlanArchiveTest`, and failed with the fix switched off. The first version of the fix trusted an age that was capped at the question's seconds, which a node that was paused just after
+reading a note could understate (`PlanRequestsTest`). `publish` and the chain's checkpoint changed at format level 1, so a catalog from before this change is not readable.
 
 | Option | Why not |
 |---|---|
@@ -138,4 +139,3 @@ The tests are in `PlanArchiveTest`. `publish` and the chain's checkpoint changed
 **Suspicions, not shown.**
 - Two planners work on one request, the first publishes, and its plan is deleted before the second is done. The second then publishes too.
 - A node that holds no plan asks the catalog only at its start. If a late command lists a plan on it afterwards, it is `ready` without that copy until a holder's next round. The status counts the copy as missing.
-- A node reads a request's note and is paused at once, until a later withdrawal has been forgotten. It caps the request's age at the question's seconds, so its planner could still publish.

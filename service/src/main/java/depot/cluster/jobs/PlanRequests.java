@@ -186,6 +186,7 @@ public final class PlanRequests {
       throws InterruptedException, ArchiveUnavailableException {
     JobStatus status = followed.get(request);
     if (status == null) {
+      long lookupNanos = nanoClock.getAsLong();
       PlanChainReply trace = archive.trace(request, null);
       Optional<RequestState> noted = stateIn(trace);
       if (noted.isEmpty()) {
@@ -195,7 +196,7 @@ public final class PlanRequests {
         return noted;
       }
       Note note = noteIn(trace).orElseThrow();
-      status = follow(clientFor(request, note), note);
+      status = follow(clientFor(request, note, lookupNanos), note);
     }
     return Optional.of(status.readAfter(Timeouts.LONG_POLL));
   }
@@ -239,7 +240,7 @@ public final class PlanRequests {
               .formatted(request));
     }
     close(request, note, new RequestState.Withdrawn());
-    clientFor(request, note).withdraw();
+    clientFor(request, note, nanoClock.getAsLong()).withdraw();
     return true;
   }
 
@@ -352,11 +353,14 @@ public final class PlanRequests {
         .orElseThrow();
   }
 
-  private PlanJobClient clientFor(String request, Note note) {
+  /// @param lookupNanos from before the note was read. The request is at least that old, which the
+  ///   chain must know if this node was paused since
+  private PlanJobClient clientFor(String request, Note note, long lookupNanos) {
     PlanJob question = note.question();
     Duration elapsed = Duration.ofMillis(calendar.millis() - note.askedAtMillis());
     double secondsElapsed = Math.clamp(elapsed.toMillis() / 1e3, 0, question.seconds() + 1);
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).begunAgo(secondsElapsed);
+    deadline = deadline.begunAgo(Math.max(0, deadline.startNanos() - lookupNanos) / 1e9);
     return new PlanJobClient(planners, request, question, deadline, null);
   }
 }

@@ -22,6 +22,8 @@ import depot.planner.PlanPublisher;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Three planners whose work ends when the test says so.
 class PlanRequestsTest {
@@ -98,6 +101,30 @@ class PlanRequestsTest {
 
     assertThat(nodes.getFirst().list().requests()).isEmpty();
     assertThat(nodes.getFirst().state("warm-up")).isEmpty();
+  }
+
+  /// The chain needs the true age: the request may have been withdrawn and forgotten meanwhile.
+  @Test
+  void aPauseAfterANoteWasReadCountsTowardsTheRequestsAge() throws Exception {
+    var working = new RequestState.Working("n0", null);
+    var note = new PlanRequests.Note(PlanJob.of(LONG, USER), 0, working);
+    archives.get(4).trace("a", JsonMapper.shared().writeValueAsString(note));
+    InstantSource pausing =
+        () -> {
+          skippedNanos = Duration.ofHours(1).toNanos();
+          return Instant.EPOCH.plus(Duration.ofHours(1));
+        };
+    var node =
+        new PlanRequests(
+            network.topologyOf("n4"),
+            network.peersOf("n4"),
+            archives.get(4),
+            () -> System.nanoTime() + skippedNanos,
+            pausing);
+
+    assertThat(node.state("a")).isPresent();
+
+    assertThat(job("a on n0").deadline().secondsElapsed()).isGreaterThan(3_590);
   }
 
   @Test
