@@ -78,14 +78,19 @@ final class Scrubber implements AutoCloseable {
       }
     } catch (IOException e) {
       // A replica that has stopped meanwhile may have changed its files.
-      if (running.equals(hosted.handle().running()) && !Thread.currentThread().isInterrupted()) {
+      if (isStillRunning(hosted, running)) {
         hosted.reportDamage(e.toString());
       }
     } catch (RuntimeException | InternalError e) {
-      LOG.atLevel(running.equals(hosted.handle().running()) ? Level.WARN : Level.DEBUG)
+      LOG.atLevel(isStillRunning(hosted, running) ? Level.WARN : Level.DEBUG)
           .setCause(e)
           .log("a scrub was interrupted by an error, and will be repeated");
     }
+  }
+
+  /// False once the replica that was being checked has stopped, or the node is stopping.
+  private static boolean isStillRunning(ReplicaLifecycle hosted, Optional<RunningReplica> checked) {
+    return checked.equals(hosted.handle().running()) && !Thread.currentThread().isInterrupted();
   }
 
   @Override
