@@ -73,3 +73,27 @@ took 1.05 to 1.11 s in eight runs on 8 quiet cores. The first timed plan of a cl
 dimensions, each new cut would need a new counting audit, and while drops arrive the plan would never be published. Counting just the difference of two cuts needs runs that end
 at the first, which merges do not respect. So a node remembers a slow counting audit's result for its large runs, and reads only the others when it meets the same sites again (`QueryResultCache`). A test
 checks that it equals a plain counting audit; no plan of that size has been run.
+
+## A regression, from the work on safety
+
+On the quiet machine, alternately, the very first plan on 100 million drops took 0.466, 0.527 and 0.492 s at `8e57a56`, and 0.641, 0.617 and 0.625 s at `dee3afd`.
+We traced it on 6 nodes, 36 partitions and 15 million drops, on 7 cores of a busy machine, with `-Xlog:class+load` as a clock: the moment at which a class is first loaded shows how far the request has come.
+
+| A plan with no search, with an `Idempotency-Key` | `8e57a56` | `bc3cf9b` | `6aa6ac8` |
+|---|---|---|---|
+| Commits in the catalog before the answer | 2 | 4 | 3 |
+| Classes loaded during the very first, on all nodes | 58 to 68 | 131, 141 | 60, 61 |
+
+- *Two more commits,* of about 26 and 21 ms on cold code: the lookup of the key, and the reading of the leader's clock before the pin ([five-seconds.md](five-seconds.md)).
+  The clock is now read by a call that commits nothing. That is sound, because the reading is only ever compared with the stamps of later entries: a deposed leader's is refused at publication, and the plan pins again.
+  The reservation of a schedule's name still commits its reading, which orders its commands.
+- *Code that the warm-up did not reach,* mostly on the node that takes the question: the lookup, the typed calls to the planner and for the body, and the check of polygons.
+  The warm-up now makes those calls for real, with arguments that change nothing.
+
+**Wrong guesses.** The binding of `plan.json` was warm already. Scrubbing took 60 ms of the 2.6 s of processor that the nodes used during one first plan.
+
+**What is left.** Alternately, on those 7 busy cores, the very first plan took 0.469, 0.473 and 0.409 s at `8e57a56`, and 0.557, 0.465 and 0.519 s with the fix. The next three plans took 0.27 to 0.35 s
+and 0.35 to 0.49 s. About 30 ms of the difference is outside the plan's steps, where the lookup of the key is, and about 20 ms is in the pin. The lookup stays ahead of the plan, since a replay must not wait for a planner or take its time.
+
+**The dry run can come too late.** A planner with fewer than 8 cores starts its warm-up only when drops arrive, and runs its three searches first. After one backfill of 19 s the first plan came before the dry run,
+and took 1.8 s. The order has not been changed.
