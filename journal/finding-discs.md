@@ -68,7 +68,8 @@ sweep stays, and `BoundMethod` takes discs only where the map of holes shows tha
 - **One long stage.** With a short sweep as the only safeguard, a proof that ended 0.07% light at the deadline left 32.0 km in place of 34.7.
   A quick first stage with discs now comes first. It costs about 0.03 km, and leaves 34.3.
 - **Switching as soon as a late bitmap arrived.** On a cold JVM the interrupted sweep had proved nothing, and the raster then ran out of time: 29.1 km after six
-  seconds. A late bitmap is now used only if two stages still fit, and that run gives 33.0.
+  seconds. Asking for the time of two stages was too strict: a first ten-second plan on nine threads then kept to the sweep, with 32.9 km and a factor of 1.121.
+  A late bitmap is now used if 2.4 times the shortest stage is left, and that plan proves 34.57 km and 1.061. On a cold JVM it has no earlier weighted certificate.
 - **At least seven rounds a stage** missed a two-second deadline in two runs of three. A late stage may now do with five.
 
 ## Limits
@@ -76,4 +77,5 @@ sweep stays, and `BoundMethod` takes discs only where the map of holes shows tha
 - No disc was found around a pole. Cells narrow towards it, and holes are measured across at most 27 of them. Discs serve at 72°, and drops serve everywhere.
 - A warm plan keeps the earlier certificate until it beats it, but its search starts from nothing.
 - After a lost partition or batch, all discs are withdrawn, even those that other drops still fill.
+- On a cold JVM a one-second plan can end with no weighted certificate: 0.151 where the sweep gave 0.160, for 50 sites in a square.
 - A plan for the fewest sites uses no discs.

@@ -135,11 +135,11 @@ public final class BoundSearch {
                 .holes()
                 .fetch(net, RasterSearch.CELL_DIAGONAL_BOUNDS * guess, scheduler::isOver)
                 .filter(map -> BoundMethod.holdDiscs(map, net, guess, schedule)));
-    // A late map is worth the interruption only if a safeguarding stage still fits.
+    // A late map is worth the interruption only if a stage fits with time to spare.
     BooleanSupplier hasTime =
         schedule.waitForHoles().await(holes).isPresent()
             ? schedule::hasTimeForStage
-            : schedule::hasTimeForTwoStages;
+            : schedule::hasTimeToSwitch;
     weighDrops.accept(
         scheduler.until(() ->
             holes.isDone()

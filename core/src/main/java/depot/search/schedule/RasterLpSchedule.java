@@ -9,6 +9,9 @@ public final class RasterLpSchedule {
   /// Other methods do better with less work than this.
   private static final double MIN_WORK = 1.5;
 
+  /// A map of holes that has just been fetched has computed nothing yet, and the code may be cold.
+  private static final double MIN_WORK_TO_SWITCH = 2.4;
+
   /// With this much work in all, the shortest stage runs first, as a safeguard.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
 
@@ -59,6 +62,10 @@ public final class RasterLpSchedule {
 
   public boolean hasTimeForStage() {
     return workLeft() >= MIN_WORK;
+  }
+
+  public boolean hasTimeToSwitch() {
+    return workLeft() >= MIN_WORK_TO_SWITCH;
   }
 
   public boolean hasTimeForTwoStages() {
