@@ -138,8 +138,8 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
         Double.POSITIVE_INFINITY);
   }
 
-  /// Removes sites until `count` are left, each time the one that leaves the smallest *gap*: the
-  /// longest distance from one of its drops to the next depot.
+  /// Removes sites until `count` are left. A site's *gap* is the longest distance from one of its
+  /// drops to the next depot. Of the sites with small gaps, those go first that uncover least.
   ///
   /// @param maxGapRadii it stops before a gap of more than this many times the radius on the net
   Points reduced(Points sites, Points net, int count, double maxGapRadii) {
@@ -165,6 +165,9 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
   /// The gap that each of at least two sites would leave, as a chord.
   private static final class Gaps {
     private final double[] gaps;
+
+    /// For each site, the sum of the squared lengths by which its drops would exceed the radius.
+    private final double[] losses;
 
     /// For each site, those whose gaps would grow without it, or on which its own gap depends.
     private final List<Set<Integer>> neighbours = new ArrayList<>();
@@ -195,22 +198,30 @@ record SiteExchange(Problem problem, BooleanSupplier cancelled) {
           }
         }
       }
+      losses = new double[gaps.length];
+      for (int drop = 0; drop < nearest.length; drop++) {
+        double chord = Math.sqrt(depots.squaredChord(next[drop], values, drops.offset(drop)));
+        if (nearest[drop] < losses.length && chord > radius) {
+          losses[nearest[drop]] += Vec.square(chord - radius);
+        }
+      }
     }
 
-    /// At most `count` sites with small gaps, of which no two are neighbours.
+    /// At most `count` sites with small gaps and low losses, of which no two are neighbours.
     BitSet smallest(int count, double maxGap) {
+      double limit =
+          Math.min(maxGap, MAX_GAP_RATIO_IN_PASS * Arrays.stream(gaps).min().orElseThrow());
       List<Integer> order =
           IntStream.range(0, gaps.length)
+              .filter(site -> gaps[site] <= limit)
               .boxed()
-              .sorted(Comparator.comparingDouble(site -> gaps[site]))
+              .sorted(
+                  Comparator.<Integer>comparingDouble(site -> losses[site])
+                      .thenComparingDouble(site -> gaps[site]))
               .toList();
-      double limit = Math.min(maxGap, MAX_GAP_RATIO_IN_PASS * gaps[order.getFirst()]);
       var chosen = new BitSet();
       for (int site : order) {
-        if (gaps[site] > limit || chosen.cardinality() == count) {
-          break;
-        }
-        if (neighbours.get(site).stream().noneMatch(chosen::get)) {
+        if (chosen.cardinality() < count && neighbours.get(site).stream().noneMatch(chosen::get)) {
           chosen.set(site);
         }
       }
