@@ -34,6 +34,10 @@ two to three times overloaded. Every radius is an audited one. Runs are single u
 
 The radius over the hulls was within 0.04 km of the audited one in those ten-second runs. The 170,081 cells took 1.0 s to read on four cores.
 
+Two threads did as well as three. So when hulls are cached and there are at least 12 ms of processor time for each site, a fresh plan gives the bound three
+quarters of its threads, not five eighths. Whole ten-second plans on four threads, one run each, gave 36.70 / 34.28 km = 1.070 with two threads for the sites,
+and 36.82 / 34.57 = 1.065 with one. With cold code and nothing cached they reached 36.86 and 36.88 km.
+
 ## When it loses
 
 Hulls fill in the gaps between sparse drops, which the cover search makes use of. The share of the occupied cells that are *full*, with a drop within a fifth of
@@ -77,7 +81,8 @@ from the origin. The date line needs no special case, since sites are vectors an
   stages now aim below k, and polishing swaps a cheap site for one at a large violation. At 0.7 s of counted work, the worst of six seeds fell from 44.1 to 38.3 km.
 - The first walk skipped only nodes inside the quadrilateral of a cell's corner drops. A road has no inside, so it read every drop. It now stops at boxes of a few sub-cells.
 - We reserved time for the last audit by timing one of the greedy sites. That one is far quicker, since few drops are near its radius, and one-second plans lost
-  their only result. A search with one stage now reserves more.
+  their only result. A search with one stage now reserves more. A cold ten-second plan on four cores ended at 39.9 km, probably for the same reason, so the
+  last stage now leaves up to three audits' time, and its audit is awaited for 3% beyond the end.
 
 ## What remains
 

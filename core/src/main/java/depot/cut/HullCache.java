@@ -96,6 +96,11 @@ public final class HullCache {
           : Optional.of(new HullSummary(exponent, hulls));
     }
 
+    @Override
+    public boolean isCached() {
+      return hasGrid();
+    }
+
     /// Starts with a sample. No cells if it is too sparse, and an overflow if it has too many.
     private CellHulls fetchIfDense(int exponent, int depots, double minFullShare) {
       long drops = cut.coverage().drops();
@@ -154,6 +159,10 @@ public final class HullCache {
     return byExponent.reversed().keySet().stream()
         .filter(known -> known > min - EXPONENT_TOLERANCE && known < max + EXPONENT_TOLERANCE)
         .findFirst();
+  }
+
+  private synchronized boolean hasGrid() {
+    return !byExponent.isEmpty();
   }
 
   private synchronized Optional<Remembered> remembered(int exponent) {

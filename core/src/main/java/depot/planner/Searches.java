@@ -30,6 +30,9 @@ final class Searches {
   /// On a surface, the search for sites spends much of its time waiting for nets and audits.
   private static final double BOUND_THREAD_SHARE_IN_2D = 5.0 / 8;
 
+  /// Annealing against hulls levels off long before the bound does.
+  private static final double BOUND_THREAD_SHARE_BESIDE_HULLS = 3.0 / 4;
+
   /// Before balls centred at drops, this share of the time goes to a bound that no new drop can
   /// lower.
   private static final double ANY_CENTRE_SHARE = 0.3;
@@ -121,10 +124,19 @@ final class Searches {
     scheduler
         .until(() -> best.meetsFactor(Math.max(targetFactor, OPTIMAL_FACTOR), radius))
         .runSideBySide(
-            best.problem().space().axes() == 2 ? BOUND_THREAD_SHARE_IN_2D : 0.5,
+            boundThreadShare(scheduler),
             share -> shrinkRadius(siteCount, share),
             this::raiseBoundForSiting);
     workingSet.close();
+  }
+
+  private double boundThreadShare(Scheduler scheduler) {
+    var start = new Solution(best.sites(), radius);
+    if (!best.searched()
+        && RadiusSearch.needsFewThreads(best.problem(), start, workingSet, scheduler)) {
+      return BOUND_THREAD_SHARE_BESIDE_HULLS;
+    }
+    return best.problem().space().axes() == 2 ? BOUND_THREAD_SHARE_IN_2D : 0.5;
   }
 
   void shrinkRadius(int siteCount, Scheduler scheduler) {

@@ -17,6 +17,11 @@ public interface HullSource {
   /// @param coarse whether larger cells will do, which are quicker to fetch and to use
   Optional<HullSummary> fetch(double radius, int depots, double minFullShare, boolean coarse);
 
+  /// Whether an earlier plan found the drops dense enough for hulls, and those are cached.
+  default boolean isCached() {
+    return false;
+  }
+
   /// The hulls of all drops, in cells of side `2^exponent`.
   record HullSummary(int exponent, CellHulls hulls) {}
 }

@@ -78,7 +78,9 @@ record HullMethod(
       }
       audit = startAudit(cover.get());
     }
-    while (audit != null && cover.isPresent() && absorb(audit, annealer, span)) {
+    Scheduler wait = schedule.withGrace();
+    while (audit != null && cover.isPresent() && absorb(audit, annealer, wait)) {
+      wait = span;
       cover =
           schedule.repair().flatMap(s -> annealer.polish(s, s, MIN_POLISHING_ROUNDS, REPAIR_BAND));
       audit = cover.map(this::startAudit).orElse(null);

@@ -94,6 +94,15 @@ public final class RadiusSearch {
     }
   }
 
+  /// Whether a fresh search is likely to anneal against hulls, and would then lose next to nothing
+  /// with only a quarter of a scheduler's threads.
+  public static boolean needsFewThreads(
+      Problem problem, Solution start, WorkingSet workingSet, Scheduler scheduler) {
+    return workingSet.hulls().isCached()
+        && HullSchedule.isAmple(scheduler, problem.k())
+        && mayUseHulls(problem, start);
+  }
+
   /// Runs the preferred method if it turns out to exist, and the other at all other times.
   private static SiteMethod run(
       AsyncCall<Optional<SiteMethod>> preferred, SiteMethod other, Scheduler scheduler) {

@@ -25,7 +25,7 @@ public final class HullSchedule {
   private static final double RESERVED_AUDITS = 3;
 
   private static final double MIN_RESERVED_AUDITS = 1.4;
-  private static final double MAX_RESERVED_SHARE = 0.15;
+  private static final double MAX_RESERVED_SHARE = 0.35;
   private static final double MIN_RESERVED_SHARE = 0.03;
 
   /// Without an early stage, only an audit of greedy sites has been timed, and that is far quicker.
@@ -33,6 +33,13 @@ public final class HullSchedule {
 
   /// The share of the time before the last audit that polishing or a repair may take.
   private static final double REPAIR_SHARE = 0.6;
+
+  /// The audit of the last stage is worth waiting for, by up to this share of the span beyond its
+  /// end.
+  private static final double GRACE_SHARE = 0.03;
+
+  /// With this much processor time for each site, a quarter of it is enough.
+  private static final double AMPLE_SECONDS_PER_SITE = 0.012;
 
   private final SiteSchedule audits;
   private final Scheduler span;
@@ -52,6 +59,17 @@ public final class HullSchedule {
   public static boolean isBrief(Scheduler span, int sites) {
     return span.secondsLeft() * span.threads() / sites
         < MIN_FIRST_STAGES * FIRST_STAGE_SECONDS_PER_SITE;
+  }
+
+  /// Whether a quarter of a span's threads would do about as well as more.
+  public static boolean isAmple(Scheduler span, int sites) {
+    return span.secondsLeft() * span.threads() / sites >= AMPLE_SECONDS_PER_SITE;
+  }
+
+  /// The span in which to wait for the audit of the last stage.
+  public Scheduler withGrace() {
+    double left = span.secondsLeft();
+    return span.forSeconds(left + GRACE_SHARE * (span.secondsElapsed() + left));
   }
 
   /// How many stages should come before the last.
