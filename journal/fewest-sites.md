@@ -47,5 +47,22 @@ missed, and the answer was a patched layout. Now each round is estimated from a 
 dimension, read off the greedy cover and packing (1.57 on courier, 1.98 on the sheet). Under 200 sites there are six rounds: roads and clumps in 3 s
 gave 11, 101, 10 and 105 sites for the radii of 10 and 100.
 
-**Still poor in volumes when time is short.** On six cores the initial greedy step takes 2 s of the ten in the cube and over 4 s in the 4-cube, and what is left is
+**That was still poor in volumes when time is short.** On six cores the initial greedy step takes 2 s of the ten in the cube and over 4 s in the 4-cube, and what is left is
 too little for two searches. A search that keeps its radius and changes its k would avoid the rounds.
+
+## Two equal rounds in a volume
+
+In the 4-cube the first guess was 37% too high, because the rule for it grew with the dimension without limit. The short first round then ended 5% above the radius of a long one,
+and the estimate raises that error to the power 3.65. So where the drops' dimension is 2.3 or more, the guess is capped, there are two equal rounds, and the second keeps the drops that the first one's audits found.
+
+Ten million drops, four threads, single runs on a busy machine. Each radius is the one that `-k 2000` reached in 40 s.
+
+| Sites; proved to be needed | 4-cube, 0.124, 30 s | Cube, 0.0585, 20 s |
+|---|---|---|
+| Greedy alone | 3,964; 316 | |
+| Rounds that grow longer | 2,520; 862 and 2,398; 912 | |
+| A capped guess, rounds of 55% and 45%, no margin after a success | 2,202; 675 (both second rounds missed by 0.9%) | |
+| **Equal rounds, and a margin of 0.6% after a success** | **2,117; 825** and **2,380; 825** | **2,334; 1,152** and **2,416; 1,172** |
+
+All rows have the [bound by soft balls](solid-volumes.md). In the cube the first round missed: the second then aims 1.5% lower, and also does better than the first.
+We kept that margin, because two misses leave only the greedy cover. Each round has half the time of a plan with `-k`, which alone costs about 5% in sites.

@@ -3,6 +3,7 @@ package depot.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import depot.KCenter;
 import depot.cut.NetCache;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -21,8 +22,10 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -141,6 +144,18 @@ class QualityGateTest {
     assertThat(second.sites()).isEqualTo(first.sites());
     assertThat(second.certificate().rows()).isEqualTo(first.certificate().rows());
     assertThat(second.certificate().weights()).isEqualTo(first.certificate().weights());
+  }
+
+  /// The same work reaches this radius with 300 sites.
+  @Test
+  void theFewestSitesInAVolumeAreNearThoseOfAPlan() {
+    Workload workload = Workload.named("uniform-4d", 200_000, 4, 1);
+    Points[] partitions =
+        IntStream.range(0, 4).mapToObj(workload::partition).toArray(Points[]::new);
+    Plan plan =
+        KCenter.of(partitions).reproducible(1).solve(Question.fewestSites(0.198).withSeconds(4));
+    assertThat(plan.sites().size()).isLessThan(345);
+    assertThat(plan.leastSites()).isGreaterThan(112);
   }
 
   /// Charges for the latency of every query, as a cluster would.
