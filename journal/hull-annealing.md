@@ -38,6 +38,10 @@ Two threads did as well as three. So when hulls are cached and there are at leas
 quarters of its threads, not five eighths. Whole ten-second plans on four threads, one run each, gave 36.70 / 34.28 km = 1.070 with two threads for the sites,
 and 36.82 / 34.57 = 1.065 with one. With cold code and nothing cached they reached 36.86 and 36.88 km.
 
+On a cluster of three nodes sharing four cores, with 12 million drops of courier-dense, k = 300 and drops in new places, two fresh five-second plans reached 115.3
+and 109.1 km, against 121.6 and 114.3 with the cover search alone (`lab/run reach`, a different seed each). All were verified. The warm plan that followed moved 254
+sites after annealing and 257 without it; in a run with no new places it moved 21.
+
 ## When it loses
 
 Hulls fill in the gaps between sparse drops, which the cover search makes use of. The share of the occupied cells that are *full*, with a drop within a fifth of
