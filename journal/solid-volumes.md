@@ -23,6 +23,12 @@ One process, ten million drops, k = 2,000, single runs on four cores of a busy m
 | Cube | 40 | 0.05849 | 0.04924 | 1.188 |
 | 4-cube | 15 | 0.12619, 0.12483 | 0.09599, 0.09749 | 1.315, 1.281 |
 | 4-cube | 40 | 0.12378 | 0.10042 | 1.233 |
+| **Cube, final code, verified** | 40 | 0.05837 | 0.04927 | **1.185** |
+| **4-cube, final code, verified** | 40 | 0.12330 | 0.10100 | **1.221** |
+
+The first three rows were taken before the order of the rows was corrected (see the last entry below), and their plans were not verified.
+Afterwards, a cluster of three nodes with three million drops in the 4-cube, under traffic, gave 0.12199 / 0.09843 = 1.239 in 27 s on six threads, and `depot verify` accepted it in 31 s.
+A plan of 15 s gave only 1.562, also verified. Sixteen other nodes were running on the same cores during both.
 
 The two methods on counted work: a million drops, k = 400, eight seconds on one thread. The radius is the same for both.
 
