@@ -68,11 +68,8 @@ public final class LocalDropSource implements DropSource {
       return query.answer(snapshot);
     }
     int half = layers.size() / 2;
-    var left =
-        new PartitionSnapshot(snapshot.partition(), snapshot.version(), layers.subList(0, half));
-    var right =
-        new PartitionSnapshot(
-            snapshot.partition(), snapshot.version(), layers.subList(half, layers.size()));
+    var left = snapshot.withLayers(layers.subList(0, half));
+    var right = snapshot.withLayers(layers.subList(half, layers.size()));
     var rightAnswer = pool.submit(() -> answer(right, query));
     return query.combine(answer(left, query), rightAnswer.join());
   }

@@ -39,7 +39,12 @@ public record PartitionSnapshot(
         layers.stream()
             .map(layer -> new Layer(view.apply(layer.segment()), layer.version()))
             .toList();
-    return new PartitionSnapshot(partition, version, views, digests);
+    return withLayers(views);
+  }
+
+  /// The same version with the same history, but other layers.
+  PartitionSnapshot withLayers(List<Layer> others) {
+    return new PartitionSnapshot(partition, version, others, digests);
   }
 
   /// The count comes from the segments themselves, so a lost or doubled one shows in it.
