@@ -170,3 +170,22 @@ Seeds 7100 and 7101, side by side at a load average of 220, **both missed the 60
 then took over 20 s from listening to serving. We take that for starvation, and have not shown it. Only 7101's history was checked. Its last plan was
 reported inexact, by just the batches that the timed-out final resend had left in doubt; its other 233 plans were right. Both seeds
 [later passed](independent-check.md#extended-and-on-separate-machines) on cores of their own.
+
+## After the repairs to recovery
+
+One cluster at a time on each of several 8-core virtual machines, whose speeds differed.
+
+| Commit | Faults | Trials with a violation | Also |
+|---|---|---|---|
+| `1482910` | 684 | Seeds 4100, 6100 and 6102, of 7 | All 1,526 cells of the disk matrix passed. All procedures passed on three and five nodes |
+| `bc3cf9b` | 484 | Seed 7202, of 5 | 8 of 8 planted bugs found. The independent check, twice, once with TLS: 1,336 plans, no breach |
+| `b6bb334` | 928 | None of 8, with 4,093 plans | Seed 6102 is among them |
+| `35e012c` | 97 | None of 1 | 519 cells of the matrix passed: the partitions' leaders, the archive and the node's own files |
+
+Every violation was of the 60 s rule for recovery. None was a wrong answer or a loss.
+
+- **Seeds 6102 and 7202 were a real stall:** [a foreign disk after a seed had been replaced](cluster-identity.md). It is fixed in `b6bb334`.
+- **Seeds 4100 and 6100 are open.** Both are four-dimensional, and the recoveries that they reported took 60 to 69 s. In 6100 the load average was about 40, and plans were refused for
+  want of a turn to publish. Seven of its rounds on another machine took at most 43.7 s, and 43.6 s at `8e57a56`. So this looks like the known
+  slowness on starved cores rather than a new defect, but the rule is still broken there. The queue for publication is the first thing to change.
+- The independent check saw 207 late plans, and 13 refusals that came more than 10 s after their `seconds`.
