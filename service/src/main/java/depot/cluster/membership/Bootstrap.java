@@ -7,6 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
@@ -33,8 +34,14 @@ import org.slf4j.LoggerFactory;
 /// start and all others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
-  private static final RpcMethod<RpcEndpoint, BootstrapMessage> HELLO =
-      RpcMethod.of(RpcTransport.HELLO, RpcEndpoint.class, BootstrapMessage.class);
+
+  /// The request may name the caller. One that does not is answered too.
+  private static final RpcMethod<Optional<RpcEndpoint>, BootstrapMessage> HELLO =
+      new RpcMethod<>(
+          RpcTransport.HELLO,
+          MessageCodec.json(RpcEndpoint.class).optional(),
+          MessageCodec.json(BootstrapMessage.class));
+
   private static final int ROUNDS_BETWEEN_POLLS = 10;
   private static final int MAX_GROUP_PEERS_ASKED = 8;
 
@@ -45,7 +52,7 @@ public final class Bootstrap {
   private final List<RpcEndpoint> groupPeers;
 
   /// This node's answer to a caller.
-  private volatile Function<RpcEndpoint, BootstrapMessage> own;
+  private volatile Function<Optional<RpcEndpoint>, BootstrapMessage> own;
 
   private volatile String waitingFor = "starting";
   private List<RpcEndpoint> catalogMembers;
@@ -66,7 +73,7 @@ public final class Bootstrap {
     this.seeds = seeds;
     this.config = config;
     Optional<BootstrapMessage.MapSummary> summary =
-        storedMap.map(map -> summary(map, Member::endpoint, self.endpoint()));
+        storedMap.map(map -> summary(map, Member::endpoint, Optional.empty()));
     this.own =
         caller ->
             new BootstrapMessage(
@@ -82,14 +89,14 @@ public final class Bootstrap {
   }
 
   private static BootstrapMessage.MapSummary summary(
-      CatalogMap map, Function<Member, RpcEndpoint> endpoints, RpcEndpoint caller) {
+      CatalogMap map, Function<Member, RpcEndpoint> endpoints, Optional<RpcEndpoint> caller) {
     List<RpcEndpoint> catalog =
         map.assignment(GroupAssignment.CATALOG).stream()
             .flatMap(group -> group.replicas().stream())
             .map(node -> endpoints.apply(map.requireNode(node).member()))
             .toList();
     boolean listsCaller =
-        map.member(caller.node()).map(Member::endpoint).filter(caller::equals).isPresent();
+        caller.isPresent() && map.member(caller.get().node()).map(Member::endpoint).equals(caller);
     return new BootstrapMessage.MapSummary(map.epoch(), map.formatLevel(), catalog, listsCaller);
   }
 
@@ -222,7 +229,7 @@ public final class Bootstrap {
     List<Optional<BootstrapMessage>> answers = BoundedFanOut.map(asked, this::hello);
     var poll =
         new IdentityPoll(
-            own.apply(self.endpoint()),
+            own.apply(Optional.of(self.endpoint())),
             answers.stream()
                 .flatMap(Optional::stream)
                 .filter(node -> !node.member().equals(self))
@@ -291,7 +298,7 @@ public final class Bootstrap {
 
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
     try {
-      return Optional.of(transport.call(node, HELLO, self.endpoint(), Timeouts.CALL));
+      return Optional.of(transport.call(node, HELLO, Optional.of(self.endpoint()), Timeouts.CALL));
     } catch (RpcException e) {
       log.debug("no hello: {}", e.getMessage());
       return Optional.empty();

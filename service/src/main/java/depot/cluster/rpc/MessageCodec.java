@@ -1,5 +1,6 @@
 package depot.cluster.rpc;
 
+import java.util.Optional;
 import java.util.function.Function;
 
 /// The bytes of one type of request or reply.
@@ -25,6 +26,13 @@ public record MessageCodec<T>(Function<T, byte[]> encoder, Function<byte[], T> d
   /// The same bytes, for a type that converts to this one and back.
   public <U> MessageCodec<U> as(Function<T, U> from, Function<U, T> to) {
     return new MessageCodec<>(to.andThen(encoder), decoder.andThen(from));
+  }
+
+  /// The same, with no bytes for no value. A value must take at least one.
+  public MessageCodec<Optional<T>> optional() {
+    return new MessageCodec<>(
+        value -> value.map(encoder).orElse(new byte[0]),
+        bytes -> bytes.length == 0 ? Optional.empty() : Optional.of(decode(bytes)));
   }
 
   public byte[] encode(T message) {
