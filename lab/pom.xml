@@ -31,13 +31,6 @@
   <build>
     <finalName>lab</finalName>
     <plugins>
-      <!-- Each of these tests keeps about eight cores busy, so one runs for every ten. -->
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
