@@ -180,7 +180,7 @@ One cluster at a time on each of several 8-core virtual machines, whose speeds d
 | `1482910` | 684 | Seeds 4100, 6100 and 6102, of 7 | All 1,526 cells of the disk matrix passed. All procedures passed on three and five nodes |
 | `bc3cf9b` | 484 | Seed 7202, of 5 | 8 of 8 planted bugs found. The independent check, twice, once with TLS: 1,336 plans, no breach |
 | `b6bb334` | 928 | None of 8, with 4,093 plans | Seed 6102 is among them |
-| `35e012c` | 97 | None of 1 | 519 cells of the matrix passed: the partitions' leaders, the archive and the node's own files |
+| `35e012c` | 213 | None of 2, seed 7202 among them | All procedures passed on five nodes. 519 cells of the matrix passed: the partitions' leaders, the archive and the node's own files |
 
 Every violation was of the 60 s rule for recovery. None was a wrong answer or a loss.
 
@@ -189,3 +189,5 @@ Every violation was of the 60 s rule for recovery. None was a wrong answer or a 
   want of a turn to publish. Seven of its rounds on another machine took at most 43.7 s, and 43.6 s at `8e57a56`. So this looks like the known
   slowness on starved cores rather than a new defect, but the rule is still broken there. The queue for publication is the first thing to change.
 - The independent check saw 207 late plans, and 13 refusals that came more than 10 s after their `seconds`.
+- `FaultsIT` once took 61.8 s to recover on 32 cores that it shared with the clusters of other tests, again with plans refused. Run once more
+  with the machine to itself, its slowest recovery took 5.7 s. So the lab's tests run one at a time.
