@@ -61,7 +61,7 @@ final class DemoCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         var _ = new ShutdownCleanup(() -> remove(directory))) {
       terminal.note("1. Starting %s nodes in %s".formatted(NODES, directory));
-      var shape = new LocalClusterSpec(NODES, PARTITIONS, workload.space(), false, 0, List.of());
+      var shape = new LocalClusterSpec(NODES, PARTITIONS, 1, workload.space(), false, 0, List.of());
       ClusterFile clusterFile = LocalCluster.up(directory, shape, terminal::progress);
       try {
         return show(clusterFile, workload, question, terminal);

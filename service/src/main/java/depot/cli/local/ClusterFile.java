@@ -1,7 +1,9 @@
 package depot.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.ClusterConnection;
 import depot.client.tls.TlsContexts;
+import depot.cluster.catalog.Member;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -39,6 +41,16 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
       }
     }
 
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public String zone() {
+      return option(command, "--zone").orElse(Member.DEFAULT_ZONE);
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public List<String> roles() {
+      return List.of(option(command, "--roles").orElse("data,planner,catalog").split(",", -1));
+    }
+
     List<Integer> ports() {
       return List.of(URI.create(url).getPort(), raftPort);
     }
@@ -46,6 +58,10 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
     Entry withPid(long pid) {
       return new Entry(id, url, raftPort, pid, dir, log, command);
     }
+  }
+
+  public int zoneCount() {
+    return (int) nodes.stream().map(Entry::zone).distinct().count();
   }
 
   public boolean hasTls() {
@@ -70,13 +86,16 @@ public record ClusterFile(String space, int partitions, List<String> shared, Lis
   }
 
   private Optional<Path> sharedFile(String option) {
-    return shared.stream()
+    return option(shared, option).map(Path::of);
+  }
+
+  private static Optional<String> option(List<String> arguments, String option) {
+    return arguments.stream()
         .flatMap(
             word -> word.startsWith(option + "=") ? Stream.of(word.split("=", 2)) : Stream.of(word))
         .dropWhile(word -> !word.equals(option))
         .skip(1)
-        .findFirst()
-        .map(Path::of);
+        .findFirst();
   }
 
   public static Path file(Path directory) {

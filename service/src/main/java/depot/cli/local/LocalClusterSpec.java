@@ -19,11 +19,13 @@ import java.util.stream.Stream;
 
 /// The specification of a local cluster, from which each node's command is built.
 ///
+/// @param zones the nodes are dealt to this many in turn
 /// @param firstPort preferred; 0 for any
 /// @param nodeOptions more arguments for every `depot node`
 public record LocalClusterSpec(
     int nodes,
     int partitions,
+    int zones,
     Space space,
     boolean singleCopy,
     int firstPort,
@@ -42,17 +44,21 @@ public record LocalClusterSpec(
                   + " which gives up the promise that a saved batch is on two machines")
               .formatted(nodes));
     }
+    if (zones < 1 || zones > nodes) {
+      throw new IllegalArgumentException(
+          "--zones must be from 1 to the number of nodes, %s, not %s".formatted(nodes, zones));
+    }
     var _ = new ClusterConfig(space, partitions, singleCopy ? 1 : 3, nodes);
     nodeOptions = List.copyOf(nodeOptions);
   }
 
   public LocalClusterSpec withNodeOptions(List<String> more) {
     List<String> all = Stream.concat(nodeOptions.stream(), more.stream()).toList();
-    return new LocalClusterSpec(nodes, partitions, space, singleCopy, firstPort, all);
+    return new LocalClusterSpec(nodes, partitions, zones, space, singleCopy, firstPort, all);
   }
 
   LocalClusterSpec onAnyPorts() {
-    return new LocalClusterSpec(nodes, partitions, space, singleCopy, 0, nodeOptions);
+    return new LocalClusterSpec(nodes, partitions, zones, space, singleCopy, 0, nodeOptions);
   }
 
   /// The last nodes are planners, and the first hold the catalog. With five or more nodes, both
@@ -142,6 +148,11 @@ public record LocalClusterSpec(
                   partitions,
                   space));
     }
+    if (clusterFile.zoneCount() != zones) {
+      throw new IllegalArgumentException(
+          "%s holds a cluster in %s zones, not in %s"
+              .formatted(directory, clusterFile.zoneCount(), zones));
+    }
     var reserved = new HashSet<Integer>();
     entries.forEach(node -> reserved.addAll(node.ports()));
     int port =
@@ -169,6 +180,9 @@ public record LocalClusterSpec(
         List.of("-jar", jar().toString(), "node", "--dir", dir, "--id", id, "--machine", id));
     command.addAll(List.of("--port", "" + port, "--raft-port", "" + (port + 1)));
     command.addAll(List.of("--roles", planner ? "data,planner" : "data,catalog"));
+    if (zones > 1) {
+      command.addAll(List.of("--zone", "zone-" + index % zones));
+    }
     command.addAll(shared);
     String log = directory.resolve(id + ".log").toString();
     return new ClusterFile.Entry(id, url(port, command), port + 1, 0, dir, log, command);

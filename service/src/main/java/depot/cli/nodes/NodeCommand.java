@@ -97,6 +97,12 @@ public final class NodeCommand implements Callable<Integer> {
   private @Nullable String machine;
 
   @Option(
+      names = "--zone",
+      description =
+          "This machine's zone, region or rack; replicas are spread over zones (default: ${DEFAULT-VALUE}).")
+  private String zone = Member.DEFAULT_ZONE;
+
+  @Option(
       names = "--roles",
       split = ",",
       paramLabel = "ROLE",
@@ -217,13 +223,14 @@ public final class NodeCommand implements Callable<Integer> {
   private Member self() {
     String label = host.replaceAll("[^A-Za-z0-9.-]", "0");
     return new Member(
-        Objects.requireNonNullElse(id, label + "-" + port),
-        host,
-        port,
-        Objects.requireNonNullElse(replicationPort, port + 1),
-        Objects.requireNonNullElse(machine, label),
-        roles.stream().map(NodeCommand::role).toList(),
-        PartitionRanges.parse("--home", homes, ClusterConfig.MAX_PARTITIONS));
+            Objects.requireNonNullElse(id, label + "-" + port),
+            host,
+            port,
+            Objects.requireNonNullElse(replicationPort, port + 1),
+            Objects.requireNonNullElse(machine, label),
+            roles.stream().map(NodeCommand::role).toList(),
+            PartitionRanges.parse("--home", homes, ClusterConfig.MAX_PARTITIONS))
+        .inZone(zone);
   }
 
   private Optional<ClusterConfig> config() {

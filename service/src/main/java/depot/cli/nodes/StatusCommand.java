@@ -73,7 +73,7 @@ public final class StatusCommand implements Callable<Integer> {
     PlanSummaryText.openLoads(status.openLoads()).forEach(out::println);
     table(
         out,
-        "NODE URL MACHINE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",
+        "NODE URL MACHINE ZONE ROLES FORMATS REPLICAS LEADS STORED FREE STATE",
         status.nodes().stream().map(StatusCommand::row));
     boolean few = all || status.partitions().size() <= MAX_HEALTHY_SHOWN;
     List<Group> shown =
@@ -94,6 +94,7 @@ public final class StatusCommand implements Callable<Integer> {
         node.id(),
         node.url(),
         node.machine(),
+        node.zone(),
         String.join(",", node.roles()),
         node.formatLevels().oldest() + "-" + node.formatLevels().newest(),
         "" + node.replicas(),

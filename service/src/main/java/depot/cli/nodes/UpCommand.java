@@ -43,6 +43,11 @@ public final class UpCommand implements Callable<Integer> {
   @Option(names = "--partitions", description = "How many partitions (default: one for each node).")
   private @Nullable Integer partitions;
 
+  @Option(
+      names = "--zones",
+      description = "Deals the nodes to this many zones in turn (default: 1).")
+  private @Nullable Integer zones;
+
   @Option(names = "--space", description = "geo, or euclidean:2 to euclidean:4 (default: geo).")
   private @Nullable String space;
 
@@ -86,7 +91,7 @@ public final class UpCommand implements Callable<Integer> {
 
   private LocalClusterSpec newSpec() throws IOException {
     int count = Objects.requireNonNullElse(nodes, 3);
-    LocalClusterSpec shape = shape(count, count, "geo", singleCopy);
+    LocalClusterSpec shape = shape(count, count, 1, "geo", singleCopy);
     return secure ? shape.withNodeOptions(LocalCredentials.provide(directory)) : shape;
   }
 
@@ -96,15 +101,25 @@ public final class UpCommand implements Callable<Integer> {
           "the cluster in %s has no TLS, and --secure is only for a new one".formatted(directory));
     }
     boolean single = existing.shared().contains("--single-copy");
-    return shape(existing.nodes().size(), existing.partitions(), existing.space(), single);
+    return shape(
+        existing.nodes().size(),
+        existing.partitions(),
+        existing.zoneCount(),
+        existing.space(),
+        single);
   }
 
   /// The options that were given, and these for the rest.
   private LocalClusterSpec shape(
-      int defaultNodes, int defaultPartitions, String defaultSpace, boolean single) {
+      int defaultNodes,
+      int defaultPartitions,
+      int defaultZones,
+      String defaultSpace,
+      boolean single) {
     return new LocalClusterSpec(
         Objects.requireNonNullElse(nodes, defaultNodes),
         Objects.requireNonNullElse(partitions, defaultPartitions),
+        Objects.requireNonNullElse(zones, defaultZones),
         Space.named(Objects.requireNonNullElse(space, defaultSpace)),
         single,
         port,

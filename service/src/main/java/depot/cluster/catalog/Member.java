@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 ///
 /// @param port serves the API and the calls between nodes
 /// @param machine nodes with the same label fail together, so they never share a group
+/// @param zone a group is spread over as many zones as possible, and traffic avoids crossing them
 /// @param homes the partitions that are pinned to it: it holds them, and leads them when it can
 /// @param formatLevels those that its program supports
 public record Member(
@@ -16,15 +17,22 @@ public record Member(
     int port,
     int replicationPort,
     String machine,
+    String zone,
     List<NodeRole> roles,
     List<Integer> homes,
     FormatLevels formatLevels) {
+  /// The zone of a node that was given none.
+  public static final String DEFAULT_ZONE = "default";
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
 
   public Member {
-    if (!NAME.matcher(id).matches() || !NAME.matcher(machine).matches()) {
+    if (!NAME.matcher(id).matches()
+        || !NAME.matcher(machine).matches()
+        || !NAME.matcher(zone).matches()) {
       throw new IllegalArgumentException(
-          "node '%s' on machine '%s': names must match %s".formatted(id, machine, NAME));
+          "node '%s' on machine '%s' in zone '%s': names must match %s"
+              .formatted(id, machine, zone, NAME));
     }
     var _ = new RpcEndpoint(id, host, port);
     roles = roles.stream().distinct().sorted().toList();
@@ -35,7 +43,7 @@ public record Member(
     }
   }
 
-  /// A node that runs this program.
+  /// A node that runs this program, in the default zone.
   public Member(
       String id,
       String host,
@@ -44,7 +52,20 @@ public record Member(
       String machine,
       List<NodeRole> roles,
       List<Integer> homes) {
-    this(id, host, port, replicationPort, machine, roles, homes, FormatLevels.supported());
+    this(
+        id,
+        host,
+        port,
+        replicationPort,
+        machine,
+        DEFAULT_ZONE,
+        roles,
+        homes,
+        FormatLevels.supported());
+  }
+
+  public Member inZone(String name) {
+    return new Member(id, host, port, replicationPort, machine, name, roles, homes, formatLevels);
   }
 
   public boolean has(NodeRole role) {

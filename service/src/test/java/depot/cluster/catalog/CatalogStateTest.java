@@ -137,6 +137,7 @@ class CatalogStateTest {
         old.port(),
         old.replicationPort(),
         old.machine(),
+        old.zone(),
         old.roles(),
         old.homes(),
         new FormatLevels(level, level + 1));
