@@ -38,14 +38,46 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
 
+  /// What a node gets from its process: its two ports, and the care of its heap. The lab's
+  /// simulation replaces these, and runs the rest unchanged.
+  public interface Environment {
+    /// Serves the routes on the node's port, until the result is closed.
+    default AutoCloseable listen(
+        NodeSettings settings, Optional<SSLContext> tls, Router router, PrometheusRegistry metrics)
+        throws IOException {
+      return new HttpServer(
+          new InetSocketAddress(settings.bindHost(), settings.self().port()),
+          settings.credentials(),
+          settings.allowedHosts(),
+          HttpServer.MAX_CONNECTIONS,
+          tls,
+          router,
+          metrics);
+    }
+
+    default Replication replicate(Replication.Settings settings) throws IOException {
+      return Replication.start(settings);
+    }
+
+    default AutoCloseable trimHeap(boolean whileBusy) {
+      return new HeapTrimmer(whileBusy);
+    }
+  }
+
   private final NodeSettings settings;
+  private final Environment environment;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
   private volatile Supplier<Optional<String>> problem = () -> Optional.of("starting");
   private volatile boolean assembled;
 
   public Node(NodeSettings settings) {
+    this(settings, new Environment() {});
+  }
+
+  public Node(NodeSettings settings, Environment environment) {
     this.settings = settings;
+    this.environment = environment;
   }
 
   /// Listens, and returns once the node has found its cluster, however long that takes.
@@ -65,15 +97,7 @@ public final class Node implements AutoCloseable {
             new HttpRpcTransport(
                 settings.cluster(), self.id(), settings.credentials().secret(), tls));
     RpcRoute.addTo(router, transport);
-    open(
-        new HttpServer(
-            address(self.port()),
-            settings.credentials(),
-            settings.allowedHosts(),
-            HttpServer.MAX_CONNECTIONS,
-            tls,
-            router,
-            metrics));
+    open(environment.listen(settings, tls, router, metrics));
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
@@ -95,7 +119,7 @@ public final class Node implements AutoCloseable {
     services.addTo(router, settings.maxSeconds());
     probes.measure(parts.cache(), membership.reports());
     problem = membership.reports()::problem;
-    open(new HeapTrimmer(!self.has(NodeRole.PLANNER)));
+    open(environment.trimHeap(!self.has(NodeRole.PLANNER)));
     assembled = true;
     log.info(
         "{} serves, from epoch {} of {}",
@@ -155,18 +179,14 @@ public final class Node implements AutoCloseable {
 
   private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)
       throws IOException {
-    return Replication.start(
+    return environment.replicate(
         new Replication.Settings(
             cluster,
             LocalReplicas.peer(settings.self()),
-            address(settings.self().replicationPort()),
+            new InetSocketAddress(settings.bindHost(), settings.self().replicationPort()),
             groups,
             settings.credentials().secret(),
             tls));
-  }
-
-  private InetSocketAddress address(int port) {
-    return new InetSocketAddress(settings.bindHost(), port);
   }
 
   private <T extends AutoCloseable> T open(T part) {

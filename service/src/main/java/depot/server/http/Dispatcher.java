@@ -136,7 +136,7 @@ final class Dispatcher extends Handler.Abstract {
     credentials.authorize(caller, request.getMethod(), match.pattern());
   }
 
-  private static HttpReply route(Router.Match match, HttpCall call) {
+  static HttpReply route(Router.Match match, HttpCall call) {
     try {
       return match.route().answer(call);
     } catch (ProblemException e) {
