@@ -26,6 +26,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <ratis.version>3.3.0</ratis.version>
     <prometheus.version>1.10.0</prometheus.version>
+    <!-- One test JVM for every eight cores. -->
+    <test.forks>0.125C</test.forks>
   </properties>
 
   <dependencies>
@@ -88,6 +90,7 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${test.forks}</forkCount>
           <systemPropertyVariables>
             <depot.root>${maven.multiModuleProjectDirectory}</depot.root>
           </systemPropertyVariables>
@@ -100,6 +103,7 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${test.forks}</forkCount>
           <systemPropertyVariables>
             <depot.root>${maven.multiModuleProjectDirectory}</depot.root>
           </systemPropertyVariables>

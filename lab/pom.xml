@@ -31,6 +31,13 @@
   <build>
     <finalName>lab</finalName>
     <plugins>
+      <!-- The fault suite needs the machine to itself, which JUnit can arrange only within one JVM. -->
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <forkCount>1</forkCount>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

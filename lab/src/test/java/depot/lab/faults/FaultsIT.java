@@ -27,12 +27,14 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /// The short run of the fault suite. `lab/run faults` is the long one.
 ///
 /// If this fails, fix the system: leave the seed, the pace and the limits alone, and don't run it
 /// again until it passes.
 @EnabledOnOs(OS.LINUX)
+@Isolated("its traffic is sized for all the machine's cores")
 class FaultsIT {
   private static final long SEED = 1;
   private static final TrafficRates PACE =

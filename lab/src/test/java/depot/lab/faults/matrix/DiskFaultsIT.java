@@ -14,10 +14,13 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /// The short forms of `lab/run disk-matrix` and `lab/run power-loss`, side by side since both
 /// mostly wait. If this fails, fix the system: leave the cells and the limits alone.
 @EnabledOnOs(OS.LINUX)
+@Execution(ExecutionMode.CONCURRENT)
 class DiskFaultsIT {
   /// Every fault and every owner, in the scenario where a bad copy would spread.
   private static final List<String> CELLS =
