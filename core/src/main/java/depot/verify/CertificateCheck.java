@@ -70,7 +70,8 @@ public final class CertificateCheck {
 
   /// Takes some of the drops in the plan's coverage and scope.
   public void accept(Points drops) {
-    accept(drops, new ReferenceGeometry(drops.space()).vectors(drops));
+    acceptAsCentres(drops);
+    acceptForDiscs(new ReferenceGeometry(drops.space()).vectors(drops));
   }
 
   /// Why the certificate does not prove its bound; empty if it does.
@@ -93,15 +94,18 @@ public final class CertificateCheck {
     return objections.stream().map(this::notProved).toList();
   }
 
-  void accept(Points drops, double[] vectors) {
-    if (solidity != null) {
-      solidity.accept(vectors);
-    }
+  void acceptAsCentres(Points drops) {
     if (ballsAtDrops != null && overweightBallAtDrop == null) {
       ballsAtDrops
           .findOverweightBall(drops, 1)
           .map(this::describe)
           .ifPresent(this::acceptOverweightBall);
+    }
+  }
+
+  void acceptForDiscs(double[] vectors) {
+    if (solidity != null) {
+      solidity.accept(vectors);
     }
   }
 

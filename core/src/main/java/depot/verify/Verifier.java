@@ -30,6 +30,7 @@ public final class Verifier {
   private static final double OPEN_BALL_FACTOR = 1 + 1e-9;
 
   private final Plan plan;
+  private final boolean checksDiscs;
   private final ReferenceGeometry geometry;
   private final VantagePointTree sites;
   private final ReferencePointInPolygon within;
@@ -44,7 +45,18 @@ public final class Verifier {
   private final Queue<NearestSiteCounts> idleCounters = new ConcurrentLinkedQueue<>();
 
   public Verifier(Plan plan) {
+    this(plan, true);
+  }
+
+  /// A verifier for one share of the drops, of which only the [#evidence] is wanted. It keeps no
+  /// drops for solid discs.
+  public static Verifier forShare(Plan plan) {
+    return new Verifier(plan, false);
+  }
+
+  private Verifier(Plan plan, boolean checksDiscs) {
     this.plan = plan;
+    this.checksDiscs = checksDiscs;
     geometry = new ReferenceGeometry(plan.space());
     sites =
         new VantagePointTree(
@@ -80,7 +92,7 @@ public final class Verifier {
   }
 
   /// Takes the drops that another verifier of the same plan has seen. They do not count towards
-  /// filling solid discs: for those, one verifier must see the drops itself.
+  /// filling solid discs: for those, see [#acceptForDiscs].
   public void accept(PartialVerification other) {
     var counter = new NearestSiteCounts(plan.sites().size());
     other.served().forEach(counter::add);
@@ -91,6 +103,15 @@ public final class Verifier {
     sitesAtDrops.markSeen(other.sitesSeen());
     farthestDrop.markSeen(other.farthestSeen());
     certificate.acceptOverweightBall(other.heavyBall());
+  }
+
+  /// Takes drops only to fill the certificate's solid discs, which one verifier must see for
+  /// itself. They are not counted, so they must also arrive in a [PartialVerification].
+  public void acceptForDiscs(int partition, Points drops) {
+    // Counted drops of a partition that the plan does not list would show in the counts.
+    if (includes(partition, drops) && plan.coverage().partitions().contains(partition)) {
+      certificate.acceptForDiscs(geometry.vectors(drops.select(inArea(drops))));
+    }
   }
 
   /// What has been seen so far, for another verifier to finish with.
@@ -167,20 +188,28 @@ public final class Verifier {
   }
 
   private void accept(int partition, Points places, IntToLongFunction counts) {
+    if (!includes(partition, places)) {
+      return;
+    }
+    int[] inArea = inArea(places);
+    long kept = IntStream.of(inArea).mapToLong(counts).sum();
+    coverage.addLeftOut(
+        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept);
+    assignToSites(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
+  }
+
+  /// Whether the plan covers the partition that these places are from.
+  private boolean includes(int partition, Points places) {
     if (places.space() != plan.space()) {
       throw new IllegalArgumentException(
           "partition %s is of space %s, but the plan is of space %s"
               .formatted(partition, places.space(), plan.space()));
     }
-    if (!coverage.includes(partition)) {
-      return;
-    }
-    int[] inArea =
-        IntStream.range(0, places.size()).filter(place -> isInArea(places, place)).toArray();
-    long kept = IntStream.of(inArea).mapToLong(counts).sum();
-    coverage.addLeftOut(
-        partition, IntStream.range(0, places.size()).mapToLong(counts).sum() - kept);
-    assignToSites(partition, places.select(inArea), place -> counts.applyAsLong(inArea[place]));
+    return coverage.includes(partition);
+  }
+
+  private int[] inArea(Points places) {
+    return IntStream.range(0, places.size()).filter(place -> isInArea(places, place)).toArray();
   }
 
   private Map<List<Integer>, NearestSiteCounts.Group> groups() {
@@ -200,7 +229,10 @@ public final class Verifier {
     NearestSiteCounts idle = idleCounters.poll();
     NearestSiteCounts counter = idle == null ? new NearestSiteCounts(plan.sites().size()) : idle;
     double[] vectors = geometry.vectors(places);
-    certificate.accept(places, vectors);
+    certificate.acceptAsCentres(places);
+    if (checksDiscs) {
+      certificate.acceptForDiscs(vectors);
+    }
     VantagePointTree.Search search = sites.new Search(vectors);
     long drops = 0;
     for (int place = 0; place < places.size(); place++) {

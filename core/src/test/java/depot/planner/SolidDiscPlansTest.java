@@ -96,6 +96,23 @@ class SolidDiscPlansTest {
   }
 
   @Test
+  void aVerifierThatJoinsSharesMustSeeEveryPartitionForTheDiscs() {
+    Plan plan = withDiscs(plan(QUESTION, null));
+    var share = Verifier.forShare(plan);
+    share.accept(0, FRAME);
+    share.accept(1, PATCH);
+    var joined = new Verifier(plan);
+    joined.accept(share.evidence());
+    joined.acceptForDiscs(0, FRAME);
+    joined.acceptForDiscs(2, PATCH);
+    assertThat(joined.finish(Set.of(), 2).faults()).singleElement().asString().contains("solid");
+
+    joined.acceptForDiscs(1, PATCH);
+
+    assertThat(joined.finish(Set.of(), 2).faults()).isEmpty();
+  }
+
+  @Test
   void fixedDepotsTakeTheirShareOfTheDiscs() {
     withDiscs(plan(QUESTION.withFixed(Points.of(PLANE, 0.5, 0.5, 0.2, 0.8, 0.9, 0.1)), null));
   }

@@ -226,7 +226,7 @@ class VerifierTest {
       Points drops = draft.partitions.get(partition);
 
       for (int drop = 0; drop < drops.size(); drop++) {
-        var share = new Verifier(draft.plan());
+        var share = Verifier.forShare(draft.plan());
         share.accept(partition, drops.select(new int[] {drop}));
         joined.accept(share.evidence());
       }

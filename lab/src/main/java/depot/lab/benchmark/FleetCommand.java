@@ -1,6 +1,7 @@
 package depot.lab.benchmark;
 
 import depot.formats.PlanFiles;
+import depot.geometry.Points;
 import depot.plan.Plan;
 import depot.workload.Workload;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,6 +45,21 @@ public final class FleetCommand {
 
   Workload workload() {
     return Workload.named(workload, points, partitions, seed);
+  }
+
+  /// Makes one share of the drops again, on all cores, and gives each chunk with its partition.
+  /// Shares are equal however uneven the partitions, and each spans few sites.
+  void forEachChunk(int share, int shares, BiConsumer<Integer, Points> action) {
+    record Chunk(int partition, int number) {}
+    Workload drops = workload();
+    List<Chunk> all =
+        IntStream.range(0, drops.partitions())
+            .boxed()
+            .flatMap(p -> IntStream.range(0, drops.chunkCount(p)).mapToObj(i -> new Chunk(p, i)))
+            .toList();
+    long size = all.size();
+    all.subList((int) (size * share / shares), (int) (size * (share + 1) / shares)).parallelStream()
+        .forEach(it -> action.accept(it.partition(), drops.chunk(it.partition(), it.number())));
   }
 
   /// In order of id.

@@ -75,6 +75,10 @@ final class FleetVerdictCommand implements Callable<Integer> {
     shares.stream()
         .flatMap(share -> Stream.ofNullable(share.byPlan().get(plan.id())))
         .forEach(verifier::accept);
+    if (!plan.certificate().discs().isEmpty()) {
+      // No share can show that a disc is solid, since its drops may lie in several.
+      fleet.forEachChunk(0, 1, verifier::acceptForDiscs);
+    }
     for (TrafficRecord trafficRecord : trafficRecords) {
       // The rate decides when a batch is due, and not what it holds.
       var traffic = new TrafficGenerator(workload, 1, trafficRecord.trafficSeed());
