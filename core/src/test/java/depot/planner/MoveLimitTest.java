@@ -84,7 +84,7 @@ class MoveLimitTest {
     Plan plan = plan(drops(), question.withThreads(1).withFrom(from), null);
 
     assertThat(plan.factor())
-        .isLessThan(question.seconds() > 0 ? 1.5 : question.guaranteedFactor());
+        .isLessThan(question.seconds() > 0 ? 1.2 : question.guaranteedFactor());
     assertThat(requireNonNull(plan.movement()).fromPlan()).isZero();
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
@@ -39,11 +40,10 @@ class PlannerTest {
 
     Plan plan = issued(ask(drops(Shapes.split(all, 3, random)), question));
 
-    double optimum =
-        siting instanceof Siting.AtDrops
-            ? BruteForce.optimum(all, k, all)
-            : BruteForce.optimum(all, k);
-    assertThat(plan.lowerBound()).isLessThanOrEqualTo(optimum);
+    double anywhere = BruteForce.optimum(all, k);
+    double optimum = siting instanceof Siting.AtDrops ? BruteForce.optimum(all, k, all) : anywhere;
+    boolean provedForAnySites = plan.certificate().centres() == Certificate.Centres.ANYWHERE;
+    assertThat(plan.lowerBound()).isLessThanOrEqualTo(provedForAnySites ? anywhere : optimum);
     assertThat(plan.radius()).isBetween(optimum, 2.01 * plan.lowerBound());
   }
 
