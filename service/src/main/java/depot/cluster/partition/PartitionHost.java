@@ -172,7 +172,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
               partition, part, request, inLoad, ByteBuffer.wrap(batch.blocks().get(index)));
       answer = forwarder.submit(command, Timeouts.after(timeout));
     }
-    return answer;
+    // A repeat of an evicted part may still be on its way, and would complete the batch.
+    return answer.kind() == Kind.INCOMPLETE
+        ? PartitionReply.of(Kind.UNKNOWN, answer.text())
+        : answer;
   }
 
   /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.

@@ -100,8 +100,8 @@ public final class PartitionRoutes {
                       .formatted(name, partition, outcome.version()))
               .with("version", outcome.version());
       case REJECTED -> throw new ProblemException(409, outcome.text());
-      case BUSY, INCOMPLETE -> throw tryAgain(429, partition, outcome);
-      case REFUSED, UNKNOWN, NOT_LEADER -> throw tryAgain(503, partition, outcome);
+      case BUSY -> throw tryAgain(429, partition, outcome);
+      case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER -> throw tryAgain(503, partition, outcome);
     };
   }
 

@@ -28,6 +28,10 @@ final class FakeGroup {
 
   final Set<String> damaged = ConcurrentHashMap.newKeySet();
   volatile String leader = "n0";
+
+  /// Committed just after the next command, as if by other senders.
+  final Queue<byte[]> interleaved = new ConcurrentLinkedQueue<>();
+
   private final Map<String, StateMachine> machines = new TreeMap<>();
 
   Replica join(String node, StateMachine machine, Path emptyDirectory) {
@@ -41,6 +45,14 @@ final class FakeGroup {
   }
 
   private synchronized RaftReply commit(byte[] command) {
+    byte[] value = apply(command);
+    while (!interleaved.isEmpty()) {
+      apply(interleaved.remove());
+    }
+    return injectedReplies.isEmpty() ? new RaftReply.Done(value) : injectedReplies.remove();
+  }
+
+  private byte[] apply(byte[] command) {
     var value = new byte[0];
     for (StateMachine machine : machines.values()) {
       try {
@@ -49,7 +61,7 @@ final class FakeGroup {
         throw new UncheckedIOException(e);
       }
     }
-    return injectedReplies.isEmpty() ? new RaftReply.Done(value) : injectedReplies.remove();
+    return value;
   }
 
   private Optional<RaftMember> leaderPeer() {

@@ -137,6 +137,30 @@ class PartitionHostTest {
   }
 
   @Test
+  void aBatchThatALatePartCanStillCompleteHasAnUnknownOutcome() throws Exception {
+    for (int other = 0; other < 4 * BatchPart.MAX_PER_BATCH; other++) {
+      group.interleaved.add(firstOfTwoParts(batch("other-" + other, 1)));
+    }
+    Batch large = batch("large", 100_000);
+
+    PartitionReply afterEviction = outsider().save(0, large, TIMEOUT);
+    var leader = network.replicas(0).getFirst().endpoint();
+    PartitionReply toLateRepeat =
+        network
+            .transportOf("n3")
+            .call(leader, LeaderForwarder.SUBMIT, firstOfTwoParts(large), TIMEOUT);
+
+    assertThat(toLateRepeat.drops()).isEqualTo(100_000);
+    assertThat(afterEviction.kind()).isEqualTo(Kind.UNKNOWN);
+  }
+
+  private static byte[] firstOfTwoParts(Batch batch) {
+    var part = new BatchPart(batch.key(), 0, 2);
+    var block = ByteBuffer.wrap(batch.blocks().getFirst());
+    return new PartitionCommand.Save(0, part, 1, Optional.empty(), block).encode();
+  }
+
+  @Test
   void aBatchLargerThanAnEntryIsOneVersion() throws Exception {
     assertThat(save("large", 200_000))
         .isEqualTo(new PartitionReply(Kind.DONE, 1, 200_000, 0, "n0"));
