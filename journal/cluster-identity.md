@@ -30,10 +30,12 @@ process, and its start would already have changed the foreign disk. The price is
 
 **Two known nodes were too many.** In the fault suite (seed 6102), one of three seeds had been replaced, and another then got a foreign disk. It knew only one
 holder of the true identity, so it waited for good, and three partitions and the catalog waited for it. Now one known holder is enough if that cluster's map
-has the starting node at its own address. A cluster that merely runs elsewhere does not have it.
+has the starting node as a member at its own address, the cluster was founded after the one on the disk, and no other seed holds another. The address alone
+[was not enough](attack-reviews.md): a cluster that these machines have left still lists them.
 
 **What remains.**
-- A node with a foreign disk waits, and says why, if none of its seeds answers.
+- A node with a foreign disk waits, and says why, if none of its seeds answers. So does one that has moved or been removed.
+- If the foreign disk's cluster still runs elsewhere, and still lists the node as a member at this address, the node returns to it when no seed answers.
 - Two disks of three from a cluster that was founded *later*, or under a wrong clock, make the third set itself aside when it restarts. Nothing is deleted.
 - One old disk among emptied seeds is taken for the last survivor. The two cases cannot be told apart.
 - A single foreign log file inside a good replica is not recognised as foreign: Ratis's files bear no identity.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /// Nodes that have a new address which the map does not show yet.
 ///
@@ -62,6 +63,25 @@ public final class AddressAnnouncements {
       BoundedFanOut.map(seeds, seed -> tell(seed, notice)).stream()
           .flatMap(List::stream)
           .forEach(this::take);
+    }
+  }
+
+  /// A node that goes back before its move was recorded changes nothing in the map, so its notice
+  /// would never expire. Each call checks one notice, since the whole cluster may have moved.
+  void dropOutdatedNotice() {
+    List<Notice> held = List.copyOf(notices.values());
+    if (held.isEmpty()) {
+      return;
+    }
+    Notice notice = held.get(ThreadLocalRandom.current().nextInt(held.size()));
+    Member recorded = notice.recorded();
+    boolean returned =
+        transport
+            .tryCall(recorded.endpoint(), Bootstrap.HELLO, Optional.empty(), Timeouts.CALL)
+            .filter(answer -> answer.member().equals(recorded))
+            .isPresent();
+    if (returned && notices.remove(recorded.id(), notice)) {
+      replicas.locate(recorded);
     }
   }
 

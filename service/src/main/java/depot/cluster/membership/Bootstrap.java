@@ -36,7 +36,7 @@ public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
 
   /// The request may name the caller. One that does not is answered too.
-  private static final RpcMethod<Optional<RpcEndpoint>, BootstrapMessage> HELLO =
+  static final RpcMethod<Optional<RpcEndpoint>, BootstrapMessage> HELLO =
       new RpcMethod<>(
           RpcTransport.HELLO,
           MessageCodec.json(RpcEndpoint.class).optional(),
@@ -96,7 +96,11 @@ public final class Bootstrap {
             .map(node -> endpoints.apply(map.requireNode(node).member()))
             .toList();
     boolean listsCaller =
-        caller.isPresent() && map.member(caller.get().node()).map(Member::endpoint).equals(caller);
+        caller.isPresent()
+            && map.nodeRecord(caller.get().node())
+                .filter(record -> record.standing().member())
+                .map(record -> record.member().endpoint())
+                .equals(caller);
     return new BootstrapMessage.MapSummary(map.epoch(), map.formatLevel(), catalog, listsCaller);
   }
 

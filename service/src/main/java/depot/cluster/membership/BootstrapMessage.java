@@ -23,7 +23,7 @@ record BootstrapMessage(
     boolean leadsCatalog,
     List<String> declaredLost) {
   /// @param catalog the catalog's members
-  /// @param listsCaller whether the map has the node that asked, at the address where it now is
+  /// @param listsCaller whether the node that asked is a member, at the address where it now is
   record MapSummary(long epoch, int formatLevel, List<RpcEndpoint> catalog, boolean listsCaller) {}
 
   boolean belongsTo(UUID identity) {

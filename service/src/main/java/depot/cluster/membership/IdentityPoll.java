@@ -60,7 +60,19 @@ record IdentityPoll(
   }
 
   Decision decide() {
-    return own.cluster().map(this::decideWithDisk).orElseGet(this::decideWhenEmpty);
+    Decision decision = own.cluster().map(this::decideWithDisk).orElseGet(this::decideWhenEmpty);
+    return decision instanceof Join(UUID cluster) && restsOnDiskAlone(cluster)
+        ? waitForSeeds()
+        : decision;
+  }
+
+  /// Whether no seed confirms the stored identity, a silent one could deny it, and that cluster
+  /// does not expect this node here. A disk that was taken from a running cluster looks so.
+  private boolean restsOnDiskAlone(UUID cluster) {
+    return own.belongsTo(cluster)
+        && !silentSeeds.isEmpty()
+        && clustersOfOtherSeeds().isEmpty()
+        && newestMap(cluster).filter(map -> !map.listsCaller()).isPresent();
   }
 
   /// Keeping the stored identity is always safe, since no other cluster accepts it. But a node that
@@ -145,21 +157,34 @@ record IdentityPoll(
   /// The map on a foreign disk can lead to a cluster that is running elsewhere, so that cluster's
   /// own members prove nothing. Among several identities, this node's own counts unless the other
   /// seeds hold only others. Any other needs two holders that this node knew of before it asked; or
-  /// one, if that cluster's map has this node at its address, since seeds get replaced.
+  /// one, since seeds get replaced, if it [has taken this node over][#hasTakenOverThisNode].
   private boolean isCorroborated(UUID cluster) {
     if (own.belongsTo(cluster)) {
-      List<UUID> ofSeeds =
-          seeds.stream()
-              .filter(seed -> !isOwn(seed))
-              .flatMap(seed -> seed.cluster().stream())
-              .toList();
+      List<UUID> ofSeeds = clustersOfOtherSeeds();
       return ofSeeds.isEmpty() || ofSeeds.contains(cluster);
     }
     long knownHolders =
-        others.stream().filter(node -> node.belongsTo(cluster) && wasKnown(node)).count();
-    boolean listsThisNode =
-        newestMap(cluster).filter(BootstrapMessage.MapSummary::listsCaller).isPresent();
-    return clusters().size() == 1 || knownHolders >= (listsThisNode ? 1 : 2);
+        others.stream()
+            .filter(node -> node.belongsTo(cluster) && wasKnown(node))
+            .map(BootstrapMessage::member)
+            .distinct()
+            .count();
+    return clusters().size() == 1 || knownHolders >= (hasTakenOverThisNode(cluster) ? 1 : 2);
+  }
+
+  /// Whether that cluster lists this node at its address, was founded after the stored one, and is
+  /// the only one that the other seeds hold. A cluster that this machine has left may list it too.
+  private boolean hasTakenOverThisNode(UUID cluster) {
+    return newestMap(cluster).filter(BootstrapMessage.MapSummary::listsCaller).isPresent()
+        && own.cluster().stream().allMatch(stored -> foundedAt(stored).isBefore(foundedAt(cluster)))
+        && clustersOfOtherSeeds().stream().allMatch(cluster::equals);
+  }
+
+  private List<UUID> clustersOfOtherSeeds() {
+    return seeds.stream()
+        .filter(seed -> !isOwn(seed))
+        .flatMap(seed -> seed.cluster().stream())
+        .toList();
   }
 
   private boolean wasKnown(BootstrapMessage node) {

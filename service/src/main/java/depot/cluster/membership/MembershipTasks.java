@@ -68,6 +68,8 @@ public final class MembershipTasks implements AutoCloseable {
             new PeriodicTask(
                 "announcing-address", RECONCILE_PERIOD, parts.announcements()::announce),
             new PeriodicTask(
+                "checking-addresses", RECONCILE_PERIOD, parts.announcements()::dropOutdatedNotice),
+            new PeriodicTask(
                 "gossip", RECONCILE_PERIOD, new GossipPartners(cache, new Random())::round),
             new PeriodicTask("saving-the-map", saveInterval(cache.map().config()), cache::save));
     cache.onChange(() -> wokenByMapChanges.forEach(PeriodicTask::wake));

@@ -97,7 +97,8 @@ class IdentityPollTest {
     "yXx, x",
     "-yx, wait",
     "yy?, y",
-    "y??, y"
+    "y??, wait",
+    "y-?, wait"
   })
   void aForeignDiskDoesNotLeadNodesIntoAClusterThatRunsElsewhere(String disks, String expected) {
     assertThat(decide(disks, "Yyy")).isEqualTo(expected);
@@ -108,6 +109,31 @@ class IdentityPollTest {
   @CsvSource({"xy?, yyy, y", "xy?, Yyy, y", "x??, Yyy, wait", "xy?, y??, wait"})
   void aForeignDiskIsSetAsideAfterASeedWasReplaced(String seeds, String others, String expected) {
     assertThat(decide(seeds, others, true)).isEqualTo(expected);
+  }
+
+  /// The machines once belonged to the cluster that runs elsewhere, and its map still lists them.
+  @ParameterizedTest
+  @CsvSource({"yxy, Xxx, y", "yx?, Xxx, wait", "-xy, Xxx, wait", "xyx, Yyy, x", "xyx??, Yyy, wait"})
+  void aFormerClusterThatStillListsANodeDoesNotTakeIt(
+      String seeds, String others, String expected) {
+    assertThat(decide(seeds, others, true)).isEqualTo(expected);
+  }
+
+  @Test
+  void aMemberStartsWhileAllItsSeedsAreSilent() {
+    assertThat(decide("y??", "Yyy", true)).isEqualTo("y");
+  }
+
+  /// A seed that is given by another name than it advertises is asked at both.
+  @Test
+  void aNodeThatAnswersTwiceIsOneHolder() {
+    IdentityPoll once = poll("xy?", "Yyy", false);
+    var others = new ArrayList<>(once.others());
+    others.add(others.getFirst());
+
+    var twice = new IdentityPoll(once.own(), others, once.seeds(), once.silentSeeds());
+
+    assertThat(twice.decide()).isInstanceOf(IdentityPoll.Wait.class);
   }
 
   private static long count(String disks, char kind) {
@@ -126,13 +152,21 @@ class IdentityPollTest {
     return decide(disks, "");
   }
 
-  /// @param elsewhere nodes that are no seeds; if there are any, they are the catalog of `y`
+  /// @param elsewhere nodes that are no seeds; if there are any, they are their cluster's catalog
   private static String decide(String seeds, String elsewhere) {
     return decide(seeds, elsewhere, false);
   }
 
-  /// @param listedElsewhere whether the map of `y` has the node that decides, all the same
+  /// @param listedElsewhere whether that cluster's map has the node that decides, all the same
   private static String decide(String seeds, String elsewhere, boolean listedElsewhere) {
+    return switch (poll(seeds, elsewhere, listedElsewhere).decide()) {
+      case IdentityPoll.Join(UUID cluster) -> cluster.equals(CLUSTERS.get('x')) ? "x" : "y";
+      case IdentityPoll.DrawIdentity() -> "draw";
+      case IdentityPoll.Wait _ -> "wait";
+    };
+  }
+
+  private static IdentityPoll poll(String seeds, String elsewhere, boolean listedElsewhere) {
     String disks = seeds + elsewhere;
     List<Member> nodes =
         IntStream.range(0, disks.length())
@@ -151,7 +185,8 @@ class IdentityPollTest {
       char disk = disks.charAt(i);
       Optional<UUID> cluster = Optional.ofNullable(CLUSTERS.get(Character.toLowerCase(disk)));
       List<RpcEndpoint> catalog =
-          !elsewhere.isEmpty() && Character.toLowerCase(disk) == 'y'
+          !elsewhere.isEmpty()
+                  && Character.toLowerCase(disk) == Character.toLowerCase(elsewhere.charAt(0))
               ? endpoints.subList(seeds.length(), disks.length())
               : endpoints.subList(0, seeds.length());
       if (disk == '?' || disk == '!') {
@@ -169,16 +204,10 @@ class IdentityPollTest {
                 cluster.isPresent() ? lost : List.of()));
       }
     }
-    var poll =
-        new IdentityPoll(
-            answers.getFirst(),
-            answers.subList(1, answers.size()),
-            answers.subList(0, answers.size() - elsewhere.length()),
-            silent);
-    return switch (poll.decide()) {
-      case IdentityPoll.Join(UUID cluster) -> cluster.equals(CLUSTERS.get('x')) ? "x" : "y";
-      case IdentityPoll.DrawIdentity() -> "draw";
-      case IdentityPoll.Wait _ -> "wait";
-    };
+    return new IdentityPoll(
+        answers.getFirst(),
+        answers.subList(1, answers.size()),
+        answers.subList(0, answers.size() - elsewhere.length()),
+        silent);
   }
 }

@@ -1,0 +1,102 @@
+package depot.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeState;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.Timeouts;
+import depot.geometry.Space;
+import depot.raft.RaftMember;
+import depot.raft.Replication;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// What nodes tell each other as they start. `n0` is the seed, and `n3` has joined.
+class BootstrapTest {
+  private final FakeNetwork network = new FakeNetwork(4, 1);
+  private final UUID cluster = new UUID(1, 2);
+  private final Member seed = network.members().getFirst();
+  private final Member joiner = network.members().getLast();
+  private final CatalogMap map =
+      new MapChange.Join(joiner)
+          .applyTo(
+              new MapChange.Found(
+                      cluster.toString(),
+                      new ClusterConfig(Space.GEO, 1, 3, 3),
+                      network.members().subList(0, 3))
+                  .firstMap());
+  private final List<RaftMember> located = new ArrayList<>();
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"ACTIVE, true", "REMOVED, false", "LOST, false"})
+  void aMapListsOnlyACallerThatIsStillAMember(NodeState standing, boolean listed)
+      throws RpcException {
+    answerGreetings(seed, MapChange.SetNodeState.on(map, "n3", standing).applyTo(map));
+
+    BootstrapMessage answer =
+        network
+            .transportOf("n3")
+            .call(seed.endpoint(), Bootstrap.HELLO, Optional.of(joiner.endpoint()), Timeouts.CALL);
+
+    assertThat(answer.map().orElseThrow().listsCaller()).isEqualTo(listed);
+  }
+
+  /// The catalog never recorded the new address, so no change of the map ends the notice.
+  @Test
+  void aNodeThatReturnsToItsRecordedAddressIsReachedThere() {
+    var moved = new Member("n3", "elsewhere", 1, 2, "m3", joiner.roles(), List.of());
+    AddressAnnouncements onSeed = announcements(seed);
+    answerGreetings(moved, map);
+    announcements(moved).announce();
+    onSeed.dropOutdatedNotice();
+    assertThat(onSeed.endpoint(joiner)).isEqualTo(moved.endpoint());
+
+    answerGreetings(joiner, map);
+    announcements(joiner).announce();
+    onSeed.announce();
+    onSeed.dropOutdatedNotice();
+
+    assertThat(onSeed.endpoint(joiner)).isEqualTo(joiner.endpoint());
+    assertThat(located.getLast()).isEqualTo(LocalReplicas.peer(joiner));
+  }
+
+  private void answerGreetings(Member node, CatalogMap stored) {
+    var _ =
+        new Bootstrap(
+            network.transportOf(node.id()),
+            node,
+            List.of(seed.endpoint()),
+            Optional.empty(),
+            Optional.of(cluster),
+            Optional.of(stored));
+  }
+
+  private AddressAnnouncements announcements(Member node) {
+    var transport = network.transportOf(node.id());
+    var cache = new MapCache(node, transport, directory.resolve(node.id()));
+    cache.adopt(map);
+    var replication =
+        (Replication)
+            Proxy.newProxyInstance(
+                Replication.class.getClassLoader(),
+                new Class<?>[] {Replication.class},
+                (_, _, arguments) -> located.add((RaftMember) arguments[0]));
+    return new AddressAnnouncements(
+        transport, cache, new LocalReplicas(replication), List.of(seed.endpoint()));
+  }
+}
