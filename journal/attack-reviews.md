@@ -139,3 +139,35 @@ reading a note could understate (`PlanRequestsTest`). `publish` and the chain's 
 **Suspicions, not shown.**
 - Two planners work on one request, the first publishes, and its plan is deleted before the second is done. The second then publishes too.
 - A node that holds no plan asks the catalog only at its start. If a late command lists a plan on it afterwards, it is `ready` without that copy until a holder's next round. The status counts the copy as missing.
+
+## A sixth reading: identity, the files, and the open suspicions
+
+**Read:** identity and bootstrap, the node's directory, the reconcilers, announced addresses, the log's files and checkpoints, the store's runs, merges and pins, and Raft's transport; then the restart gate,
+catching up, the catalog's state, the chain and the bodies. Not read: the status, the placement policy and the segments' own format. Each test failed before its fix. All were shown in one process.
+
+| Finding | Schedule | Fix | Test |
+|---|---|---|---|
+| **One foreign disk could again take a node into another cluster** | The machines once belonged to a cluster of the same name and secret, which runs elsewhere. Its map keeps their addresses, even after their removal. One seed gets its old disk back, and the power is cut. One known holder was enough for a node that the map listed, so a true disk was set aside | The node must be listed as a member, the cluster must have been founded after the stored one, and no other seed may hold another | `IdentityPollTest`, `BootstrapTest` |
+| **One foreign seed counted as two holders** | The seeds are given by other names than they advertise. The node asks at both, and gets two answers | Holders are counted once | `IdentityPollTest` |
+| A node with a foreign disk served the other cluster | All its seeds are silent, and its map leads to that cluster | Unless that cluster lists it at its address, it waits for a seed | `IdentityPollTest` |
+| A node was called at a wrong address for good | It starts at another address while the catalog has no quorum, and then goes back. The map never changes, so the seeds keep its notice | A notice is dropped once the node answers as recorded | `BootstrapTest` |
+| **A batch was saved after a 429** | Its first part is evicted, the last is answered 429, and a late repeat of the first completes it | The answer is 503: the outcome is unknown | `PartitionHostTest` |
+
+The third fix changed one row of `IdentityPollTest`, which expected the defect. A member still starts while all its seeds are silent.
+
+**The earlier suspicions** are now all fixed, or harmless for these reasons, or stated as limits.
+- *A second plan after the first was deleted,* from a planner that missed its reply or from a second planner. It is correct, has a fresh cut and a new id, and lowers no version. A request never has two listed plans, and asking again after a deletion has the same effect.
+- *A late `close-request`* gives the client a refusal, and the chain then publishes nothing. The two agree, and the client may ask again.
+- *A node that is `ready` without a plan that was listed on it later.* `ready` is true as of the node's last round, on any node. A late move only adds holders, the status counts the missing copy, and a holder's next round makes it.
+- *A foreign disk from a cluster that was founded later* waits for an operator, as [the fault model](../docs/guarantees.md#the-fault-model) says.
+
+**A limit that remains.** If the foreign disk's cluster still runs, and still lists the node as a member at this very address, the node returns to it when no seed answers. A true member whose seeds are down looks the same. No disk is set aside.
+
+**Suspicion, not shown.** A node that has a map never asks its seeds for a newer one. If every other node on that map has been replaced, it may not learn of their successors.
+
+**What held,** by reading: a crash between any two steps of rewriting a log file, finishing a checkpoint or setting a disk aside; a failed sync of a run or a checkpoint; pins across flushes and merges; replies after a stream has failed.
+
+**Changes to tests.**
+- `PlannerTest` had become looser: with sites at drops, even a certificate for any centres was held only to the higher optimum at drops. Such a certificate is held to the optimum for any sites again.
+- `MoveLimitTest` allowed a factor of 1.5 where its counted work gives 1.01 to 1.13. It now allows 1.2.
+- `NewPlacesTest` stays. Eight events give 1.089 times the calm radius, under a ceiling of 1.11, and the factors that may rise by 0.01 do not rise at all. The defects that it guards against [cost far more](new-places.md).
