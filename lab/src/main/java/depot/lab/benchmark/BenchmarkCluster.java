@@ -12,6 +12,8 @@ import depot.formats.QuestionJson;
 import depot.geometry.Points;
 import depot.lab.DepotProcess;
 import depot.lab.benchmark.NewPlaceTraffic.SavedBatch;
+import depot.lab.faults.rig.HardwareControls;
+import depot.lab.faults.rig.SlowDisks;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.store.DurableFiles;
@@ -31,9 +33,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -192,21 +196,45 @@ final class BenchmarkCluster implements AutoCloseable {
     return ClusterStatus.fetch(connection);
   }
 
-  /// Sends a node a signal, such as `KILL`. The result is the moment at which it was sent.
-  CompletableFuture<Long> signalAfter(double seconds, String signal, String node) {
+  /// The planner that runs the one open request.
+  String busyPlanner() throws IOException {
+    return connection.getJson("/v1/requests").findValues("planner").getFirst().asString();
+  }
+
+  /// Sends a node a signal, such as `KILL`, and returns the moment at which it was sent.
+  long signalAt(long dueNanos, String signal, String node)
+      throws IOException, InterruptedException {
     long pid =
         Optional.ofNullable(NodeProcesses.running(clusterFile).get(node)).orElseThrow().pid();
-    var kill = new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, pid));
+    // The shell starts ahead of time, since on a busy machine that takes a while.
+    Process kill =
+        new ProcessBuilder("sh", "-c", "read go; kill -%s %d".formatted(signal, pid)).start();
+    TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+    long atNanos = System.nanoTime();
+    kill.getOutputStream().close();
+    kill.waitFor();
+    return atNanos;
+  }
+
+  /// The same in the background.
+  CompletableFuture<Long> signalAfter(double seconds, String signal, String node) {
+    long dueNanos = System.nanoTime() + (long) (seconds * 1e9);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            kill.start().onExit().join();
-            return System.nanoTime();
-          } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+            return signalAt(dueNanos, signal, node);
+          } catch (IOException | InterruptedException failure) {
+            throw new CompletionException(failure);
           }
         },
-        CompletableFuture.delayedExecutor((long) (seconds * 1e3), TimeUnit.MILLISECONDS));
+        Thread::startVirtualThread);
+  }
+
+  /// Returns the controls of each node's disk, once all is healthy.
+  Map<String, HardwareControls> restartOnSlowDisks() throws IOException, InterruptedException {
+    Map<String, HardwareControls> disks = SlowDisks.restartAll(directory);
+    startStoppedNodes();
+    return disks;
   }
 
   /// Starts the nodes that are down, and returns once all is healthy.
@@ -288,6 +316,7 @@ final class BenchmarkCluster implements AutoCloseable {
     }
     for (ClusterFile.Entry node : clusterFile.nodes()) {
       DurableFiles.deleteTree(Path.of(node.dir()));
+      DurableFiles.deleteTree(Path.of(node.dir() + ".hardware"));
     }
   }
 
