@@ -27,7 +27,7 @@ earlier `publishedAt`. No reader gets any answer in between. A second phase woul
 **Measured,** on five nodes with the planner frozen for 10 s: the catalog refused the plan at an age of 10.6 s, and the next attempt included Hawaii.
 One run of the independent check (seed 1, its drills and 120 s of faults, on overloaded cores) checked 300 plans against the rule, and found no breach.
 
-**The cost.** A searched plan uses the stamp that began its turn, and pays nothing. A plan with no search paid one more commit in the catalog (it now reads the leader's clock without one: see [first-plan.md](first-plan.md)), and a request with a key or a name pays
+**The cost.** A searched plan then used the stamp that began its turn, and paid nothing; with [reservations](publication-order.md) it reads the leader's clock too. A plan with no search paid one more commit in the catalog (it now reads the leader's clock without one: see [first-plan.md](first-plan.md)), and a request with a key or a name pays
 another, for its replay or the reserved name. Medians of 60 such plans on three warm nodes, on four cores of a busy machine: 69 ms before and 70 ms after without a key,
 54 and 77 ms with one. The noise is as large as the difference. Across regions each commit will be a round trip or two.
 

@@ -89,8 +89,13 @@ public record Cut(DropSource drops, Coverage coverage, Deadline clock, double ti
     return diverged.stream().mapToObj(candidates::get).toList();
   }
 
+  /// The same drops at other versions, which somebody must have pinned.
+  public Cut at(Coverage versions) {
+    return new Cut(drops, versions, clock, timeoutSeconds);
+  }
+
   Cut restrictedTo(Set<Integer> partitions) {
-    return new Cut(drops, coverage.restrictedTo(partitions), clock, timeoutSeconds);
+    return at(coverage.restrictedTo(partitions));
   }
 
   /// The coverage, counting only the drops in the question's area.

@@ -104,6 +104,17 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
         openLoads.stream().filter(load -> partitions.contains(load.partition())).toList());
   }
 
+  /// The same partitions, each with the entry and the open loads of whichever coverage has it at
+  /// the greater version.
+  public Coverage raisedTo(Coverage other) {
+    var kept = new TreeSet<Integer>();
+    var raised = new TreeSet<Integer>();
+    for (Entry entry : entries) {
+      (other.versionOf(entry.partition()) > entry.version() ? raised : kept).add(entry.partition());
+    }
+    return raised.isEmpty() ? this : restrictedTo(kept).disjointUnion(other.restrictedTo(raised));
+  }
+
   /// Whether every partition is at least at its version in `earlier`. This compares only numbers:
   /// it does not prove that the earlier drops are still there.
   public boolean isNotBehind(Coverage earlier) {

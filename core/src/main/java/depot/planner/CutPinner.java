@@ -15,7 +15,7 @@ final class CutPinner {
   /// Longer than a change of leader takes, so that one does not make a plan partial.
   private static final double PARTIAL_PLAN_WAIT_SECONDS = 5;
 
-  /// Other planners wait while the final cut is pinned.
+  /// The final cut's pin counts towards its age, which leaves less time for its audit.
   private static final double FINAL_PIN_TIMEOUT_SECONDS = 2;
 
   /// For a partition that has already been waited for in vain.

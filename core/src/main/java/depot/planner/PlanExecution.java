@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Takes one question from its first cut to publication, and starts over from a new cut whenever a
@@ -34,11 +33,6 @@ final class PlanExecution {
 
   private static final PlanOutcome CANCELLED = unpublished("the request was cancelled");
 
-  private static final PlanOutcome NO_TURN =
-      unpublished(
-          "the plan was not published: the catalog did not answer in time, or other plans held the"
-              + " queue. See 'depot status', and ask again");
-
   /// The moment at which a cut began, and how long a plan on it may still be published.
   private record CutStart(Instant at, Deadline fresh) {}
 
@@ -50,6 +44,7 @@ final class PlanExecution {
   private final StepTimer timer;
   private final PlanStrategy strategy;
   private boolean searched;
+  private boolean clockUnreadable;
   private @Nullable SiteEvaluation evaluation;
 
   PlanExecution(
@@ -109,7 +104,7 @@ final class PlanExecution {
 
   /// A partial plan tries again without the partitions that were silent.
   private boolean isFinal(PlanOutcome.Unavailable refusal) {
-    return refusal.equals(NO_TURN)
+    return clockUnreadable
         || (!question.allowPartial()
             && !refusal.missing().isEmpty()
             && pinner.allFailedTwice(refusal.missing()));
@@ -132,7 +127,7 @@ final class PlanExecution {
         strategy.search(cut, pinSeconds);
         searched = true;
       }
-      return inTurn(this::issueOnNewCut);
+      return issueOnNewCut();
     } catch (RuntimeException failure) {
       // A search's threads wrap what they throw.
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
@@ -159,40 +154,42 @@ final class PlanExecution {
     return question.seconds() > 0 && question.kind() != Question.Kind.SCORE && !question.oneRound();
   }
 
-  /// With no search to wait for, the first cut serves as the final one, and is audited before the
-  /// turn. Only if it has aged or been overtaken by then is there a second.
+  /// With no search to wait for, the first cut serves as the final one. It has no reservation,
+  /// since others would wait for the whole plan. Only if it ages or is overtaken is there a second.
   private PlanOutcome issueUnsearched(Cut cut, Optional<CutStart> first) {
     SiteEvaluation evaluated = evaluate(cut);
     timer.charge("issue");
-    return inTurn(turn ->
-        first
-            .map(start -> publish(turn, start, cut, evaluated))
-            .filter(PlanOutcome.Issued.class::isInstance)
-            .orElseGet(() -> issueOnNewCut(turn)));
+    return first
+        .map(start -> publish(start, cut, evaluated))
+        .filter(PlanOutcome.Issued.class::isInstance)
+        .orElseGet(this::issueOnNewCut);
   }
 
-  private PlanOutcome inTurn(Function<PlanPublisher.Turn, PlanOutcome> issuing) {
-    try (PlanPublisher.Turn turn = planner.publisher().awaitTurn(limit.allowAll()).orElse(null)) {
-      if (turn == null) {
-        return NO_TURN;
-      }
-      timer.charge("queue");
-      return issuing.apply(turn);
-    }
-  }
-
-  private PlanOutcome issueOnNewCut(PlanPublisher.Turn turn) {
+  private PlanOutcome issueOnNewCut() {
     CutStart start = beginCut(limit.allowAll()).orElse(null);
+    clockUnreadable = start == null;
     if (start == null) {
-      return NO_TURN;
+      return notPublished();
     }
-    Cut cut = pinner.pin();
-    if (!pinner.suffices(cut)) {
-      return unavailable(cut.missing());
+    Cut pinned = pinner.pin();
+    if (!pinner.suffices(pinned)) {
+      return unavailable(pinned.missing());
     }
-    SiteEvaluation evaluated = evaluate(cut);
     timer.charge("issue");
-    return publish(turn, start, cut, evaluated);
+    try {
+      Deadline timeout = limit.allow(start.fresh().secondsLeft());
+      Cut cut =
+          planner.publisher().reserve(pinned.coverage(), timeout).map(pinned::at).orElse(null);
+      timer.charge("queue");
+      if (cut == null) {
+        return notPublished();
+      }
+      SiteEvaluation evaluated = evaluate(cut);
+      timer.charge("issue");
+      return publish(start, cut, evaluated);
+    } finally {
+      planner.publisher().release();
+    }
   }
 
   private Optional<CutStart> beginCut(Deadline timeout) {
@@ -202,17 +199,21 @@ final class PlanExecution {
         .map(at -> new CutStart(at, limit.deadline().fromNow(MAX_CUT_AGE_SECONDS)));
   }
 
-  private PlanOutcome publish(
-      PlanPublisher.Turn turn, CutStart start, Cut cut, SiteEvaluation evaluated) {
+  private PlanOutcome publish(CutStart start, Cut cut, SiteEvaluation evaluated) {
     if (start.fresh().passed()) {
-      return unpublished("the final audit keeps taking over %s s".formatted(MAX_CUT_AGE_SECONDS));
+      return unpublished(
+          "the final audit keeps taking over %s s. See 'depot status' for slow nodes, or allow more seconds"
+              .formatted(MAX_CUT_AGE_SECONDS));
     }
-    return turn.publish(plan(start.at(), cut, evaluated))
+    return planner
+        .publisher()
+        .publish(plan(start.at(), cut, evaluated))
         .<PlanOutcome>map(PlanOutcome.Issued::new)
-        .orElse(
-            unpublished(
-                "the plan was not published: it could not be saved and listed within 5 s of its"
-                    + " cut. See 'depot status', and ask again"));
+        .orElseGet(this::notPublished);
+  }
+
+  private PlanOutcome notPublished() {
+    return unpublished("the plan was not published: " + planner.publisher().lastFailure());
   }
 
   /// A cut that has not moved since the last attempt needs no second audit.

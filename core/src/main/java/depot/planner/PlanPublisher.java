@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.search.Deadline;
 import java.time.Instant;
@@ -8,15 +9,14 @@ import java.util.Optional;
 
 /// Puts the plans of one question into an order of all plans, along which no partition's version
 /// falls. One thread uses it.
+///
+/// An attempt calls [#beginCut], pins, may [#reserve], audits, calls [#publish], and ends with
+/// [#release]. Safety rests on [#publish] alone. A reservation only keeps quicker planners from
+/// overtaking this one.
 public interface PlanPublisher {
   /// For drops that never change, as in files. The cut is as current at the end as at its
   /// beginning, so the plan counts as published when it is issued.
-  PlanPublisher ALONE =
-      timeout -> Optional.of(plan -> Optional.of(plan.published(1, plan.issuedAt())));
-
-  /// Waits for this planner's turn to pin its final cut and publish; empty if none came in time.
-  /// Turns only keep planners from overtaking each other for ever. Safety rests on [Turn#publish].
-  Optional<Turn> awaitTurn(Deadline timeout);
+  PlanPublisher ALONE = plan -> Optional.of(plan.published(1, plan.issuedAt()));
 
   /// Must be called before pinning a cut that may be published. Returns the `issuedAt` of a plan on
   /// that cut, or empty if the publisher's clock could not be read in time. Only the cut of the
@@ -27,14 +27,22 @@ public interface PlanPublisher {
     return Optional.of(localClock.instant());
   }
 
-  /// A short lease as the only publisher.
-  interface Turn extends AutoCloseable {
-    /// The plan with its id; or empty if it was not published, because its cut is too old, an
-    /// earlier plan covers a newer version or the archive was out of reach. The planner then pins
-    /// again.
-    Optional<Plan> publish(Plan plan);
+  /// Reserves a place in the order for the cut that was just pinned. Returns the cut to audit: the
+  /// same partitions, each at the greatest version that any plan ahead has. Empty if there is no
+  /// place for it, and the planner then pins again.
+  default Optional<Coverage> reserve(Coverage pinned, Deadline timeout) {
+    return Optional.of(pinned);
+  }
 
-    @Override
-    default void close() {}
+  /// The plan with its id; or empty if it was not published, because its cut is too old, an earlier
+  /// plan covers a newer version or the archive was out of reach. The planner then pins again.
+  Optional<Plan> publish(Plan plan);
+
+  /// Gives up the reservation, if one is still held.
+  default void release() {}
+
+  /// Why the last call returned nothing, and what a user can do about it.
+  default String lastFailure() {
+    return "it was not accepted. Ask again";
   }
 }

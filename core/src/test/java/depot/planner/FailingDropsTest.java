@@ -96,9 +96,17 @@ class FailingDropsTest {
   void faultsInARowDoNotAddTheirWaitsUp() {
     beforePin = pin -> nanos += pin == 1 ? 9_000_000_000L : 0;
     publisher =
-        timeout -> {
-          nanos += timeout.timeLeft().toNanos() + 1_000;
-          return Optional.empty();
+        new PlanPublisher() {
+          @Override
+          public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
+            nanos += timeout.timeLeft().toNanos() + 1_000;
+            return Optional.empty();
+          }
+
+          @Override
+          public Optional<Plan> publish(Plan plan) {
+            throw new AssertionError("no cut has begun");
+          }
         };
     assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
     assertThat(nanos / 1e9).isBetween(10.0, 11.1);
@@ -155,7 +163,7 @@ class FailingDropsTest {
           batches.add(Points.of(SPACE, pin, 0));
           nanos += pin == 2 ? 6_000_000_000L : 0;
         };
-    publisher = _ -> Optional.of(plan -> pins < 5 ? Optional.empty() : Optional.of(plan));
+    publisher = plan -> pins < 5 ? Optional.empty() : Optional.of(plan);
     Plan plan = issued(ask(false, null));
     assertExact(plan, all());
     assertThat(plan.issuedAt()).isEqualTo(Instant.ofEpochSecond(6));
@@ -207,8 +215,8 @@ class FailingDropsTest {
     publisher =
         new PlanPublisher() {
           @Override
-          public Optional<Turn> awaitTurn(Deadline timeout) {
-            return ALONE.awaitTurn(timeout);
+          public Optional<Plan> publish(Plan plan) {
+            return ALONE.publish(plan);
           }
 
           @Override
@@ -223,6 +231,26 @@ class FailingDropsTest {
   }
 
   @Test
+  void aPlanIsAuditedOnTheCutThatItsReservationReturns() {
+    seconds = AN_INSTANT;
+    publisher =
+        new PlanPublisher() {
+          @Override
+          public Optional<Coverage> reserve(Coverage pinned, Deadline timeout) {
+            batches.add(Points.of(SPACE, 1e6, 1e6));
+            return Optional.of(pinned.raisedTo(new Scripted().pin(timeout)));
+          }
+
+          @Override
+          public Optional<Plan> publish(Plan plan) {
+            return ALONE.publish(plan);
+          }
+        };
+    assertExact(issued(ask(false, null)), all());
+    assertThat(batches).hasSize(4);
+  }
+
+  @Test
   void aFirstPlanPinsOnce() {
     seconds = 0;
     assertExact(issued(ask(false, null)), all());
@@ -230,26 +258,25 @@ class FailingDropsTest {
   }
 
   @Test
-  void aFirstPlanThatIsOvertakenPinsAgainInTheSameTurn() {
+  void aFirstPlanThatIsOvertakenPinsAgain() {
     seconds = 0;
     beforePin = pin -> batches.add(Points.of(SPACE, 1e6 * pin, 0));
-    publisher =
-        _ -> {
-          assertThat(pins).isOne();
-          return Optional.of(plan -> pins < 2 ? Optional.empty() : Optional.of(plan));
-        };
+    publisher = plan -> pins < 2 ? Optional.empty() : Optional.of(plan);
     assertExact(issued(ask(false, null)), all());
     assertThat(batches).hasSize(5);
   }
 
   @Test
-  void aFirstPlanThatWaitedLongForItsTurnCoversWhatCameMeanwhile() {
+  void aFirstPlanThatIsRefusedAfterALongWaitCoversWhatCameMeanwhile() {
     seconds = 0;
     publisher =
-        timeout -> {
+        plan -> {
+          if (pins > 1) {
+            return PlanPublisher.ALONE.publish(plan);
+          }
           nanos += 6_000_000_000L;
           batches.add(Points.of(SPACE, 1e6, 1e6));
-          return PlanPublisher.ALONE.awaitTurn(timeout);
+          return Optional.empty();
         };
     Plan plan = issued(ask(false, null));
     assertExact(plan, all());
@@ -355,9 +382,10 @@ class FailingDropsTest {
   void aFirstPlanThatLosesAPartitionWhileItWaitsTakesNoRowsOrSitesFromIt() {
     seconds = 0;
     publisher =
-        timeout -> {
-          nanos += unpinned.add(0) ? 6_000_000_000L : 0;
-          return PlanPublisher.ALONE.awaitTurn(timeout);
+        plan -> {
+          boolean first = unpinned.add(0);
+          nanos += first ? 6_000_000_000L : 0;
+          return first ? Optional.empty() : PlanPublisher.ALONE.publish(plan);
         };
     assertOwesNothingToPartitionZero(issued(ask(true, null)));
   }

@@ -196,16 +196,16 @@ public final class Timing {
   public static final class Archive {
     private Archive() {}
 
-    /// How often a planner in the queue to publish shows that it is alive. Each costs a commit in
-    /// the catalog.
-    public static final Duration TICKET_HEARTBEAT_PERIOD = Duration.ofMillis(200);
+    /// Between a finished plan's polls while it waits for those ahead. Each costs a commit in the
+    /// catalog, and the pause adds to the plan's lateness.
+    public static final Duration QUEUE_POLL_PAUSE = Duration.ofMillis(30);
 
-    /// A planner that misses this many heartbeats loses its place in the queue.
-    public static final Duration TICKET_MAX_SILENCE = TICKET_HEARTBEAT_PERIOD.multipliedBy(6);
+    /// Before a planner asks again for a place in a full publication queue.
+    public static final Duration FULL_QUEUE_PAUSE = Duration.ofMillis(100);
 
-    /// The longest that one planner may stay first in the queue. It must pin again after five
-    /// seconds anyway.
-    public static final Duration MAX_TURN = Duration.ofSeconds(6);
+    /// How often a planner that was overtaken too often shows that it is alive. Three renewals in a
+    /// row must be late before it is evicted.
+    public static final Duration RENEWAL_PERIOD = Duration.ofMillis(150);
 
     /// An earlier plan is only a warm start, so it is not worth a long wait.
     public static final Duration WARM_START_TIMEOUT = Duration.ofMillis(500);

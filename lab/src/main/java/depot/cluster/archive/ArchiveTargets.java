@@ -4,6 +4,7 @@ import depot.cluster.catalog.LeaderTime;
 import depot.formats.CertificateCsv;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
+import depot.plan.Coverage;
 import depot.plan.Question;
 import java.time.Instant;
 import java.util.Arrays;
@@ -77,13 +78,22 @@ public final class ArchiveTargets {
   public static List<byte[]> commands() {
     var holders = List.of("n0", "n1");
     return Stream.of(
-            new PlanChainCommand.JoinQueue("t", true, List.of(new PublicationQueue.Place("u", 1))),
+            new PlanChainCommand.Reserve(
+                ticket("a"), Requester.USER, Coverage.of(new Coverage.Entry(0, 1, 5, 7)), true),
+            new PlanChainCommand.Renew(ticket("a")),
             new PlanChainCommand.Publish(
-                header("a", null), Requester.USER, TIME, new long[] {1, -1}, holders, 0, 100, 0),
+                header("a", null),
+                Requester.USER,
+                ticket("a"),
+                new long[] {1, -1},
+                holders,
+                0,
+                100,
+                0),
             new PlanChainCommand.Publish(
                 header("b", "nightly"),
                 Requester.SCHEDULE,
-                TIME,
+                ticket("b"),
                 new long[] {2, 1},
                 holders,
                 1,
@@ -100,9 +110,13 @@ public final class ArchiveTargets {
             new PlanChainCommand.Earlier("2", null),
             new PlanChainCommand.Before(9, null, 1),
             new PlanChainCommand.HeldBy("n0", 9, 2),
-            new PlanChainCommand.LeaveQueue("u"))
+            new PlanChainCommand.Release(ticket("b")))
         .map(JsonMapper.shared()::writeValueAsBytes)
         .toList();
+  }
+
+  private static PublicationTicket ticket(String request) {
+    return new PublicationTicket(request, "n0", TIME, 9);
   }
 
   public static PlanHeader header(String request, @Nullable String name) {

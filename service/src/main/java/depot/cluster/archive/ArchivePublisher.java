@@ -1,8 +1,11 @@
 package depot.cluster.archive;
 
+import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.planner.PlanPublisher;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,6 +13,7 @@ import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +22,9 @@ import org.slf4j.LoggerFactory;
 ///
 /// The header goes with the time that the catalog's leader gave before the cut was pinned. However
 /// long this node stalls after that, the chain refuses the plan once five seconds have passed.
+///
+/// A plan costs the catalog one commit, and its reservation another. There are more only while it
+/// waits in the [PublicationQueue].
 public final class ArchivePublisher implements PlanPublisher {
   private static final Logger log = LoggerFactory.getLogger(ArchivePublisher.class);
 
@@ -27,72 +34,147 @@ public final class ArchivePublisher implements PlanPublisher {
   /// The commit's timeout when the plan's deadline has already passed.
   private static final double MIN_COMMIT_SECONDS = 2;
 
-  /// The leader's time from the start of a turn is reused for a cut that begins within this many
-  /// seconds, which saves a round trip. An earlier time is always safe: it only leaves less of the
-  /// five seconds.
-  private static final double TURN_TIME_REUSE_SECONDS = 0.02;
+  /// A planner that has lost this many reservations renews its next, which then cannot be evicted
+  /// while it lives. Otherwise quicker plans could overtake it for ever.
+  static final int LOST_RESERVATIONS_BEFORE_RENEWING = 2;
 
-  private record TurnStart(LeaderTime time, Deadline reusable) {}
+  private static final String NO_CATALOG =
+      "the catalog has no leader that answers. See 'depot status', start the nodes that are down,"
+          + " and ask again";
 
   private final PlanArchive archive;
   private final PlanChainClient chain;
   private final PlanBodyClient bodies;
   private final String request;
   private final Requester requester;
-  private final Deadline asked;
-  private final String ticketPrefix;
+  private final Deadline awaited;
+  private final String planner;
   private final long unnamedLimitBytes;
-  private int turnsTaken;
+  private @Nullable PublicationTicket ticket;
+
+  /// The ticket for which the chain may hold a reservation. The thread that renews it reads this.
+  private volatile @Nullable PublicationTicket reserved;
+
+  private int lostReservations;
+  private String lastFailure = NO_CATALOG;
   private boolean duplicate;
-  private Optional<TurnStart> turnStart = Optional.empty();
-  private Optional<LeaderTime> cutBegan = Optional.empty();
   private Optional<PlanListing> listing = Optional.empty();
 
+  /// @param awaited from when the request was asked until its client may be told that it has failed
   ArchivePublisher(
       PlanArchive archive,
       PlanChainClient chain,
       PlanBodyClient bodies,
       String request,
       Requester requester,
-      Deadline asked,
-      String ticketPrefix,
+      Deadline awaited,
+      String planner,
       long unnamedLimitBytes) {
     this.archive = archive;
     this.chain = chain;
     this.bodies = bodies;
     this.request = request;
     this.requester = requester;
-    this.asked = asked;
-    this.ticketPrefix = ticketPrefix;
+    this.awaited = awaited;
+    this.planner = planner;
     this.unnamedLimitBytes = unnamedLimitBytes;
   }
 
   @Override
-  public Optional<Turn> awaitTurn(Deadline deadline) {
-    var ticket = new PublicationTicket(chain, ticketPrefix + "/" + turnsTaken++);
-    try {
-      PlanChainReply start = ticket.await(deadline).orElse(null);
-      if (start != null) {
-        turnStart =
-            Optional.of(new TurnStart(start.time(), deadline.fromNow(TURN_TIME_REUSE_SECONDS)));
-        return Optional.of(new HeldTurn(ticket, start.newestId(), deadline));
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-    ticket.close();
-    return Optional.empty();
+  public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
+    release();
+    Optional<LeaderTime> time = chain.catalog().leaderTime(timeout.timeLeft());
+    // The time left is read after the leader's clock, so the ticket expires early and never late.
+    long validNanos = awaited.timeLeft().toNanos();
+    ticket = time.map(it -> new PublicationTicket(request, planner, it, validNanos)).orElse(null);
+    return time.map(LeaderTime::timeOfDay).or(() -> fail(NO_CATALOG));
   }
 
   @Override
-  public Optional<Instant> beginCut(InstantSource localClock, Deadline timeout) {
-    cutBegan =
-        turnStart
-            .filter(start -> !start.reusable().passed())
-            .map(TurnStart::time)
-            .or(() -> chain.catalog().leaderTime(timeout.timeLeft()));
-    turnStart = Optional.empty();
-    return cutBegan.map(LeaderTime::timeOfDay);
+  public Optional<Coverage> reserve(Coverage pinned, Deadline timeout) {
+    PublicationTicket current = currentTicket();
+    boolean renewing = lostReservations >= LOST_RESERVATIONS_BEFORE_RENEWING;
+    var reserve = new PlanChainCommand.Reserve(current, requester, pinned, renewing);
+    if (!PlanChainClient.fits(reserve)) {
+      // Over about 15,000 partitions, or thousands of open loads. The plan may be overtaken.
+      return Optional.of(pinned);
+    }
+    reserved = current;
+    try {
+      PlanChainReply reply = chain.submit(reserve, timeout.timeLeft());
+      while (reply.ticket() == TicketState.QUEUE_FULL && !timeout.passed()) {
+        Thread.sleep(Timing.Archive.FULL_QUEUE_PAUSE);
+        reply = chain.submit(reserve, timeout.timeLeft());
+      }
+      if (reply.ticket() != TicketState.RESERVED) {
+        reserved = null;
+        return refused(current, reply);
+      }
+      if (renewing) {
+        Thread.startVirtualThread(() -> renewWhileReserved(current));
+      }
+      return Optional.of(pinned.raisedTo(reply.raised()));
+    } catch (ArchiveUnavailableException _) {
+      return fail(NO_CATALOG);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public Optional<Plan> publish(Plan plan) {
+    PublicationTicket current = currentTicket();
+    if (!current.cutBegan().timeOfDay().equals(plan.issuedAt())) {
+      throw new IllegalStateException(
+          "a plan issued at %s, but the last cut began at %s"
+              .formatted(plan.issuedAt(), current.cutBegan()));
+    }
+    try {
+      PlanBody body = PlanBody.of(plan);
+      PlanHeader header = PlanHeader.of(request, plan, body);
+      // Read before the body is saved, and never again: see PlanChain.MAX_LAG.
+      long newestSeen = chain.newestSeen();
+      List<String> holders = bodies.save(body, header.body()).orElse(null);
+      if (holders == null) {
+        log.warn("Too few machines saved the plan for request {}", request);
+        return fail(
+            "too few machines could save it. See 'depot status' for nodes that are down or have"
+                + " full disks, and ask again");
+      }
+      return list(
+          plan,
+          new PlanChainCommand.Publish(
+              header,
+              requester,
+              current,
+              versionsOf(plan.coverage()),
+              holders,
+              newestSeen,
+              unnamedLimitBytes,
+              (long) (1e9 * awaited.secondsElapsed())));
+    } catch (ArchiveUnavailableException e) {
+      log.warn("The plan for request {} may not be published: {}", request, e.getMessage());
+      return fail(NO_CATALOG);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  /// Does not wait: if the catalog never hears of it, those behind will evict the reservation.
+  @Override
+  public void release() {
+    PublicationTicket held = reserved;
+    reserved = null;
+    if (held != null) {
+      Thread.startVirtualThread(() -> tell(new PlanChainCommand.Release(held)));
+    }
+  }
+
+  @Override
+  public String lastFailure() {
+    return lastFailure;
   }
 
   /// The plan's entry in the chain, once it is published.
@@ -105,88 +187,90 @@ public final class ArchivePublisher implements PlanPublisher {
     return duplicate;
   }
 
-  private static long[] versionsOf(Plan plan) {
-    var versions = new long[plan.coverage().entries().getLast().partition() + 1];
+  /// By partition, with -1 for one that is not covered.
+  static long[] versionsOf(Coverage cut) {
+    var versions = new long[cut.entries().getLast().partition() + 1];
     Arrays.fill(versions, -1);
-    plan.coverage().entries().forEach(entry -> versions[entry.partition()] = entry.version());
+    cut.entries().forEach(entry -> versions[entry.partition()] = entry.version());
     return versions;
   }
 
-  private final class HeldTurn implements Turn {
-    private final PublicationTicket ticket;
-    private final Deadline deadline;
-    private long newestSeen;
-
-    HeldTurn(PublicationTicket ticket, long newestSeen, Deadline deadline) {
-      this.deadline = deadline;
-      this.ticket = ticket;
-      this.newestSeen = newestSeen;
+  /// If another attempt has already answered the request, its plan is the one returned.
+  private Optional<Plan> list(Plan plan, PlanChainCommand.Publish publish)
+      throws ArchiveUnavailableException, InterruptedException {
+    PlanChainReply reply = chain.submit(publish, commitTimeout());
+    // The chain lists a waiting plan by itself. Each poll moves its clock on, so the wait ends.
+    while (reply.ticket() == TicketState.RESERVED) {
+      Thread.sleep(Timing.Archive.QUEUE_POLL_PAUSE);
+      reply = chain.submit(new PlanChainCommand.Renew(publish.ticket()), commitTimeout());
     }
+    boolean wasReserved = reserved != null;
+    reserved = null;
+    listing = reply.first();
+    if (listing.isEmpty()) {
+      lostReservations += wasReserved ? 1 : 0;
+      return refused(publish.ticket(), reply);
+    }
+    PlanListing listed = listing.get();
+    duplicate = !listed.header().body().equals(publish.header().body());
+    return Optional.of(
+        duplicate ? archive.read(listed) : plan.published(listed.id(), listed.publishedAt()));
+  }
 
-    @Override
-    public Optional<Plan> publish(Plan plan) {
-      LeaderTime began =
-          cutBegan
-              .filter(time -> time.timeOfDay().equals(plan.issuedAt()))
-              .orElseThrow(() ->
-                  new IllegalStateException(
-                      "a plan issued at %s, but the last cut began at %s"
-                          .formatted(plan.issuedAt(), cutBegan)));
-      try {
-        PlanBody body = PlanBody.of(plan);
-        PlanHeader header = PlanHeader.of(request, plan, body);
-        Optional<List<String>> holders = bodies.save(body, header.body());
-        if (holders.isPresent()) {
-          return list(plan, header, began, holders.get());
-        }
-        log.warn("Too few machines saved the plan for request {}", request);
-      } catch (ArchiveUnavailableException e) {
-        log.warn("The plan for request {} may not be published: {}", request, e.getMessage());
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
+  private Duration commitTimeout() {
+    double seconds = Math.clamp(awaited.secondsLeft(), MIN_COMMIT_SECONDS, MAX_COMMIT_SECONDS);
+    return Duration.ofMillis((long) (1e3 * seconds));
+  }
+
+  private PublicationTicket currentTicket() {
+    if (ticket == null) {
+      throw new IllegalStateException("no cut has begun for request " + request);
+    }
+    return ticket;
+  }
+
+  private <T> Optional<T> refused(PublicationTicket refused, PlanChainReply reply) {
+    Optional<Duration> age = reply.time().since(refused.cutBegan());
+    log.info(
+        "The catalog refused a cut for request {}, which began {}",
+        request,
+        age.map(it -> it.toMillis() + " ms ago").orElse("under another leader"));
+    if (age.isEmpty()) {
+      return fail("the catalog's leader changed meanwhile. See 'depot status', and ask again");
+    }
+    if (refused.ageIfValid(reply.time()).isEmpty()) {
+      return fail(
+          "it was not audited and saved in time; its cut was %s ms old. See 'depot status' for slow"
+                  .formatted(age.get().toMillis())
+              + " nodes, or allow more seconds");
+    }
+    return fail(
+        "the request was closed, or other plans with newer drops came first. See GET /v1/requests,"
+            + " and ask again");
+  }
+
+  private <T> Optional<T> fail(String reason) {
+    lastFailure = reason;
+    return Optional.empty();
+  }
+
+  private void renewWhileReserved(PublicationTicket held) {
+    try {
+      while (held.equals(reserved)) {
+        // Not one after another, since a slow commit would then cost the reservation.
+        Thread.startVirtualThread(() -> tell(new PlanChainCommand.Renew(held)));
+        Thread.sleep(Timing.Archive.RENEWAL_PERIOD);
       }
-      return Optional.empty();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
+  }
 
-    /// If another attempt has already answered the request, its plan is the one returned.
-    private Optional<Plan> list(
-        Plan plan, PlanHeader header, LeaderTime began, List<String> holders)
-        throws ArchiveUnavailableException {
-      double seconds = Math.clamp(deadline.secondsLeft(), MIN_COMMIT_SECONDS, MAX_COMMIT_SECONDS);
-      PlanChainReply reply =
-          chain.submit(
-              new PlanChainCommand.Publish(
-                  header,
-                  requester,
-                  began,
-                  versionsOf(plan),
-                  holders,
-                  newestSeen,
-                  unnamedLimitBytes,
-                  (long) (1e9 * asked.secondsElapsed())),
-              Duration.ofMillis((long) (1e3 * seconds)));
-      newestSeen = reply.newestId();
-      listing = reply.first();
-      if (listing.isEmpty()) {
-        log.info(
-            "The catalog refused a plan for request {}, whose cut began {}",
-            request,
-            reply
-                .time()
-                .since(began)
-                .map(age -> age.toMillis() + " ms ago")
-                .orElse("under another leader"));
-        return Optional.empty();
-      }
-      PlanListing listed = listing.get();
-      duplicate = !listed.header().body().equals(header.body());
-      return Optional.of(
-          duplicate ? archive.read(listed) : plan.published(listed.id(), listed.publishedAt()));
-    }
-
-    @Override
-    public void close() {
-      ticket.close();
+  private void tell(PlanChainCommand command) {
+    try {
+      chain.submit(command, Timing.Membership.BACKGROUND_COMMIT);
+    } catch (ArchiveUnavailableException _) {
+      // At worst the reservation is evicted, which costs its planner another pin.
     }
   }
 }

@@ -6,6 +6,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.runtime.Timing;
@@ -47,16 +48,16 @@ public final class PlanArchive {
 
   /// Publishes at most one plan for a request, however many planners work on it.
   ///
-  /// @param asked a span that began when the request was asked
-  public ArchivePublisher publisherFor(String request, Requester requester, Deadline asked) {
-    String ticket = request + "@" + topology.self().id();
+  /// @param awaited from when the request was asked until its client may be told that it has
+  ///   failed. No plan is published after that
+  public ArchivePublisher publisherFor(String request, Requester requester, Deadline awaited) {
     return new ArchivePublisher(
-        this, chain, bodies, request, requester, asked, ticket, unnamedLimitBytes);
+        this, chain, bodies, request, requester, awaited, topology.self().id(), unnamedLimitBytes);
   }
 
-  /// The same for a request that is asked now.
+  /// The same for a request that is asked now, and awaited for a day.
   public ArchivePublisher publisherFor(String request, Requester requester) {
-    return publisherFor(request, requester, Deadline.after(0, System::nanoTime));
+    return publisherFor(request, requester, Timeouts.after(Duration.ofDays(1)));
   }
 
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
@@ -182,13 +183,15 @@ public final class PlanArchive {
             });
     PlanBody body = PlanBody.of(plan);
     var header = PlanHeader.of("rehearsal", body.plan(), body);
+    var ticket = new PublicationTicket(header.request(), "", LeaderTime.NONE, 0);
     chain.submit(
-        new PlanChainCommand.JoinQueue("", true, List.of(new PublicationQueue.Place("", 0))),
+        new PlanChainCommand.Reserve(ticket, Requester.USER, plan.coverage(), false),
         Timing.CLIENT_COMMIT);
+    long[] versions = ArchivePublisher.versionsOf(plan.coverage());
     return chain
         .submit(
             new PlanChainCommand.Publish(
-                header, Requester.USER, LeaderTime.NONE, new long[0], List.of(), 0, 0, 0),
+                header, Requester.USER, ticket, versions, List.of(), 0, 0, 0),
             Timing.CLIENT_COMMIT)
         .first()
         .orElseThrow();

@@ -1,7 +1,9 @@
 package depot.cluster.archive;
 
+import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.LeaderTime;
+import depot.plan.Coverage;
 import depot.store.UnknownFormatException;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,7 +59,7 @@ public final class PlanChain implements CatalogTable {
       Collection<PlanListing> listings,
       long[] floors,
       RequestNotes.Stored notes,
-      List<PublicationQueue.Place> turns) {
+      List<PublicationQueue.Reservation> queue) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -66,7 +68,7 @@ public final class PlanChain implements CatalogTable {
       listings = List.copyOf(listings);
       Objects.requireNonNull(floors, "floors");
       Objects.requireNonNull(notes, "notes");
-      turns = List.copyOf(turns);
+      queue = List.copyOf(queue);
     }
   }
 
@@ -94,7 +96,7 @@ public final class PlanChain implements CatalogTable {
 
   private RequestNotes notes = new RequestNotes();
 
-  private PublicationQueue turns = new PublicationQueue(List.of());
+  private PublicationQueue queue = new PublicationQueue(List.of());
 
   @Override
   public int validate(byte[] command) {
@@ -111,12 +113,26 @@ public final class PlanChain implements CatalogTable {
     LeaderTime previous = now;
     now = now.advancedTo(time);
     elapsedNanos += now.since(previous).orElse(Duration.ZERO).toNanos();
+    advanceQueue();
     return switch (command) {
-      case PlanChainCommand.Publish publish -> found(publish(publish, time).stream());
+      case PlanChainCommand.Reserve reserve -> reserve(reserve);
+      case PlanChainCommand.Publish publish -> {
+        publish(publish, time);
+        yield stateOf(publish.ticket());
+      }
+      case PlanChainCommand.Renew(PublicationTicket ticket) -> {
+        queue.renew(ticket, now);
+        yield stateOf(ticket);
+      }
+      case PlanChainCommand.Release(PublicationTicket ticket) -> {
+        queue.remove(ticket);
+        advanceQueue();
+        yield stateOf(ticket);
+      }
       case PlanChainCommand.Latest(String name) -> latest(name);
       case PlanChainCommand.ReadClock() -> found(Stream.empty());
       case PlanChainCommand.ReserveName reservation -> {
-        reserve(reservation);
+        reserveName(reservation);
         yield found(Stream.empty());
       }
       case PlanChainCommand.Delete(long id) -> found(delete(id).stream());
@@ -132,12 +148,13 @@ public final class PlanChain implements CatalogTable {
         notes.reopen(request, note);
         yield found(Stream.empty());
       }
-      case PlanChainCommand.JoinQueue attend -> reply(0, List.of(), turns.attend(attend), null);
-      case PlanChainCommand.LeaveQueue(String ticket) -> {
-        turns.leave(ticket);
-        yield found(Stream.empty());
-      }
     };
+  }
+
+  /// A reserved version may be among the batches that were lost.
+  @Override
+  public void nodeDeclaredLost() {
+    queue.clear();
   }
 
   private PlanChainReply page(long before, int limit, Predicate<PlanListing> wanted) {
@@ -145,26 +162,74 @@ public final class PlanChain implements CatalogTable {
         listings.headMap(before, false).reversed().values().stream().filter(wanted).limit(limit));
   }
 
-  private Optional<PlanListing> publish(PlanChainCommand.Publish publish, LeaderTime time) {
-    PlanHeader header = publish.header();
-    Optional<PlanListing> answer = answerTo(header.request());
-    Optional<Duration> age = ageOfFreshCut(publish.cutBegan(), time);
-    if (answer.isPresent()
-        || age.isEmpty()
-        || notes.mayBeClosed(header.request(), elapsedNanos - publish.requestAgeNanos())
-        || (publish.requester() == Requester.USER && isReserved(header.name()))
-        || lowersAVersion(publish.versions())
-        || mayBeSwept(publish.newestSeen())
-        || removedAfter(publish.newestSeen())) {
-      return answer;
+  private PlanChainReply reserve(PlanChainCommand.Reserve reserve) {
+    PublicationTicket ticket = reserve.ticket();
+    Coverage cut = queue.find(ticket).map(PublicationQueue.Reservation::cut).orElse(null);
+    if (cut == null) {
+      cut = queue.raised(reserve);
+      if (ticket.ageIfValid(now).isEmpty() || isBelowAFloor(cut)) {
+        return stateOf(ticket);
+      }
+      if (!queue.add(reserve, cut, newestId, now)) {
+        return reply(0, List.of(), TicketState.QUEUE_FULL, Coverage.NONE, null);
+      }
     }
+    Coverage raised = cut.restrictedTo(cut.differingFrom(reserve.pinned()).partitions());
+    return reply(0, List.of(), TicketState.RESERVED, raised, null);
+  }
+
+  private PlanChainReply stateOf(PublicationTicket ticket) {
+    TicketState state = queue.find(ticket).isPresent() ? TicketState.RESERVED : TicketState.ABSENT;
+    return reply(0, answerTo(ticket.request()).stream().toList(), state, Coverage.NONE, null);
+  }
+
+  private void publish(PlanChainCommand.Publish publish, LeaderTime time) {
+    PublicationTicket ticket = publish.ticket();
+    if (time.since(ticket.cutBegan()).isEmpty() || !isAcceptable(publish)) {
+      queue.remove(ticket);
+    } else if (!queue.finish(publish, now)
+        && !removedAfter(publish.newestSeen())
+        && queue.admitsUnreserved(publish, newestId)) {
+      append(publish);
+    }
+    advanceQueue();
+  }
+
+  /// Lists the plans that need wait no longer. One command thus publishes all that waited for it.
+  private void advanceQueue() {
+    for (var next = queue.takeNext(newestId, now);
+        next.isPresent();
+        next = queue.takeNext(newestId, now)) {
+      next.filter(this::isAcceptable).ifPresent(this::append);
+    }
+  }
+
+  /// The cut's age is counted up to the latest time in the log, which may be after the command's
+  /// own. So a read that the leader received after a plan's `publishedAt` always finds that plan.
+  private boolean isAcceptable(PlanChainCommand.Publish publish) {
+    PlanHeader header = publish.header();
+    long askedAtNanos = elapsedNanos - publish.requestAgeNanos() - ageOfCut(publish).toNanos();
+    return answerTo(header.request()).isEmpty()
+        && publish.ticket().ageIfValid(now).isPresent()
+        && !notes.mayBeClosed(header.request(), askedAtNanos)
+        && !(publish.requester() == Requester.USER && isReserved(header.name()))
+        && !lowersAVersion(publish.versions())
+        && !mayBeSwept(publish.newestSeen(), newestId);
+  }
+
+  private Duration ageOfCut(PlanChainCommand.Publish publish) {
+    return now.since(publish.ticket().cutBegan()).orElse(Duration.ZERO);
+  }
+
+  private void append(PlanChainCommand.Publish publish) {
+    PlanHeader header = publish.header();
+    queue.removeRequest(header.request());
     // Not the leader's time of day, which may have jumped since the cut began.
-    Instant publishedAt = header.issuedAt().plus(age.get());
+    Instant publishedAt = header.issuedAt().plus(ageOfCut(publish));
     raiseFloors(publish.versions());
     newest(other -> Objects.equals(other.name(), header.name()))
         .ifPresent(old -> put(old.asSuperseded()));
-    PlanListing listing =
-        put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false));
+    put(new PlanListing(++newestId, publishedAt, header, publish.holders(), false));
     if (header.isWholePlan() && header.name() != null) {
       latestIds.put(header.name(), newestId);
     }
@@ -173,22 +238,10 @@ public final class PlanChain implements CatalogTable {
       latestIds.put(ANY_NAME, newestId);
     }
     expire(publish.unnamedLimitBytes());
-    return Optional.of(listing);
-  }
-
-  /// Empty if the cut is too old, or began under another leader, whose clock means nothing now.
-  ///
-  /// The age is counted up to the latest time in the log, which may be after the command's own. So
-  /// a read that the leader received after a plan's `publishedAt` always finds that plan.
-  private Optional<Duration> ageOfFreshCut(LeaderTime cutBegan, LeaderTime commandTime) {
-    return commandTime
-        .since(cutBegan)
-        .flatMap(_ -> now.since(cutBegan))
-        .filter(age -> !age.isNegative() && age.compareTo(MAX_CUT_AGE) <= 0);
   }
 
   /// Whether a node may have deleted an unlisted body that it stored after that plan was published.
-  private boolean mayBeSwept(long newestSeen) {
+  static boolean mayBeSwept(long newestSeen, long newestId) {
     return newestId - newestSeen >= MAX_LAG;
   }
 
@@ -198,7 +251,7 @@ public final class PlanChain implements CatalogTable {
     return listings.tailMap(newestSeen, false).size() < newestId - newestSeen;
   }
 
-  private void reserve(PlanChainCommand.ReserveName reservation) {
+  private void reserveName(PlanChainCommand.ReserveName reservation) {
     LeaderTime askedAt = reservation.askedAt();
     if (reservedAt.merge(reservation.planner(), askedAt, LeaderTime::advancedTo).equals(askedAt)) {
       scheduleNames.compute(reservation.planner(), (_, _) -> reservation.name());
@@ -212,6 +265,11 @@ public final class PlanChain implements CatalogTable {
   private boolean lowersAVersion(long[] versions) {
     return IntStream.range(0, Math.min(versions.length, floors.length))
         .anyMatch(partition -> versions[partition] >= 0 && versions[partition] < floors[partition]);
+  }
+
+  private boolean isBelowAFloor(Coverage cut) {
+    return cut.entries().stream()
+        .anyMatch(it -> it.partition() < floors.length && it.version() < floors[it.partition()]);
   }
 
   private void raiseFloors(long[] versions) {
@@ -262,7 +320,7 @@ public final class PlanChain implements CatalogTable {
   private Optional<PlanListing> move(PlanChainCommand.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
         .map(old ->
-            old.revision() == move.seenRevision() && !mayBeSwept(move.newestSeen())
+            old.revision() == move.seenRevision() && !mayBeSwept(move.newestSeen(), newestId)
                 ? put(old.heldBy(move.to()))
                 : old)
         .filter(listing -> listing.holders().equals(move.to()));
@@ -273,7 +331,7 @@ public final class PlanChain implements CatalogTable {
       notes.put(trace.request(), trace.note());
     }
     List<PlanListing> answer = answerTo(trace.request()).stream().toList();
-    return reply(0, answer, List.of(), notes.get(trace.request()));
+    return reply(0, answer, TicketState.ABSENT, Coverage.NONE, notes.get(trace.request()));
   }
 
   private PlanChainReply close(PlanChainCommand.Close close) {
@@ -287,7 +345,8 @@ public final class PlanChain implements CatalogTable {
 
   private PlanChainReply latest(@Nullable String name) {
     long id = latestIds.getOrDefault(Objects.requireNonNullElse(name, ANY_NAME), 0L);
-    return reply(id, Stream.ofNullable(listings.get(id)).toList(), List.of(), null);
+    return reply(
+        id, Stream.ofNullable(listings.get(id)).toList(), TicketState.ABSENT, Coverage.NONE, null);
   }
 
   private Optional<PlanListing> newest(Predicate<PlanHeader> wanted) {
@@ -306,16 +365,17 @@ public final class PlanChain implements CatalogTable {
   }
 
   private PlanChainReply found(Stream<PlanListing> found) {
-    return reply(0, found.toList(), List.of(), null);
+    return reply(0, found.toList(), TicketState.ABSENT, Coverage.NONE, null);
   }
 
   private PlanChainReply reply(
       long latestId,
       List<PlanListing> found,
-      List<PublicationQueue.Place> ahead,
+      TicketState ticket,
+      Coverage raised,
       @Nullable String note) {
     List<String> names = scheduleNames.values().stream().distinct().sorted().toList();
-    return new PlanChainReply(newestId, now, names, latestId, found, ahead, note);
+    return new PlanChainReply(newestId, now, names, latestId, found, ticket, raised, note);
   }
 
   @Override
@@ -333,7 +393,7 @@ public final class PlanChain implements CatalogTable {
                 listings.values(),
                 floors,
                 notes.stored(),
-                turns.places()));
+                queue.reservations()));
   }
 
   @Override
@@ -353,7 +413,7 @@ public final class PlanChain implements CatalogTable {
     saved.listings().forEach(this::put);
     floors = saved.floors();
     notes = new RequestNotes(saved.notes());
-    turns = new PublicationQueue(saved.turns());
+    queue = new PublicationQueue(saved.queue());
   }
 
   private static <T> T parse(byte[] bytes, Class<T> type) {

@@ -4,16 +4,37 @@ import depot.cluster.catalog.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The [PlanChain], from any node. Reads pass through the catalog's log, so none is stale.
-record PlanChainClient(Catalog catalog) {
+final class PlanChainClient {
   /// A reply is limited to 32 MiB, and named plans never expire, so long lists come in pages.
   static final int PAGE_PLANS = 2_000;
 
   /// @param newestId of all plans, when the first page was read
   record Listed(List<PlanListing> plans, long newestId) {}
+
+  private final Catalog catalog;
+  private final AtomicLong newestSeen = new AtomicLong();
+
+  PlanChainClient(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /// The newest plan in any reply so far.
+  long newestSeen() {
+    return newestSeen.get();
+  }
+
+  static boolean fits(PlanChainCommand command) {
+    return JsonMapper.shared().writeValueAsBytes(command).length <= Catalog.MAX_TABLE_COMMAND_BYTES;
+  }
 
   /// Reads every page of a list, the newest plans first.
   ///
@@ -39,6 +60,8 @@ record PlanChainClient(Catalog catalog) {
             .orElseThrow(() ->
                 new ArchiveUnavailableException(
                     "the catalog did not answer within %s ms".formatted(timeout.toMillis())));
-    return JsonMapper.shared().readValue(reply, PlanChainReply.class);
+    PlanChainReply decoded = JsonMapper.shared().readValue(reply, PlanChainReply.class);
+    newestSeen.accumulateAndGet(decoded.newestId(), Math::max);
+    return decoded;
   }
 }

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
+import depot.plan.Coverage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /// What can be done to the [PlanChain]. Each may be applied twice without harm. They are stored in
 /// the catalog's log as JSON, so their type names and components are part of a format.
@@ -18,10 +21,10 @@ sealed interface PlanChainCommand {
   }
 
   /// Appends a plan, unless it is stale or its request is answered or closed; returns the request's
-  /// plan.
+  /// plan. One with a reservation may first wait in the [PublicationQueue], and is then appended
+  /// during a later command.
   ///
   /// @param versions by partition, and -1 for one that is not covered; 20,000 fit in a command
-  /// @param cutBegan the chain's time from before the plan's cut was pinned
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   /// @param requestAgeNanos how long ago the request was asked; see [RequestNotes]
@@ -29,7 +32,7 @@ sealed interface PlanChainCommand {
   record Publish(
       PlanHeader header,
       Requester requester,
-      LeaderTime cutBegan,
+      PublicationTicket ticket,
       long[] versions,
       List<String> holders,
       long newestSeen,
@@ -39,7 +42,7 @@ sealed interface PlanChainCommand {
     public Publish {
       Objects.requireNonNull(header, "header");
       Objects.requireNonNull(requester, "requester");
-      Objects.requireNonNull(cutBegan, "cutBegan");
+      Objects.requireNonNull(ticket, "ticket");
       Objects.requireNonNull(versions, "versions");
       holders = List.copyOf(holders);
     }
@@ -129,16 +132,39 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Joins the publication queue, or sends a ticket's heartbeat. Also evicts the stalled tickets.
-  @JsonTypeName("join-queue")
-  record JoinQueue(String ticket, boolean join, List<PublicationQueue.Place> stalled)
+  /// Takes a place in the [PublicationQueue], unless the cut is stale. A ticket that has a place
+  /// keeps it unchanged.
+  ///
+  /// @param renewing the planner will send [Renew], and is not evicted while it does
+  @JsonTypeName("reserve")
+  record Reserve(
+      PublicationTicket ticket,
+      Requester requester,
+      @JsonSerialize(converter = PackedCut.Packer.class)
+          @JsonDeserialize(converter = PackedCut.Unpacker.class)
+          Coverage pinned,
+      boolean renewing)
       implements PlanChainCommand {
-    public JoinQueue {
+    public Reserve {
       Objects.requireNonNull(ticket, "ticket");
-      stalled = List.copyOf(stalled);
+      Objects.requireNonNull(requester, "requester");
+      Objects.requireNonNull(pinned, "pinned");
     }
   }
 
-  @JsonTypeName("leave-queue")
-  record LeaveQueue(String ticket) implements PlanChainCommand {}
+  /// Shows that a ticket's planner is alive. Returns the ticket's state and the request's plan.
+  @JsonTypeName("renew")
+  record Renew(PublicationTicket ticket) implements PlanChainCommand {
+    public Renew {
+      Objects.requireNonNull(ticket, "ticket");
+    }
+  }
+
+  /// Gives up a ticket's place.
+  @JsonTypeName("release")
+  record Release(PublicationTicket ticket) implements PlanChainCommand {
+    public Release {
+      Objects.requireNonNull(ticket, "ticket");
+    }
+  }
 }

@@ -1,9 +1,13 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.LeaderTime;
+import depot.plan.Coverage;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /// The chain's reply to any command.
 ///
@@ -11,15 +15,31 @@ import org.jspecify.annotations.Nullable;
 /// @param time of the catalog's leader, from before this reply was made
 /// @param scheduleNames the names that are reserved for the schedule, in order
 /// @param latestId for a search for the latest plan, its id even if it is gone; otherwise 0
-/// @param ahead the places in the publication queue before the caller's
+/// @param ticket for a command with a ticket, its state afterwards
+/// @param raised for a reservation, the partitions that it has at newer versions than were pinned
 public record PlanChainReply(
     long newestId,
     LeaderTime time,
     List<String> scheduleNames,
     long latestId,
     List<PlanListing> listings,
-    List<PublicationQueue.Place> ahead,
+    TicketState ticket,
+    @JsonSerialize(converter = PackedCut.Packer.class)
+        @JsonDeserialize(converter = PackedCut.Unpacker.class)
+        Coverage raised,
     @Nullable String note) {
+  /// Whether a ticket has a place in the publication queue.
+  public enum TicketState {
+    /// It never had one, or has been published, refused, released or evicted.
+    @JsonProperty("absent")
+    ABSENT,
+    @JsonProperty("reserved")
+    RESERVED,
+    /// It may get one if it asks again.
+    @JsonProperty("queue-full")
+    QUEUE_FULL
+  }
+
   public Optional<PlanListing> first() {
     return listings.stream().findFirst();
   }

@@ -6,9 +6,12 @@ import java.util.Optional;
 /// Submits commands to the catalog's log, from any node. Reads are commands too, so they are never
 /// stale.
 public interface Catalog {
+  /// The longest command. In base 64 it still fits an entry of the log.
+  int MAX_TABLE_COMMAND_BYTES = 750 << 10;
+
   /// Finds the catalog's leader, commits a command to the named [CatalogTable] and returns its
   /// reply; or empty if none came in time, and then the command may yet apply. It is retried within
-  /// the timeout and so may apply more than once: make it idempotent. At most 256 KiB.
+  /// the timeout and so may apply more than once: make it idempotent.
   Optional<byte[]> submit(String table, byte[] command, Duration timeout);
 
   /// Reads the clock of a member that believes it leads, without a commit; empty if none answers in

@@ -108,6 +108,9 @@ public final class CatalogState implements StateMachine {
       adopt(found.firstMap());
     }
     adopt(change.applyTo(mapOf(command.identity())));
+    if (change instanceof MapChange.SetNodeState set && set.standing() == NodeState.LOST) {
+      tables.values().forEach(CatalogTable::nodeDeclaredLost);
+    }
     return new byte[0];
   }
 

@@ -18,6 +18,9 @@ public interface CatalogTable {
   /// @throws IllegalArgumentException if it is refused, before changing anything
   byte[] apply(byte[] command, LeaderTime time);
 
+  /// Called when a command has declared a node lost, after which saved batches may be gone.
+  default void nodeDeclaredLost() {}
+
   /// The whole state, for a checkpoint.
   byte[] save();
 

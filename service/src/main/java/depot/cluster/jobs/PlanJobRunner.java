@@ -5,6 +5,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.Requester;
 import depot.cluster.tree.AggregationTree;
 import depot.cut.NetCache;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -28,6 +29,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
 
   private static final long DRY_RUN_HEAP_BYTES = 128 << 20;
 
+  private static final double UNLIMITED_SECONDS = 1e6;
+
   private final NetCache nets = new NetCache();
   private final AggregationTree tree;
   private final PlanArchive archive;
@@ -39,12 +42,14 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     this.calendar = calendar;
   }
 
-  /// Makes a first plan for the real drops and passes through the publication queue, but publishes
+  /// Makes a first plan for the real drops and reserves a place for an empty cut, but publishes
   /// nothing. That warms up the code on every node, and caches the scale of the drops.
   public PlanOutcome dryRun(int k, Deadline now) {
     ArchivePublisher publisher = archive.publisherFor("dry-run", Requester.USER);
-    var _ = publisher.beginCut(calendar, now.fromNow(1));
-    publisher.awaitTurn(now.fromNow(1)).ifPresent(PlanPublisher.Turn::close);
+    if (publisher.beginCut(calendar, now.fromNow(1)).isPresent()) {
+      var _ = publisher.reserve(Coverage.NONE, now.fromNow(1));
+      publisher.release();
+    }
     var question = Question.of(k, 0).withEpsilon(DRY_RUN_EPSILON).withFresh(true);
     var scratch = new NetCache();
     PlanOutcome outcome =
@@ -67,7 +72,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       long heapBytes,
       Consumer<PlanProgress> progress) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
-    ArchivePublisher publication = archive.publisherFor(request, requester, deadline);
+    ArchivePublisher publication =
+        archive.publisherFor(request, requester, deadline.extendedBy(UNLIMITED_SECONDS));
     AggregationTree.Priority priority =
         requester == Requester.USER
             ? AggregationTree.Priority.NORMAL

@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.planner.PlanPublisher;
-import depot.search.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,10 +171,8 @@ class DelayedMoveTest {
     for (int plan = 0; plan < plans; plan++) {
       String name = "plan-" + published++;
       PlanPublisher publisher = archive(node).publisherFor(name, Requester.USER);
-      try (var turn = publisher.awaitTurn(Deadline.after(60, System::nanoTime)).orElseThrow()) {
-        assertThat(turn.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(name, 1, 1))))
-            .isPresent();
-      }
+      assertThat(publisher.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(name, 1, 1))))
+          .isPresent();
     }
   }
 

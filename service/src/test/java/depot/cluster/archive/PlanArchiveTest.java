@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.planner.PlanPublisher;
 import depot.search.Deadline;
@@ -19,12 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,6 +48,7 @@ class PlanArchiveTest {
   private final FakeCatalog catalog = new FakeCatalog();
   private final Queue<byte[]> submitted = new ConcurrentLinkedQueue<>();
   private final List<PlanArchive> archives = new ArrayList<>();
+  private volatile Duration timePerCommand = Duration.ZERO;
 
   @BeforeEach
   void start() throws IOException {
@@ -87,16 +93,34 @@ class PlanArchiveTest {
   @Test
   void aPlannerThatStallsAfterItsCutBeganIsRefusedUntilItPinsAgain() throws IOException {
     PlanPublisher publisher = publisher(0, "frozen", Requester.USER);
-    try (PlanPublisher.Turn turn = turn(publisher)) {
-      Plan stale = issuedBy(publisher, at(null, 1, 1));
-      catalog.advance(PlanChain.MAX_CUT_AGE);
-      assertThat(turn.publish(stale)).isEmpty();
-      assertThat(archives.get(1).latest(null).first()).isEmpty();
+    Plan stale = reservedBy(publisher, at(null, 1, 1));
+    catalog.advance(PlanChain.MAX_CUT_AGE);
+    assertThat(publisher.publish(stale)).isEmpty();
+    assertThat(archives.get(1).latest(null).first()).isEmpty();
 
-      Plan fresh = issuedBy(publisher, at(null, 2, 1));
-      assertThatThrownBy(() -> turn.publish(stale)).isInstanceOf(IllegalStateException.class);
-      assertThat(turn.publish(fresh)).isPresent();
-    }
+    Plan fresh = reservedBy(publisher, at(null, 2, 1));
+    assertThatThrownBy(() -> publisher.publish(stale)).isInstanceOf(IllegalStateException.class);
+    assertThat(publisher.publish(fresh)).isPresent();
+  }
+
+  @Test
+  void aPlannerThatFreezesAfterItsPinGetsNoReservation() {
+    PlanPublisher publisher = publisher(0, "frozen", Requester.USER);
+    Plan stale = issuedBy(publisher, at(null, 1, 1));
+    catalog.advance(Duration.ofSeconds(40));
+
+    assertThat(publisher.reserve(stale.coverage(), minute())).isEmpty();
+    assertThat(publisher.publish(stale)).isEmpty();
+  }
+
+  @Test
+  void aPlanCostsOneCommitAndItsReservationAnother() {
+    PlanPublisher first = publisher(0, "first", Requester.USER);
+    assertThat(first.publish(issuedBy(first, at(null, 1, 1)))).isPresent();
+    assertThat(submitted).hasSize(1);
+
+    assertThat(publish(at(null, 2, 1))).isPresent();
+    assertThat(submitted).hasSize(3);
   }
 
   @Test
@@ -304,8 +328,6 @@ class PlanArchiveTest {
   @Test
   void expiredBodiesAreSweptAndTooLateAPlanIsRefused() throws IOException {
     PlanPublisher publisher = publisher(1, "overtaken", Requester.USER);
-    PlanPublisher.Turn overtaken = turn(publisher);
-    overtaken.close();
     for (int plan = 0; plan < 50; plan++) {
       publish(at(null, 1, 1));
       archives.getFirst().maintain();
@@ -314,7 +336,7 @@ class PlanArchiveTest {
     try (Stream<Path> files = Files.list(directory.resolve("n0"))) {
       assertThat(files.count()).isBetween(3L, 4L + PlanChain.MAX_LAG);
     }
-    assertThat(overtaken.publish(issuedBy(publisher, at(null, 1, 1)))).isEmpty();
+    assertThat(publisher.publish(issuedBy(publisher, at(null, 1, 1)))).isEmpty();
   }
 
   @Test
@@ -354,17 +376,26 @@ class PlanArchiveTest {
     assertThat(latest().holders()).contains("n3", "n4").isSubsetOf(copies(latest()));
   }
 
-  /// Each planner takes its cut during its turn, so none is ever overtaken and has to try again.
+  /// They pin in one order and reserve in another. Each audits the cut that it is given, so none is
+  /// ever overtaken and has to try again.
   @Test
   void concurrentPlannersAllPublishInOrder() throws Exception {
-    var version = new AtomicLong();
     var versionById = new TreeMap<Long, Long>();
+    var pinned = new ArrayList<Map.Entry<PlanPublisher, Plan>>();
+    for (int planner = 0; planner < 12; planner++) {
+      PlanPublisher publisher = publisher(planner % 3, "request " + planner, Requester.USER);
+      pinned.add(Map.entry(publisher, issuedBy(publisher, at(null, planner + 1, 1))));
+    }
+    Collections.shuffle(pinned, new Random(1));
+    var publications = new ArrayList<Callable<Plan>>();
+    for (var attempt : pinned) {
+      Plan plan = attempt.getValue();
+      Coverage cut = attempt.getKey().reserve(plan.coverage(), minute()).orElseThrow();
+      Plan audited = SamplePlans.issuedAt(plan.issuedAt(), at("kept", cut.versionOf(0), 1));
+      publications.addFirst(() -> attempt.getKey().publish(audited).orElseThrow());
+    }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<Plan>> plans = new ArrayList<>();
-      for (int planner = 0; planner < 12; planner++) {
-        int node = planner % 3;
-        plans.add(threads.submit(() -> publishNewest(node, version)));
-      }
+      List<Future<Plan>> plans = threads.invokeAll(publications);
       for (var plan : plans) {
         versionById.put(plan.get().id(), plan.get().coverage().entries().getFirst().version());
       }
@@ -373,16 +404,39 @@ class PlanArchiveTest {
   }
 
   @Test
-  void theTicketsOfADeadPlannerExpire() throws IOException {
-    for (int ticket = 0; ticket < 5; ticket++) {
-      new PlanChainClient(catalog)
-          .submit(new PlanChainCommand.JoinQueue("dead " + ticket, true, List.of()), Duration.ZERO);
+  void theReservationsOfADeadPlannerAreEvicted() {
+    for (int request = 0; request < PublicationQueue.MAX_RESERVATIONS; request++) {
+      reservedBy(publisher(1, "dead " + request, Requester.USER), at(null, 1, 1));
     }
-    assertThat(publish(at(null, 1, 1))).isPresent();
+    timePerCommand = Duration.ofMillis(100);
+
+    Plan plan = publish(at(null, 2, 1)).orElseThrow();
+    assertThat(plan.id()).isOne();
+  }
+
+  @Test
+  void aPlannerThatIsOvertakenTwiceKeepsItsThirdPlace() throws Exception {
+    PlanPublisher slow = publisher(1, "slow", Requester.USER);
+    timePerCommand = Duration.ofMillis(100);
+    for (int version = 1;
+        version <= ArchivePublisher.LOST_RESERVATIONS_BEFORE_RENEWING;
+        version++) {
+      Plan overtaken = reservedBy(slow, at(null, version, 1));
+      assertThat(publish(at(null, version + 1, 1))).isPresent();
+      assertThat(slow.publish(overtaken)).isEmpty();
+    }
+    timePerCommand = Duration.ZERO;
+    submitted.clear();
+    Plan third = reservedBy(slow, at(null, 5, 1));
+
+    assertThat(new String(submitted.element(), UTF_8)).contains("\"renewing\":true");
+    await().until(() -> submitted.size() > 2);
+    assertThat(slow.publish(third)).isPresent();
   }
 
   private Optional<byte[]> submit(String table, byte[] command, Duration timeout) {
     submitted.add(command);
+    catalog.advance(timePerCommand);
     return catalog.submit(table, command, timeout);
   }
 
@@ -393,14 +447,6 @@ class PlanArchiveTest {
             .findFirst()
             .orElseThrow();
     catalog.submit(PlanChain.NAME, command, Duration.ZERO);
-  }
-
-  private Plan publishNewest(int node, AtomicLong version) {
-    PlanPublisher publisher = publisher(node, UUID.randomUUID().toString(), Requester.USER);
-    try (PlanPublisher.Turn turn = turn(publisher)) {
-      return turn.publish(issuedBy(publisher, at(null, version.incrementAndGet(), 1)))
-          .orElseThrow();
-    }
   }
 
   private Optional<Plan> publish(Plan plan) {
@@ -422,19 +468,28 @@ class PlanArchiveTest {
 
   private static Optional<Plan> publish(
       PlanPublisher publisher, Plan plan, Runnable afterCutBegan) {
-    try (PlanPublisher.Turn turn = turn(publisher)) {
-      Plan issued = issuedBy(publisher, plan);
-      afterCutBegan.run();
-      return turn.publish(issued);
+    Plan issued = reservedBy(publisher, plan);
+    afterCutBegan.run();
+    try {
+      return publisher.publish(issued);
+    } finally {
+      publisher.release();
     }
+  }
+
+  /// The plan is offered even if it gets no reservation, since safety must not rest on that.
+  private static Plan reservedBy(PlanPublisher publisher, Plan plan) {
+    Plan issued = issuedBy(publisher, plan);
+    var _ = publisher.reserve(issued.coverage(), minute());
+    return issued;
   }
 
   private PlanPublisher publisher(int node, String request, Requester requester) {
     return archives.get(node).publisherFor(request, requester);
   }
 
-  private static PlanPublisher.Turn turn(PlanPublisher publisher) {
-    return publisher.awaitTurn(Deadline.after(60, System::nanoTime)).orElseThrow();
+  private static Deadline minute() {
+    return Deadline.after(60, System::nanoTime);
   }
 
   private PlanListing latest() throws IOException {

@@ -9,7 +9,6 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
 import depot.planner.PlanPublisher;
-import depot.search.Deadline;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,12 +67,9 @@ class PlanRepairTest {
       start(member.id());
     }
     for (int plan = 0; plan < PLANS; plan++) {
-      Deadline deadline = Deadline.after(60, System::nanoTime);
       PlanPublisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
-      try (PlanPublisher.Turn turn = publisher.awaitTurn(deadline).orElseThrow()) {
-        assertThat(turn.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
-            .isPresent();
-      }
+      assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
+          .isPresent();
     }
     await().untilAsserted(this::assertThreeSoundCopies);
     await().until(() -> network.underWay.get() == 0);

@@ -41,7 +41,11 @@ public final class SamplePlans {
         publisher
             .beginCut(InstantSource.system(), Deadline.after(60, System::nanoTime))
             .orElseThrow();
-    return copy(plan, now, plan.question(), plan.leftOut());
+    return issuedAt(now, plan);
+  }
+
+  static Plan issuedAt(Instant time, Plan plan) {
+    return copy(plan, time, plan.question(), plan.leftOut());
   }
 
   /// A complete plan whose polygon leaves a drop out.

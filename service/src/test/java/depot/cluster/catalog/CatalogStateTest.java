@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CatalogStateTest {
-  /// Counts its commands.
+  /// Counts its commands since the last declared loss.
   private static final class Counter implements CatalogTable {
     private byte count;
 
@@ -33,6 +33,11 @@ class CatalogStateTest {
     @Override
     public byte[] apply(byte[] command, LeaderTime time) {
       return new byte[] {++count};
+    }
+
+    @Override
+    public void nodeDeclaredLost() {
+      count = 0;
     }
 
     @Override
@@ -68,6 +73,14 @@ class CatalogStateTest {
 
     assertThat(maps.getLast().members()).isEqualTo(nodes(4));
     assertThat(apply("identity", "counter", new byte[0]).reply()).containsExactly(2);
+  }
+
+  @Test
+  void theTablesLearnOfADeclaredLoss() {
+    apply("identity", "counter", new byte[0]);
+    change(MapChange.SetNodeState.on(maps.getLast(), nodes(3).getLast().id(), NodeState.LOST));
+
+    assertThat(apply("identity", "counter", new byte[0]).reply()).containsExactly(1);
   }
 
   @Test

@@ -190,10 +190,8 @@ class PlanRequestsTest {
   void askingAboutARequestWhosePlanWasDeletedDoesNotRunItAgain() throws Exception {
     start(3, "a", LONG);
     PlanPublisher publisher = archives.getFirst().publisherFor("a", USER);
-    try (PlanPublisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
-      assertThat(turn.publish(SamplePlans.issuedBy(publisher, SamplePlans.at("mistake", 1))))
-          .isPresent();
-    }
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, SamplePlans.at("mistake", 1))))
+        .isPresent();
     job("a on n0").outcome().complete(PUBLISHED);
     await().until(() -> nodes.get(3).state("a").orElseThrow() instanceof RequestState.Published);
     archives.getFirst().delete(1);
@@ -206,9 +204,8 @@ class PlanRequestsTest {
 
   private void assertNoPlanIsTaken() {
     PlanPublisher publisher = archives.getFirst().publisherFor("a", USER);
-    try (PlanPublisher.Turn turn = publisher.awaitTurn(after(60)).orElseThrow()) {
-      assertThat(turn.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(null, 1)))).isEmpty();
-    }
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(null, 1))))
+        .isEmpty();
     // The third copy of the body is made in the background, and would race the directory's removal.
     network.members().forEach(member -> network.dead.add(member.id()));
     await().until(() -> network.underWay.get() == 0);
