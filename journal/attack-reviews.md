@@ -151,6 +151,7 @@ catching up, the catalog's state, the chain and the bodies. Not read: the status
 | **One foreign seed counted as two holders** | The seeds are given by other names than they advertise. The node asks at both, and gets two answers | Holders are counted once | `IdentityPollTest` |
 | A node with a foreign disk served the other cluster | All its seeds are silent, and its map leads to that cluster | Unless that cluster lists it at its address, it waits for a seed | `IdentityPollTest` |
 | A node was called at a wrong address for good | It starts at another address while the catalog has no quorum, and then goes back. The map never changes, so the seeds keep its notice | A notice is dropped once the node answers as recorded | `BootstrapTest` |
+| **A former member and one old disk revived a group that had moved** | C is off and is replaced. A is declared lost and is replaced. Much later C returns, and B restarts on an old copy. Both list A, B and C, the catalog confirms that A is lost, and they elect a leader and acknowledge writes beside the true group. Another review argued this | The group's members in a fresh map must answer in a lost node's place | `DeclaredLossTest`, `LostNodesTest` |
 | **A batch was saved after a 429** | Its first part is evicted, the last is answered 429, and a late repeat of the first completes it | The answer is 503: the outcome is unknown | `PartitionHostTest` |
 
 The third fix changed one row of `IdentityPollTest`, which expected the defect. A member still starts while all its seeds are silent.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 
 /// One node's replicas of any number of Raft groups, behind one port.
@@ -75,7 +76,14 @@ public interface Replication extends AutoCloseable {
   /// were the only two to hold them, so only an operator may decide this.
   ///
   /// @param asOfNanos a reading of [System#nanoTime] from before the declaration was last confirmed
-  void declareLost(String peerId, long asOfNanos);
+  /// @param witnesses by group, the members that must answer in the peer's place. The peer may have
+  ///   been the only one on an old disk's list to know that the group has moved
+  void declareLost(String peerId, long asOfNanos, Function<String, List<RaftMember>> witnesses);
+
+  /// The same, for groups whose members have not changed.
+  default void declareLost(String peerId, long asOfNanos) {
+    declareLost(peerId, asOfNanos, _ -> List.of());
+  }
 
   /// The same, as of now.
   default void declareLost(String peerId) {

@@ -54,6 +54,34 @@ class DeclaredLossTest {
   }
 
   @Test
+  void aFormerMemberAndAnOldDiskDoNotReviveAGroupThatHasMoved() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 5)) {
+      Node a = testGroup.node("a"), b = testGroup.node("b"), c = testGroup.node("c");
+      List<Node> current = List.of(b, testGroup.node("d"), testGroup.node("e"));
+      testGroup.write(2);
+      testGroup.assertNothingLost(List.of(a, b, c));
+      var rollBack = b.backUp();
+      c.stop();
+      testGroup.node("d").start();
+      testGroup.node("e").start();
+      testGroup.changeMembers(current.toArray(Node[]::new));
+      testGroup.write(3);
+      testGroup.stopAll();
+      rollBack.call();
+
+      for (Node node : List.of(b, c)) {
+        node.start();
+        node.replication().declareLost("a", System.nanoTime(), _ -> TestGroup.peers(current));
+      }
+
+      TestGroup.holdsThroughout(() -> !b.phase().running() && !c.phase().running());
+      testGroup.node("d").start();
+      testGroup.node("e").start();
+      testGroup.assertNothingLost(current);
+    }
+  }
+
+  @Test
   void aMajorityFoundsTheGroupWithoutAMemberThatIsDeclaredLost() throws Exception {
     try (var testGroup = new TestGroup(root, 0, 4)) {
       Node a = testGroup.node("a"), b = testGroup.node("b"), d = testGroup.node("d");

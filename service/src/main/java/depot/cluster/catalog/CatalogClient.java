@@ -121,18 +121,30 @@ public final class CatalogClient implements Catalog {
 
   /// Commits a change, then brings this node's map up to it if it can.
   public Outcome change(MapChange change, Duration timeout) {
-    Optional<Verdict> verdict = commit(CatalogState.MAP, JsonCodec.encode(change), timeout);
+    Optional<Verdict> verdict = commitAndRefresh(change, timeout);
     if (verdict.isEmpty()) {
       return new Outcome.Unknown();
-    }
-    if (verdict.get().epoch() > cache.map().epoch()) {
-      cache.map().member(likelyLeader).map(endpoints).ifPresent(cache::exchange);
     }
     return verdict
         .get()
         .refusal()
         .<Outcome>map(Outcome.Refused::new)
         .orElse(new Outcome.Accepted());
+  }
+
+  /// Whether a change was accepted, and this node's map is now at least as new as it.
+  public boolean confirmAndRefresh(MapChange change, Duration timeout) {
+    return commitAndRefresh(change, timeout)
+        .filter(verdict -> verdict.refusal().isEmpty() && verdict.epoch() <= cache.map().epoch())
+        .isPresent();
+  }
+
+  private Optional<Verdict> commitAndRefresh(MapChange change, Duration timeout) {
+    Optional<Verdict> verdict = commit(CatalogState.MAP, JsonCodec.encode(change), timeout);
+    if (verdict.isPresent() && verdict.get().epoch() > cache.map().epoch()) {
+      cache.map().member(likelyLeader).map(endpoints).ifPresent(cache::exchange);
+    }
+    return verdict;
   }
 
   private Optional<Verdict> commit(String table, byte[] body, Duration timeout) {

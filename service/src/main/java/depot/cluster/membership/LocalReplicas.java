@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntFunction;
 
 /// The replicas that run on this node, by partition, with the catalog's at
 /// [GroupAssignment#CATALOG].
@@ -58,10 +59,7 @@ public final class LocalReplicas {
   List<Integer> stored() throws IOException {
     return replication.stored().stream()
         .filter(name -> name.matches(CATALOG_NAME + "|" + PARTITION_PREFIX + "\\d{1,9}"))
-        .map(name ->
-            name.equals(CATALOG_NAME)
-                ? GroupAssignment.CATALOG
-                : Integer.parseInt(name.substring(PARTITION_PREFIX.length())))
+        .map(LocalReplicas::number)
         .toList();
   }
 
@@ -69,8 +67,9 @@ public final class LocalReplicas {
     replication.locate(peer(member));
   }
 
-  void stopWaitingFor(String node, long lostAsOfNanos) {
-    replication.declareLost(node, lostAsOfNanos);
+  /// @param witnesses by group, the members that must answer in the node's place
+  void stopWaitingFor(String node, long lostAsOfNanos, IntFunction<List<RaftMember>> witnesses) {
+    replication.declareLost(node, lostAsOfNanos, name -> witnesses.apply(number(name)));
     declaredLost.add(node);
   }
 
@@ -86,6 +85,12 @@ public final class LocalReplicas {
 
   static String name(int group) {
     return group == GroupAssignment.CATALOG ? CATALOG_NAME : PARTITION_PREFIX + group;
+  }
+
+  private static int number(String name) {
+    return name.equals(CATALOG_NAME)
+        ? GroupAssignment.CATALOG
+        : Integer.parseInt(name.substring(PARTITION_PREFIX.length()));
   }
 
   public static RaftMember peer(Member member) {

@@ -56,9 +56,26 @@ final class LostNodes {
     if (current) {
       log.warn(
           "an operator has declared {} lost: replicas stop waiting for it", declaration.node());
-      replicas.stopWaitingFor(declaration.node(), declaration.asOf().nanos());
+      stopWaitingFor(declaration.node(), declaration.asOf().nanos());
     }
     return current;
+  }
+
+  private void stopWaitingFor(String lost, long asOfNanos) {
+    replicas.stopWaitingFor(lost, asOfNanos, group -> witnesses(cache.map(), group, lost));
+  }
+
+  /// A node stays lost long after its groups have replaced it, so those that hold a group now must
+  /// answer in its place. Until it has been replaced, the others that are leaving need not: they
+  /// may have left already, and only a leader can record that.
+  static List<RaftMember> witnesses(CatalogMap map, int group, String lost) {
+    List<String> nodes =
+        map.assignment(group).stream()
+            .flatMap(held ->
+                held.replicas().stream()
+                    .filter(node -> !held.hosts().contains(lost) || held.target().contains(node)))
+            .toList();
+    return LocalReplicas.peers(map, nodes);
   }
 
   /// Passes the operator's command to the node's peers directly, because the catalog itself may be
@@ -100,9 +117,8 @@ final class LostNodes {
     for (String peer : peers) {
       long askedAtNanos = System.nanoTime();
       if (map.nodeRecord(peer).filter(record -> record.standing() == NodeState.LOST).isPresent()
-          && catalog.change(new MapChange.ConfirmLost(peer), Timeouts.CALL)
-              instanceof CatalogClient.Outcome.Accepted) {
-        replicas.stopWaitingFor(peer, askedAtNanos);
+          && catalog.confirmAndRefresh(new MapChange.ConfirmLost(peer), Timeouts.CALL)) {
+        stopWaitingFor(peer, askedAtNanos);
       }
     }
   }

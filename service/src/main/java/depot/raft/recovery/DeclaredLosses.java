@@ -1,7 +1,11 @@
 package depot.raft.recovery;
 
+import depot.raft.RaftMember;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /// Which peers a starting replica need not wait for.
 ///
@@ -10,15 +14,20 @@ import java.util.concurrent.ConcurrentHashMap;
 /// entries are then safe even if no withdrawal arrives, and no disk or cache can bring an old
 /// declaration back.
 public final class DeclaredLosses {
-  private final Map<String, Long> lostAsOfNanos = new ConcurrentHashMap<>();
+  private record Loss(long asOfNanos, Function<String, List<RaftMember>> witnesses) {}
+
+  private final Map<String, Loss> byPeer = new ConcurrentHashMap<>();
   private final Map<String, Long> stoppedAtNanos = new ConcurrentHashMap<>();
 
-  public void declare(String peer, long asOfNanos) {
-    lostAsOfNanos.merge(peer, asOfNanos, (old, given) -> given - old > 0 ? given : old);
+  public void declare(String peer, long asOfNanos, Function<String, List<RaftMember>> witnesses) {
+    byPeer.merge(
+        peer,
+        new Loss(asOfNanos, witnesses),
+        (old, given) -> given.asOfNanos - old.asOfNanos > 0 ? given : old);
   }
 
   public void withdraw(String peer) {
-    lostAsOfNanos.remove(peer);
+    byPeer.remove(peer);
   }
 
   /// Call it whenever a group's replica has stopped running.
@@ -26,10 +35,16 @@ public final class DeclaredLosses {
     stoppedAtNanos.put(group, System.nanoTime());
   }
 
-  /// Whether the group's replica, which is not running, may start without hearing from the peer.
-  public boolean covers(String group, String peer) {
-    Long asOf = lostAsOfNanos.get(peer);
+  /// The peers that the group's replica, which is not running, may start without. Each comes with
+  /// the members that must answer in its place.
+  public Map<String, List<RaftMember>> covering(String group) {
     Long stoppedAt = stoppedAtNanos.get(group);
-    return asOf != null && (stoppedAt == null || asOf - stoppedAt > 0);
+    var covering = new HashMap<String, List<RaftMember>>();
+    byPeer.forEach((peer, loss) -> {
+      if (stoppedAt == null || loss.asOfNanos - stoppedAt > 0) {
+        covering.put(peer, loss.witnesses.apply(group));
+      }
+    });
+    return covering;
   }
 }

@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
@@ -203,8 +204,9 @@ public final class RatisReplication implements Replication {
   }
 
   @Override
-  public void declareLost(String peerId, long asOfNanos) {
-    ratisServer.losses.declare(peerId, asOfNanos);
+  public void declareLost(
+      String peerId, long asOfNanos, Function<String, List<RaftMember>> witnesses) {
+    ratisServer.losses.declare(peerId, asOfNanos, witnesses);
   }
 
   @Override

@@ -53,8 +53,23 @@ final class ReplicaRecovery {
     this.self = ratisServer.self.id();
   }
 
-  private boolean lost(String peer) {
-    return ratisServer.losses.covers(stored.replicaDir().group(), peer);
+  private Map<String, List<RaftMember>> losses() {
+    return ratisServer.losses.covering(stored.replicaDir().group());
+  }
+
+  /// Recovery rule 3. The list of members may be an old disk's, of which only a lost peer knew that
+  /// it had changed. These are the group's other members now, if they have not answered.
+  private List<String> silentWitnesses(RestartGate gate, Map<String, List<RaftMember>> losses) {
+    List<String> listed =
+        (gate.isNewGroup() ? knownMembers : gate.members().everyone())
+            .stream().map(RaftMember::id).toList();
+    return listed.stream()
+        .flatMap(id -> losses.getOrDefault(id, List.of()).stream())
+        .map(RaftMember::id)
+        .filter(id -> !id.equals(self) && !listed.contains(id) && !losses.containsKey(id))
+        .filter(id -> !gate.answers().containsKey(id))
+        .distinct()
+        .toList();
   }
 
   /// @param inviter the leader that is waiting to add this replica, if any
@@ -62,10 +77,19 @@ final class ReplicaRecovery {
   Outcome attempt(Optional<String> inviter) throws IOException, InterruptedException {
     PeerState own = handle.publish(stored);
     List<RaftMember> known =
-        Stream.concat(knownMembers.stream(), own.referrals().stream()).toList();
+        Stream.concat(Stream.of(knownMembers, own.referrals()), losses().values().stream())
+            .flatMap(List::stream)
+            .toList();
     Map<String, PeerState> answers =
         ratisServer.peerStateCollector.ask(stored.replicaDir().group(), known);
-    var gate = new RestartGate(self, knownMembers, own, answers, this::lost);
+    Map<String, List<RaftMember>> losses = losses();
+    var gate = new RestartGate(self, knownMembers, own, answers, losses::containsKey);
+    LogPosition target = gate.target().entry();
+    boolean forgotNothing = remembered.filter(it -> !target.precedes(it.entry())).isPresent();
+    List<String> witnesses = silentWitnesses(gate, losses);
+    if (!forgotNothing && !witnesses.isEmpty()) {
+      return waiting(witnesses + ", since the group has moved to them");
+    }
     if (gate.isNewGroup()) {
       stored.foundGroup(knownMembers);
       return new Ready(new RecoveryTarget(LogPosition.GENESIS.term(), LogPosition.GENESIS));
@@ -80,8 +104,6 @@ final class ReplicaRecovery {
               ? ids + " to found the group, or one that holds it"
               : "a copy from one of " + ids);
     }
-    LogPosition target = gate.target().entry();
-    boolean forgotNothing = remembered.filter(it -> !target.precedes(it.entry())).isPresent();
     if (!forgotNothing && !gate.awaited().isEmpty()) {
       return waiting(gate.awaited() + ", since this disk may have been rolled back");
     }
