@@ -40,7 +40,14 @@ public final class DepotProcess {
   public static ClusterFile up(
       Path directory, int nodes, int partitions, Space space, String... nodeOptions)
       throws IOException, InterruptedException {
-    var arguments = new ArrayList<Object>(List.of("up", "--port", 0, "--dir", directory));
+    return up(directory, nodes, 1, partitions, space, nodeOptions);
+  }
+
+  public static ClusterFile up(
+      Path directory, int nodes, int zones, int partitions, Space space, String... nodeOptions)
+      throws IOException, InterruptedException {
+    var arguments =
+        new ArrayList<Object>(List.of("up", "--port", 0, "--dir", directory, "--zones", zones));
     arguments.addAll(List.of("--nodes", nodes, "--partitions", partitions, "--space", space, "--"));
     arguments.addAll(List.of(nodeOptions));
     run(arguments.toArray());

@@ -7,6 +7,7 @@ import depot.lab.benchmark.FirstPlanBenchmark;
 import depot.lab.benchmark.FleetCommand;
 import depot.lab.benchmark.IdleBenchmark;
 import depot.lab.benchmark.MainBenchmark;
+import depot.lab.benchmark.OverloadBenchmark;
 import depot.lab.benchmark.PeakTrafficBenchmark;
 import depot.lab.benchmark.PlannerMemoryBenchmark;
 import depot.lab.bound.BoundCurve;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Command;
       FactorBenchmark.class,
       FailoverBenchmark.class,
       PeakTrafficBenchmark.class,
+      OverloadBenchmark.class,
       FirstPlanBenchmark.class,
       PlannerMemoryBenchmark.class,
       IdleBenchmark.class,

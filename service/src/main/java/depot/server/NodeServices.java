@@ -3,6 +3,7 @@ package depot.server;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.CatalogTable;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
@@ -73,6 +74,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
     return schedule.map(planning::startSchedule);
+  }
+
+  @Override
+  public DiskLevel diskLevel() {
+    return partitions.diskLevel();
   }
 
   @Override

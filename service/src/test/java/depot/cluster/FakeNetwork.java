@@ -50,7 +50,13 @@ public final class FakeNetwork implements ClusterMap {
   private volatile int formatLevel = FormatLevels.supported().newest();
 
   public FakeNetwork(int nodes, int partitions) {
-    this.members = IntStream.range(0, nodes).mapToObj(FakeNetwork::numbered).toList();
+    this(nodes, partitions, 1);
+  }
+
+  /// The nodes are dealt to zones `z0`, `z1`... in turn.
+  public FakeNetwork(int nodes, int partitions, int zones) {
+    this.members =
+        IntStream.range(0, nodes).mapToObj(i -> numbered(i).inZone("z" + i % zones)).toList();
     this.partitions = partitions;
   }
 

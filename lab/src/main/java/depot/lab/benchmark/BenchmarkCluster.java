@@ -71,7 +71,9 @@ final class BenchmarkCluster implements AutoCloseable {
     this.seed = seed;
     workload = Workload.named(options.workload, options.drops, options.partitions, seed);
     directory = Files.createTempDirectory(Files.createDirectories(options.directory), "depot-");
-    clusterFile = DepotProcess.up(directory, options.nodes, options.partitions, workload.space());
+    clusterFile =
+        DepotProcess.up(
+            directory, options.nodes, options.zones, options.partitions, workload.space());
     List<URI> urls = clusterFile.nodes().stream().map(node -> URI.create(node.url())).toList();
     connection =
         new ClusterConnection(urls, Optional.empty(), ClusterConnection.DEFAULT_RETRY_TIMEOUT);

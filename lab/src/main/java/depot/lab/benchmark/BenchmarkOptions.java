@@ -11,6 +11,9 @@ final class BenchmarkOptions {
   @Option(names = "--nodes")
   int nodes;
 
+  @Option(names = "--zones", description = "The nodes are dealt to so many zones in turn.")
+  int zones = 1;
+
   @Option(names = "--partitions")
   int partitions;
 

@@ -51,8 +51,9 @@ record FaultTrial(
     Path home = Files.createDirectories(directory).toRealPath();
     Path classes = home.resolve("classes");
     variant.writeClasses(classes);
+    int zones = rounds.stream().anyMatch(FaultSchedule::needsZones) ? 3 : 1;
     DepotProcess.up(
-        home, nodes, partitions, space, "--repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS);
+        home, nodes, zones, partitions, space, "--repair-after", "" + Nemesis.REPAIR_AFTER_SECONDS);
     if (rounds.stream().anyMatch(FaultSchedule::needsFormerCluster)) {
       fillAndFoundAgain(home);
     }

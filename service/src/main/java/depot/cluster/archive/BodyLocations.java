@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /// Which bodies are on which disks, by the nodes' own answers. Repair, the status and the removal
@@ -49,10 +50,14 @@ final class BodyLocations {
 
   /// The machines on which a member of the cluster has a sound copy.
   long count(PlanListing plan) {
+    return count(plan, Member::machine);
+  }
+
+  private long count(PlanListing plan, Function<Member, String> label) {
     return soundHolders(plan).stream()
         .filter(members::contains)
         .flatMap(node -> map.member(node).stream())
-        .map(Member::machine)
+        .map(label)
         .distinct()
         .count();
   }
@@ -70,11 +75,16 @@ final class BodyLocations {
     int promised = 2 * map.copiesToSave() - 1;
     List<PlanListing> kept = plans.stream().filter(plan -> !lost(plan)).toList();
     List<PlanListing> lacking = kept.stream().filter(plan -> count(plan) < promised).toList();
+    boolean zoned = promised > 1 && PlanBodyClient.zonesOf(map).size() > 1;
     return new PlanCopies(
         plans.size(),
         lacking.stream().mapToLong(plan -> promised - count(plan)).sum(),
         lacking.stream().map(PlanListing::id).toList(),
         plans.stream().filter(this::lost).map(PlanListing::id).toList(),
+        kept.stream()
+            .filter(plan -> zoned && count(plan, Member::zone) < 2)
+            .map(PlanListing::id)
+            .toList(),
         kept.stream()
             .flatMap(plan -> plan.holders().stream())
             .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting())));

@@ -4,6 +4,7 @@ import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// The [PlanBodyStore] of every node, from any node.
@@ -104,23 +107,30 @@ final class PlanBodyClient {
 
   /// Saves a body on enough machines, turning to a further node when one fails or is slow, and then
   /// starts the remaining copies. Returns the holders, or nothing if too few took it.
+  ///
+  /// With three zones or more the saved copies must span two. With two zones they need not if the
+  /// other is silent, or its loss would stop every plan.
   Optional<List<String>> save(PlanBody body, String key) throws InterruptedException {
-    record Receipt(String node, boolean saved) {}
+    record Receipt(Member node, boolean saved) {}
     int needed = topology.map().copiesToSave();
+    int zones = needed > 1 ? zonesOf(topology.map()).size() : 1;
     var candidates = new ArrayList<>(candidates(List.of(), _ -> true));
     var receipts = new LinkedBlockingQueue<Receipt>();
-    var saved = new ArrayList<String>();
-    var inFlight = new ArrayList<String>();
+    var saved = new ArrayList<Member>();
+    var inFlight = new ArrayList<Member>();
     Runnable startNext =
         () -> {
-          Member node = candidates.removeFirst();
-          inFlight.add(node.id());
-          Thread.startVirtualThread(
-              () -> receipts.add(new Receipt(node.id(), put(node, body, key))));
+          List<Member> started = Stream.concat(saved.stream(), inFlight.stream()).toList();
+          Member node = inOrderOfPreference(candidates, started).getFirst();
+          candidates.remove(node);
+          inFlight.add(node);
+          Thread.startVirtualThread(() -> receipts.add(new Receipt(node, put(node, body, key))));
         };
-    int wanted = needed;
-    while (saved.size() < needed) {
-      while (saved.size() + inFlight.size() < wanted && !candidates.isEmpty()) {
+    // With three zones all copies start at once, so that the loss of a zone delays nothing.
+    int wanted = zones >= COPIES ? COPIES : needed;
+    while (saved.size() < needed || (zones >= COPIES && new ZoneSpread(saved).zones().size() < 2)) {
+      while ((saved.size() + inFlight.size() < wanted || inFlight.isEmpty())
+          && !candidates.isEmpty()) {
         startNext.run();
       }
       if (inFlight.isEmpty()) {
@@ -129,7 +139,7 @@ final class PlanBodyClient {
       Receipt receipt =
           receipts.poll(Timeouts.transfer(body.bytes().length).toMillis(), TimeUnit.MILLISECONDS);
       if (receipt == null) {
-        inFlight.forEach(peers.detector()::probe);
+        inFlight.forEach(node -> peers.detector().probe(node.id()));
         wanted++;
       } else if (inFlight.remove(receipt.node()) && receipt.saved()) {
         saved.add(receipt.node());
@@ -138,10 +148,22 @@ final class PlanBodyClient {
     while (saved.size() + inFlight.size() < COPIES && !candidates.isEmpty()) {
       startNext.run();
     }
-    return Optional.of(Stream.concat(saved.stream(), inFlight.stream()).limit(COPIES).toList());
+    return Optional.of(
+        Stream.concat(ZoneSpread.interleave(saved, List.of()).stream(), inFlight.stream())
+            .map(Member::id)
+            .limit(COPIES)
+            .toList());
   }
 
-  /// Reads from this node if it is a holder, else from the first holder that has an intact copy.
+  /// The zones of the nodes that can be given a body.
+  static Set<String> zonesOf(ClusterMap map) {
+    return Stream.of(NodeRole.PLANNER, NodeRole.DATA)
+        .flatMap(role -> map.membersWith(role).stream())
+        .map(Member::zone)
+        .collect(Collectors.toSet());
+  }
+
+  /// Reads from this node if it is a holder, else from the nearest holder that has an intact copy.
   Optional<PlanBody> fetch(PlanListing listing, PlanBody.Extent extent) {
     return read(listing, extent, UnaryOperator.identity());
   }
@@ -151,8 +173,7 @@ final class PlanBodyClient {
       PlanListing listing, PlanBody.Extent extent, UnaryOperator<Duration> shorten) {
     var request = new BodyRequest(listing.header().body(), extent);
     long bytes = extent == PlanBody.Extent.WHOLE ? listing.header().bodyBytes() : 0;
-    List<String> holders =
-        listing.holders().stream().sorted(Comparator.comparing(node -> !isSelf(node))).toList();
+    List<String> holders = topology.nearestFirst(listing.holders());
     Function<Duration, Optional<PlanBody>> round =
         timeout ->
             peers
@@ -212,7 +233,7 @@ final class PlanBodyClient {
   }
 
   /// Nodes for further copies, on machines apart from each other and from the holders: this one,
-  /// then the planners, which read plans most, then the data nodes; suspected ones come last.
+  /// then the planners, which read plans most, then the data nodes; but spread over zones.
   List<Member> candidates(List<String> holders, Predicate<String> allowed) {
     ClusterMap map = topology.map();
     var dataNodes = new ArrayList<>(map.membersWith(NodeRole.DATA));
@@ -221,12 +242,22 @@ final class PlanBodyClient {
     nodes.addAll(dataNodes);
     nodes.removeIf(node -> !allowed.test(node.id()));
     nodes.sort(Comparator.comparing(node -> !isSelf(node.id())));
-    var machines = new HashSet<String>();
-    holders.forEach(node -> map.member(node).ifPresent(member -> machines.add(member.machine())));
-    return Stream.concat(
-            nodes.stream().filter(n -> !peers.detector().isSuspected(n.id())), nodes.stream())
+    List<Member> beside = holders.stream().flatMap(node -> map.member(node).stream()).toList();
+    var machines = new HashSet<>(beside.stream().map(Member::machine).toList());
+    return inOrderOfPreference(nodes.stream().distinct().toList(), beside).stream()
         .filter(node -> machines.add(node.machine()))
         .limit(MAX_CANDIDATES)
+        .toList();
+  }
+
+  /// From each zone in turn, beginning with those that have no holder; suspected nodes come last.
+  private List<Member> inOrderOfPreference(List<Member> nodes, List<Member> holders) {
+    Map<Boolean, List<Member>> bySuspicion =
+        nodes.stream()
+            .collect(Collectors.partitioningBy(node -> peers.detector().isSuspected(node.id())));
+    return Stream.of(false, true)
+        .map(suspected -> bySuspicion.getOrDefault(suspected, List.of()))
+        .flatMap(part -> ZoneSpread.interleave(part, holders).stream())
         .toList();
   }
 

@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.catalog.ZoneSpread;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,8 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps three sound copies, on three machines, of each plan that the chain lists on this node, and
-/// frees the space of the rest.
+/// Keeps three sound copies, on three machines and in as many zones as possible, of each plan that
+/// the chain lists on this node, and frees the space of the rest.
 ///
 /// A node fetches the bodies that it lacks. For each plan, the first holder with a sound copy also
 /// has the other holders fetch theirs, and replaces those that cannot. A node that holds no plan
@@ -120,6 +121,8 @@ final class PlanRepair {
             .map(Member::id)
             .collect(Collectors.toSet());
 
+    private final Set<String> zones = PlanBodyClient.zonesOf(topology.map());
+
     /// The nodes that have failed to store a body in this round. None is asked twice.
     private final Set<String> refusing = new HashSet<>();
 
@@ -196,13 +199,32 @@ final class PlanRepair {
           holders.add(node);
         }
       }
-      for (Member spare :
-          holders.size() < PlanBodyClient.COPIES ? spares(holders) : List.<Member>of()) {
-        if (holders.size() < PlanBodyClient.COPIES && copyTo(spare.id(), plan)) {
+      boolean complete = zones.stream().noneMatch(zone -> needsCopyIn(zone, holders));
+      for (Member spare : complete ? List.<Member>of() : spares(holders)) {
+        if (needsCopyIn(spare.zone(), holders) && copyTo(spare.id(), plan)) {
           holders.add(spare.id());
         }
       }
-      return holders;
+      // If there are too many, the last ones go.
+      return holders.size() <= PlanBodyClient.COPIES
+          ? holders
+          : ZoneSpread.interleave(members(holders), List.of()).stream().map(Member::id).toList();
+    }
+
+    /// Whether the plan lacks a copy, or one in this zone would spread it further. The latter is
+    /// not worth a second wait for a zone that may be down.
+    private boolean needsCopyIn(String zone, List<String> holders) {
+      Set<String> held = new ZoneSpread(members(holders)).zones();
+      return holders.size() < PlanBodyClient.COPIES
+          || (held.size() < PlanBodyClient.COPIES && !held.contains(zone) && !inRefusingZone(zone));
+    }
+
+    private boolean inRefusingZone(String zone) {
+      return refusing.stream().map(topology::zoneOf).anyMatch(zone::equals);
+    }
+
+    private List<Member> members(List<String> nodes) {
+      return nodes.stream().flatMap(node -> topology.map().member(node).stream()).toList();
     }
 
     /// Empty if the catalog refused the move.
@@ -229,8 +251,12 @@ final class PlanRepair {
     }
 
     private List<Member> spares(List<String> holders) {
-      return bodies.candidates(
-          holders, node -> !refusing.contains(node) && !silentSinceNanos.containsKey(node));
+      return bodies
+          .candidates(
+              holders, node -> !refusing.contains(node) && !silentSinceNanos.containsKey(node))
+          .stream()
+          .sorted(Comparator.comparing(node -> inRefusingZone(node.zone())))
+          .toList();
     }
 
     private boolean copyTo(String node, PlanListing plan) {

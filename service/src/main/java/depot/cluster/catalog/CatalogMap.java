@@ -169,6 +169,11 @@ public final class CatalogMap implements ClusterMap {
         .toList();
   }
 
+  /// The nodes with these names, which assignments name.
+  public List<Member> requireMembers(List<String> ids) {
+    return ids.stream().map(id -> requireNode(id).member()).toList();
+  }
+
   /// The record of a node that an assignment names.
   public NodeRecord requireNode(String id) {
     return Objects.requireNonNull(nodeRecords.get(id), id);

@@ -23,7 +23,9 @@ public sealed interface MapChange {
     public CatalogMap firstMap() {
       List<String> ids = founders.stream().map(Member::id).toList();
       List<NodeRecord> records =
-          founders.stream().map(node -> new NodeRecord(node, NodeState.ACTIVE, false, 1)).toList();
+          founders.stream()
+              .map(node -> new NodeRecord(node, NodeState.ACTIVE, false, DiskLevel.AMPLE, 1))
+              .toList();
       var catalog = new GroupAssignment(GroupAssignment.CATALOG, ids, ids, true, 1);
       int level = FormatLevels.newestCommonTo(founders);
       return CatalogMap.of(
@@ -62,6 +64,18 @@ public sealed interface MapChange {
     }
   }
 
+  /// A node reports how much room its disk has. It reports again while its record differs.
+  @JsonTypeName("report-disk")
+  record ReportDisk(String node, DiskLevel disk) implements MapChange {
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      NodeRecord known = known(map, node);
+      var record =
+          new NodeRecord(known.member(), known.standing(), known.away(), disk, map.epoch() + 1);
+      return known.disk() == disk ? map : map.with(List.of(record), List.of());
+    }
+  }
+
   /// Sets a node's state, at the operator's request. The record gets a new epoch even if the state
   /// stays, so that no earlier command that is still on its way can undo this one.
   ///
@@ -92,7 +106,8 @@ public sealed interface MapChange {
       }
       boolean away = known.away() || standing == NodeState.LOST;
       return map.with(
-          List.of(new NodeRecord(known.member(), standing, away, map.epoch() + 1)), List.of());
+          List.of(new NodeRecord(known.member(), standing, away, known.disk(), map.epoch() + 1)),
+          List.of());
     }
   }
 
@@ -201,11 +216,13 @@ public sealed interface MapChange {
 
   private static CatalogMap withNode(
       CatalogMap map, Member member, NodeState standing, boolean away) {
+    DiskLevel disk = map.nodeRecord(member.id()).map(NodeRecord::disk).orElse(DiskLevel.AMPLE);
     boolean same =
         map.nodeRecord(member.id())
-            .filter(known -> known.equals(new NodeRecord(member, standing, away, known.epoch())))
+            .filter(
+                known -> known.equals(new NodeRecord(member, standing, away, disk, known.epoch())))
             .isPresent();
-    var record = new NodeRecord(member, standing, away, map.epoch() + 1);
+    var record = new NodeRecord(member, standing, away, disk, map.epoch() + 1);
     return same ? map : map.with(List.of(record), List.of());
   }
 }

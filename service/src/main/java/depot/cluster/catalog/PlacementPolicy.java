@@ -5,19 +5,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
-/// Where replicas should be: a group's replicas on different machines, each partition on its home
-/// nodes, and replicas and leaders spread evenly over the nodes. A pure function of the map, which
-/// the catalog's leader evaluates outside the log, so that the policy can change without changing
-/// how old entries replay.
+/// Where replicas should be: a group's replicas on different machines and spread over zones, each
+/// partition on its home nodes, and replicas and leaders spread evenly over the nodes. A pure
+/// function of the map, which the catalog's leader evaluates outside the log, so that the policy
+/// can change without changing how old entries replay.
 public final class PlacementPolicy {
   private PlacementPolicy() {}
 
   /// The next steps towards that placement; none if the map cannot be improved now.
   public static List<Step> next(CatalogMap map) {
+    return next(map, Set.of());
+  }
+
+  /// @param silent nodes to which nothing is moved, though they are not marked away
+  public static List<Step> next(CatalogMap map, Set<String> silent) {
     if (map.formed()) {
-      return new ReplicaMovePlanner(map).plan();
+      return new ReplicaMovePlanner(map, silent).plan();
     }
     List<Member> nodes = map.membersWith(NodeRole.DATA);
     // A node that has joined and died counts, or the cluster would wait for it for ever.
@@ -77,9 +83,9 @@ public final class PlacementPolicy {
       List<String> staying = held.target().stream().filter(id -> !id.equals(node)).toList();
       if (held.target().contains(node)
           && staying.size() < map.config().replicas()
-          && counts.choose(held.group(), staying, id -> !id.equals(node)).isEmpty()) {
+          && counts.fitting(held.group(), staying).allMatch(other -> other.id().equals(node))) {
         throw new IllegalArgumentException(
-            "no machine can take the place of %s beside %s: add a node first"
+            "no machine can take the place of %s beside %s: add a node first, or free some disk space"
                 .formatted(node, staying));
       }
     }

@@ -9,12 +9,26 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// How many partitions each node is meant to hold and to lead, while a placement is worked out.
 final class ReplicaCounts {
+  /// For the sake of zones, a node is given up to this many times the mean number of replicas. A
+  /// zone that is far smaller than the others would otherwise be overwhelmed.
+  private static final int MAX_TIMES_MEAN_HELD = 4;
+
+  /// So many replicas are allowed on any node, however low the mean.
+  private static final int ALWAYS_ALLOWED_REPLICAS = 32;
+
   private final CatalogMap map;
+
+  /// The nodes that may be given a partition, and those that may be given the catalog.
   private final List<Member> dataNodes;
+
+  private final List<Member> catalogNodes;
+  private final int maxHeld;
   private final Map<String, Integer> held = new HashMap<>();
   private final Map<String, Integer> heldByMachine = new HashMap<>();
   private final Map<String, Integer> led = new HashMap<>();
@@ -25,14 +39,28 @@ final class ReplicaCounts {
   private final Set<String> suspectMachines;
 
   ReplicaCounts(CatalogMap map) {
+    this(map, Set.of());
+  }
+
+  /// @param silent nodes that are given nothing, though they are not marked away
+  ReplicaCounts(CatalogMap map, Set<String> silent) {
     this.map = map;
-    this.dataNodes = map.membersWith(NodeRole.DATA);
+    List<Member> usable = map.membersWith(NodeRole.DATA);
+    this.catalogNodes =
+        map.nodeRecords().stream()
+            .filter(record -> record.usable() && !silent.contains(record.member().id()))
+            .map(NodeRecord::member)
+            .toList();
+    this.dataNodes =
+        catalogNodes.stream().filter(node -> node.has(NodeRole.DATA) && hasRoom(node)).toList();
+    int mean = Math.ceilDiv(map.partitions() * map.config().replicas(), Math.max(1, usable.size()));
+    this.maxHeld = Math.max(ALWAYS_ALLOWED_REPLICAS, MAX_TIMES_MEAN_HELD * mean);
     this.suspectMachines =
         map.nodeRecords().stream()
             .filter(record -> record.away() && record.standing().member())
             .map(record -> record.member().machine())
             .collect(Collectors.toSet());
-    for (Member node : dataNodes) {
+    for (Member node : usable) {
       node.homes().forEach(home -> homes.computeIfAbsent(home, _ -> new ArrayList<>()).add(node));
     }
     map.assignments().forEach(assignment -> count(assignment.group(), assignment.target(), 1));
@@ -57,8 +85,20 @@ final class ReplicaCounts {
     return led.getOrDefault(node, 0);
   }
 
-  int leastHeld() {
-    return dataNodes.stream().mapToInt(node -> held(node.id())).min().orElse(0);
+  /// For each zone that can be given a partition, the replicas on its emptiest node.
+  Map<String, Integer> leastHeldByZone() {
+    return dataNodes.stream()
+        .collect(Collectors.toMap(Member::zone, node -> held(node.id()), Math::min));
+  }
+
+  /// The nodes that may be given a replica of the group.
+  List<Member> candidates(int group) {
+    return group == GroupAssignment.CATALOG ? catalogNodes : dataNodes;
+  }
+
+  /// The first placement copies nothing, and must not wait for room.
+  private boolean hasRoom(Member node) {
+    return !map.formed() || map.requireNode(node.id()).disk() == DiskLevel.AMPLE;
   }
 
   /// The usable nodes that are home to a partition.
@@ -76,31 +116,39 @@ final class ReplicaCounts {
     return machines;
   }
 
-  /// The best node to hold a group together with `staying`, on a machine that none of them is on: a
-  /// home node, else the node with the fewest replicas, on the machine with the fewest. Ties are
-  /// broken by a hash, so a dead node's groups are copied from many nodes.
-  Optional<String> choose(int group, List<String> staying, Predicate<String> allowed) {
+  /// The nodes that may be given the group, on machines that none of `staying` is on.
+  Stream<Member> fitting(int group, List<String> staying) {
     Set<String> taken = machinesOf(staying);
-    Predicate<Member> fits = node -> !taken.contains(node.machine()) && allowed.test(node.id());
-    Comparator<Member> lightest =
-        Comparator.<Member, Boolean>comparing(node -> suspectMachines.contains(node.machine()))
-            .thenComparingInt(node -> held(node.id()))
-            .thenComparingInt(node -> heldByMachine.getOrDefault(node.machine(), 0))
-            .thenComparingLong(node -> node.saltedHash(group));
-    if (group == GroupAssignment.CATALOG) {
-      return map.nodeRecords().stream()
-          .filter(NodeRecord::usable)
-          .map(NodeRecord::member)
-          .filter(fits)
-          .min(
-              Comparator.<Member, Boolean>comparing(node -> !node.has(NodeRole.CATALOG))
-                  .thenComparing(lightest))
-          .map(Member::id);
-    }
-    return homes(group).stream()
-        .filter(fits)
-        .min(lightest)
-        .or(() -> dataNodes.stream().filter(fits).min(lightest))
+    return candidates(group).stream().filter(node -> !taken.contains(node.machine()));
+  }
+
+  /// The best node to hold a group together with `staying`, on a machine that none of them is on,
+  /// and in a zone with the fewest of them: a home node, else the node with the fewest replicas, on
+  /// the machine with the fewest. Ties are broken by a hash, so a dead node's groups are copied
+  /// from many nodes.
+  ///
+  /// Empty if no node in such a zone is `allowed`: it is better to wait for a busy node than to
+  /// copy the group to the wrong zone first.
+  Optional<String> choose(int group, List<String> staying, Predicate<String> allowed) {
+    boolean catalog = group == GroupAssignment.CATALOG;
+    List<Member> beside = map.requireMembers(staying);
+    List<Member> homeNodes = homes(group);
+    ToIntFunction<Member> zoneRank =
+        node ->
+            catalog || held(node.id()) < maxHeld || homeNodes.contains(node)
+                ? ZoneSpread.countIn(node.zone(), beside)
+                : Integer.MAX_VALUE;
+    List<Member> fitting = fitting(group, staying).toList();
+    int bestRank = fitting.stream().mapToInt(zoneRank).min().orElse(0);
+    return fitting.stream()
+        .filter(node -> zoneRank.applyAsInt(node) == bestRank && allowed.test(node.id()))
+        .min(
+            Comparator.<Member, Boolean>comparing(
+                    node -> catalog ? !node.has(NodeRole.CATALOG) : !homeNodes.contains(node))
+                .thenComparing(node -> suspectMachines.contains(node.machine()))
+                .thenComparingInt(node -> held(node.id()))
+                .thenComparingInt(node -> heldByMachine.getOrDefault(node.machine(), 0))
+                .thenComparingLong(node -> node.saltedHash(group)))
         .map(Member::id);
   }
 }

@@ -8,14 +8,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// One round of repair and rebalancing. A group changes one replica at a time, and a node takes
 /// part in few copies at once. Repairs go first, and may run more copies at once.
+///
+/// Only a repair or a full disk may worsen a group's spread over zones, and only if there is no
+/// other place. See journal/zones.md.
 final class ReplicaMovePlanner {
   static final int MAX_REPAIRS_PER_NODE = 4;
   static final int MAX_REBALANCES_PER_NODE = 2;
+
+  /// In the whole cluster, of moves that change a partition's spread over zones. The loss of a zone
+  /// and its return would otherwise each copy a third of all the data at once.
+  static final int MAX_SPREAD_CHANGES = 32;
 
   /// With five members the catalog survives the loss of any two machines, so partial plans can
   /// still be published.
@@ -23,14 +31,17 @@ final class ReplicaMovePlanner {
 
   private final CatalogMap map;
   private final ReplicaCounts counts;
-  private final int leastHeld;
+  private final Map<String, Integer> leastHeldByZone;
+  private final ZoneSpread dataZones;
   private final Map<String, Integer> copying = new HashMap<>();
   private final Map<Integer, Step> steps = new HashMap<>();
+  private int spreadChanges;
 
-  ReplicaMovePlanner(CatalogMap map) {
+  ReplicaMovePlanner(CatalogMap map, Set<String> silent) {
     this.map = map;
-    this.counts = new ReplicaCounts(map);
-    this.leastHeld = counts.leastHeld();
+    this.counts = new ReplicaCounts(map, silent);
+    this.leastHeldByZone = counts.leastHeldByZone();
+    this.dataZones = new ZoneSpread(counts.candidates(0));
   }
 
   List<Step> plan() {
@@ -40,6 +51,7 @@ final class ReplicaMovePlanner {
         map.assignments().stream().filter(group -> group.founded() && hasMajority(group)).toList();
     withQuorum.forEach(group -> countCopy(group.replicas(), group.target()));
     forEach(withQuorum, this::cancelStuckMove);
+    forEach(withQuorum, this::cancelNeedlessMove);
     List<GroupAssignment> stationary =
         withQuorum.stream().filter(group -> !group.moving()).toList();
     forEach(stationary, this::repair);
@@ -51,6 +63,10 @@ final class ReplicaMovePlanner {
             .filter(group ->
                 group.group() != GroupAssignment.CATALOG && unusableReplica(group).isEmpty())
             .toList();
+    forEach(healthy, this::leaveFullDisk);
+    forEach(
+        stationary.stream().filter(group -> unusableReplica(group).isEmpty()).toList(),
+        this::spreadOverZones);
     forEach(healthy, this::moveToHomeNode);
     forEach(healthy, this::rebalance);
     forEach(healthy, this::spreadLeaders);
@@ -61,9 +77,22 @@ final class ReplicaMovePlanner {
       List<GroupAssignment> groups, Function<GroupAssignment, Optional<List<String>>> rule) {
     for (GroupAssignment group : groups) {
       if (!steps.containsKey(group.group())) {
-        rule.apply(group).ifPresent(target -> addStep(group, target));
+        rule.apply(group)
+            .filter(target -> withinSpreadLimit(group, target))
+            .ifPresent(target -> addStep(group, target));
       }
     }
+  }
+
+  private boolean withinSpreadLimit(GroupAssignment group, List<String> target) {
+    return spreadChanges < MAX_SPREAD_CHANGES
+        || group.group() == GroupAssignment.CATALOG
+        || addedCrowding(group.replicas(), target) == 0;
+  }
+
+  private long addedCrowding(List<String> from, List<String> to) {
+    return ZoneSpread.crowding(map.requireMembers(to))
+        - ZoneSpread.crowding(map.requireMembers(from));
   }
 
   private void addStep(GroupAssignment group, List<String> target) {
@@ -74,6 +103,9 @@ final class ReplicaMovePlanner {
   }
 
   private void countCopy(List<String> from, List<String> to) {
+    if (from.size() == to.size() && addedCrowding(from, to) != 0) {
+      spreadChanges++;
+    }
     from.stream().filter(node -> !to.contains(node)).forEach(this::countCopy);
     to.stream().filter(node -> !from.contains(node)).forEach(this::countCopy);
   }
@@ -95,6 +127,17 @@ final class ReplicaMovePlanner {
   private Optional<List<String>> cancelStuckMove(GroupAssignment group) {
     boolean stuck = group.joining().stream().anyMatch(node -> !map.requireNode(node).usable());
     return stuck ? Optional.of(group.replicas()) : Optional.empty();
+  }
+
+  /// Cancels a move to a worse zone once the node that it replaces is back.
+  private Optional<List<String>> cancelNeedlessMove(GroupAssignment group) {
+    boolean needless =
+        !group.leaving().isEmpty()
+            && addedCrowding(group.replicas(), group.target()) > 0
+            && unusableReplica(group).isEmpty()
+            && group.leaving().stream()
+                .allMatch(node -> map.requireNode(node).disk() == DiskLevel.AMPLE);
+    return needless ? Optional.of(group.replicas()) : Optional.empty();
   }
 
   /// The replica that most urgently needs to be replaced, if any does.
@@ -125,6 +168,11 @@ final class ReplicaMovePlanner {
                   && chooseReplacement(catalog, leaving, Integer.MAX_VALUE).isEmpty())
           .map(leaving -> without(catalog, leaving));
     }
+    if (!zonesAllowTargetCatalog()) {
+      return size > map.config().replicas()
+          ? Optional.of(without(catalog, mostCrowded(catalog)))
+          : Optional.empty();
+    }
     long machines =
         map.nodeRecords().stream()
             .filter(NodeRecord::usable)
@@ -144,12 +192,59 @@ final class ReplicaMovePlanner {
         .map(joining -> Stream.concat(catalog.replicas().stream(), Stream.of(joining)).toList());
   }
 
+  /// With three zones or more, the catalog must outlast the loss of any one. If the zones are so
+  /// uneven that one would hold three of five members, three members do that and five do not.
+  private boolean zonesAllowTargetCatalog() {
+    var zones = ZoneSpread.ofActive(map, _ -> true);
+    return zones.zones().size() < 3
+        || zones.capacity(TARGET_CATALOG_SIZE / 2) >= TARGET_CATALOG_SIZE;
+  }
+
+  /// One replica at a time, since the first to leave may free enough.
+  private Optional<List<String>> leaveFullDisk(GroupAssignment group) {
+    return group.replicas().stream()
+        .filter(node -> map.requireNode(node).disk() == DiskLevel.FULL && canCopy(node, 1))
+        .findFirst()
+        .flatMap(leaving ->
+            chooseReplacement(group, leaving, MAX_REBALANCES_PER_NODE)
+                .map(joining -> replace(group, leaving, joining)));
+  }
+
+  /// Moves a replica out of the zone that has the most.
+  private Optional<List<String>> spreadOverZones(GroupAssignment group) {
+    List<Member> holders = map.requireMembers(group.replicas());
+    boolean catalog = group.group() == GroupAssignment.CATALOG;
+    ZoneSpread zones = catalog ? new ZoneSpread(counts.candidates(group.group())) : dataZones;
+    if (!zones.canImprove(holders) || (!catalog && spreadChanges >= MAX_SPREAD_CHANGES)) {
+      return Optional.empty();
+    }
+    String leaving = mostCrowded(group);
+    return chooseReplacement(group, leaving, MAX_REPAIRS_PER_NODE)
+        .map(joining -> replace(group, leaving, joining))
+        .filter(target -> addedCrowding(group.replicas(), target) < 0);
+  }
+
+  /// A replica in the zone that has the most: not on a home node if possible, and on the fullest.
+  private String mostCrowded(GroupAssignment group) {
+    List<Member> holders = map.requireMembers(group.replicas());
+    return Collections.max(
+            holders.reversed(),
+            Comparator.<Member>comparingInt(node -> ZoneSpread.countIn(node.zone(), holders))
+                .thenComparing(node -> !counts.isHome(group.group(), node.id()))
+                .thenComparingInt(node -> counts.held(node.id())))
+        .id();
+  }
+
   private Optional<List<String>> moveToHomeNode(GroupAssignment group) {
     for (Member home : counts.homes(group.group())) {
-      if (!group.replicas().contains(home.id()) && canCopy(home.id(), MAX_REBALANCES_PER_NODE)) {
+      if (!group.replicas().contains(home.id())
+          && canCopy(home.id(), MAX_REBALANCES_PER_NODE)
+          && counts.candidates(group.group()).contains(home)) {
         Optional<String> leaving =
             replicasAwayFromHome(group).stream()
                 .filter(node -> !counts.machinesOf(without(group, node)).contains(home.machine()))
+                .filter(
+                    node -> addedCrowding(group.replicas(), replace(group, node, home.id())) <= 0)
                 .findFirst();
         if (leaving.isPresent()) {
           return Optional.of(replace(group, leaving.get(), home.id()));
@@ -163,10 +258,12 @@ final class ReplicaMovePlanner {
   /// falls and rebalancing terminates.
   private Optional<List<String>> rebalance(GroupAssignment group) {
     for (String leaving : replicasAwayFromHome(group)) {
-      if (counts.held(leaving) >= leastHeld + 2 && canCopy(leaving, MAX_REBALANCES_PER_NODE)) {
+      if (counts.held(leaving) >= leastHeldInPlaceOf(group, leaving) + 2
+          && canCopy(leaving, MAX_REBALANCES_PER_NODE)) {
         Optional<String> joining =
             chooseReplacement(group, leaving, Integer.MAX_VALUE)
                 .filter(node -> counts.held(leaving) >= counts.held(node) + 2)
+                .filter(node -> addedCrowding(group.replicas(), replace(group, leaving, node)) <= 0)
                 .filter(node -> canCopy(node, MAX_REBALANCES_PER_NODE));
         if (joining.isPresent()) {
           return Optional.of(replace(group, leaving, joining.get()));
@@ -174,6 +271,17 @@ final class ReplicaMovePlanner {
       }
     }
     return Optional.empty();
+  }
+
+  /// The replicas on the emptiest node of the zones to which this one could move without harm.
+  private long leastHeldInPlaceOf(GroupAssignment group, String leaving) {
+    List<Member> staying = map.requireMembers(without(group, leaving));
+    int beside = ZoneSpread.countIn(member(leaving).zone(), staying);
+    return leastHeldByZone.entrySet().stream()
+        .filter(zone -> ZoneSpread.countIn(zone.getKey(), staying) <= beside)
+        .mapToInt(Map.Entry::getValue)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private Optional<List<String>> spreadLeaders(GroupAssignment group) {

@@ -1,5 +1,8 @@
 package depot.cluster.catalog;
 
+import java.util.Comparator;
+import java.util.List;
+
 /// This node, and its cached map of the cluster. Needs neither the catalog nor the network.
 public interface Topology {
   Member self();
@@ -10,6 +13,25 @@ public interface Topology {
   /// Reports that the map looks out of date, as when no replica that it names holds the partition.
   /// Returns at once; a newer map is fetched in the background, at a bounded rate.
   void doubt();
+
+  /// The zone of a node, or this node's own if the map does not know it.
+  default String zoneOf(String node) {
+    return map().member(node).orElse(self()).zone();
+  }
+
+  /// This node, then those in its zone, then the others; otherwise in the order given.
+  default List<String> nearestFirst(List<String> nodes) {
+    return nodes.stream()
+        .sorted(
+            Comparator.<String, Boolean>comparing(node -> !node.equals(self().id()))
+                .thenComparing(node -> !isNear(node)))
+        .toList();
+  }
+
+  /// Whether a node is in this node's zone.
+  default boolean isNear(String node) {
+    return zoneOf(node).equals(self().zone());
+  }
 
   /// Whether this node is the first choice for every question while it is idle.
   default boolean isFirstPlanner() {

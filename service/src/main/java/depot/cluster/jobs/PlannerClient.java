@@ -3,19 +3,19 @@ package depot.cluster.jobs;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /// Calls the [PlanJobServer]s of the cluster's planners.
 record PlannerClient(Topology topology, Peers peers) {
@@ -46,13 +46,15 @@ record PlannerClient(Topology topology, Peers peers) {
             .map(List::of));
   }
 
-  /// Those that are draining or marked away come last.
+  /// From each zone in turn, so that the next planner seldom fails with the last. Those that are
+  /// draining or marked away come last. The order is the same on every node.
   List<String> planners() {
-    var active = Set.copyOf(topology.map().membersWith(NodeRole.PLANNER));
-    return topology.map().members().stream()
-        .filter(member -> member.has(NodeRole.PLANNER))
-        .sorted(Comparator.comparing(planner -> !active.contains(planner)))
+    List<Member> active = topology.map().membersWith(NodeRole.PLANNER);
+    return Stream.concat(
+            ZoneSpread.interleave(active, List.of()).stream(),
+            topology.map().members().stream().filter(member -> member.has(NodeRole.PLANNER)))
         .map(Member::id)
+        .distinct()
         .toList();
   }
 

@@ -3,10 +3,13 @@ package depot.cluster.membership;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.client.ClusterConnection;
 import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
+import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.NodeReport.Held;
 import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.rpc.RpcEndpoint;
@@ -14,6 +17,7 @@ import depot.plan.OpenLoad;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -70,6 +74,7 @@ public record ClusterStatus(
       long replicas,
       long leads,
       long storedBytes,
+      DiskLevel disk,
       Optional<Long> diskFreeBytes,
       Optional<Long> diskTotalBytes) {}
 
@@ -172,7 +177,7 @@ public record ClusterStatus(
             .filter(record -> record.standing().member())
             .map(record -> node(record, copies.report(record.member().id()), urls))
             .toList();
-    List<String> problems = problems(nodes, groups, plans);
+    List<String> problems = problems(map, nodes, groups, plans);
     return new ClusterStatus(
         state(map, groups, problems),
         problems,
@@ -194,7 +199,7 @@ public record ClusterStatus(
   }
 
   private static List<String> problems(
-      List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
+      CatalogMap map, List<Node> nodes, List<Group> groups, Optional<PlanCopies> plans) {
     Stream<String> ofNodes =
         nodes.stream()
             .filter(node -> !node.state().equals("ready"))
@@ -207,10 +212,61 @@ public record ClusterStatus(
             .map(lost ->
                 "%s plans, such as plan %s, have no sound copy left"
                     .formatted(lost.size(), lost.getFirst()));
-    return Stream.of(lostPlans, ofNodes.limit(MAX_PROBLEMS / 2), missingCopies(groups, plans))
+    return Stream.of(
+            lostPlans,
+            ofNodes.limit(MAX_PROBLEMS / 2),
+            notSpread(map, plans),
+            fullDisks(map),
+            missingCopies(groups, plans))
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  /// What is not spread as evenly as the zones of the active nodes allow, whether or not those
+  /// nodes are up.
+  private static Stream<String> notSpread(CatalogMap map, Optional<PlanCopies> plans) {
+    ZoneSpread anyNodes = ZoneSpread.ofActive(map, _ -> true);
+    ZoneSpread dataNodes = ZoneSpread.ofActive(map, node -> node.has(NodeRole.DATA));
+    var problems = new ArrayList<String>();
+    var partitions = new ArrayList<String>();
+    for (GroupAssignment group : map.assignments()) {
+      List<Member> holders = map.requireMembers(group.replicas());
+      List<String> zones = holders.stream().map(Member::zone).sorted().toList();
+      if (group.group() != GroupAssignment.CATALOG) {
+        if (dataNodes.canImprove(holders)) {
+          partitions.add("partition %s, in %s".formatted(group.group(), zones));
+        }
+      } else if (anyNodes.canImprove(holders)) {
+        problems.add("the catalog is not spread over the zones: its members are in " + zones);
+      }
+    }
+    if (!partitions.isEmpty()) {
+      problems.add(
+          ("%s partitions are not spread over the zones, such as %s. They move once the other zones"
+                  + " have enough running nodes with free disk space")
+              .formatted(partitions.size(), partitions.getFirst()));
+    }
+    List<Long> inOneZone = plans.map(PlanCopies::inOneZone).orElse(List.of());
+    if (!inOneZone.isEmpty()) {
+      problems.add(
+          "%s plans are not spread over the zones, such as plan %s, whose copies are all in one"
+              .formatted(inOneZone.size(), inOneZone.getFirst()));
+    }
+    return problems.stream();
+  }
+
+  private static Stream<String> fullDisks(CatalogMap map) {
+    List<String> full =
+        map.nodeRecords().stream()
+            .filter(record -> record.usable() && record.disk() == DiskLevel.FULL)
+            .map(record -> record.member().id())
+            .toList();
+    return full.stream()
+        .limit(1)
+        .map(first ->
+            "the disks of %s nodes are nearly full, such as that of %s: free some space or add nodes"
+                .formatted(full.size(), first));
   }
 
   private static String state(CatalogMap map, List<Group> groups, List<String> problems) {
@@ -263,6 +319,7 @@ public record ClusterStatus(
             .flatMap(replica -> replica.contents().stream())
             .mapToLong(Contents::bytes)
             .sum(),
+        record.disk(),
         report.map(NodeReport::diskFreeBytes),
         report.map(NodeReport::diskTotalBytes));
   }

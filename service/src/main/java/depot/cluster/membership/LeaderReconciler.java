@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
@@ -92,9 +94,20 @@ final class LeaderReconciler {
     }
     for (LedGroup one : led) {
       String preferred = one.group().target().getFirst();
-      if (!one.matchesMap()) {
+      boolean partition = one.group().group() != GroupAssignment.CATALOG;
+      Optional<String> relief =
+          one.group().replicas().stream()
+              .filter(node ->
+                  partition
+                      && isFull(map, cache.self().id())
+                      && !isFull(map, node)
+                      && mayTransfer(one, node))
+              .findFirst();
+      if (relief.isPresent()) {
+        inBackground(one, () -> transferLeadership(map, one, relief.get()));
+      } else if (!one.matchesMap()) {
         inBackground(one, () -> move(map, one));
-      } else if (one.group().group() != GroupAssignment.CATALOG && mayTransfer(one, preferred)) {
+      } else if (partition && !isFull(map, preferred) && mayTransfer(one, preferred)) {
         inBackground(one, () -> transferLeadership(map, one, preferred));
       }
     }
@@ -111,6 +124,11 @@ final class LeaderReconciler {
       log.warn("{} stays silent: asking for its replacement", report.node());
       catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }
+  }
+
+  /// A leader with a full disk refuses batches, so it hands over even before its replica moves.
+  private static boolean isFull(CatalogMap map, String node) {
+    return map.nodeRecord(node).filter(record -> record.disk() == DiskLevel.FULL).isPresent();
   }
 
   /// A node that answers in any group is alive, however far behind it is in the others.

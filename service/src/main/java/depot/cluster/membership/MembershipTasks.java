@@ -50,7 +50,8 @@ public final class MembershipTasks implements AutoCloseable {
     var placement =
         new PlacementDriver(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
     var registration =
-        new NodeRegistration(cache, catalog, replicas, repairDelay, System::nanoTime);
+        new NodeRegistration(
+            cache, catalog, replicas, partitions::diskLevel, repairDelay, System::nanoTime);
     var leaderReconciler =
         new LeaderReconciler(cache, catalog, replicas, reports, repairDelay, System::nanoTime);
 

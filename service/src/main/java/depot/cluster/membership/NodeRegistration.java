@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.NodeRecord;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,7 @@ final class NodeRegistration {
   private final MapCache cache;
   private final CatalogClient catalog;
   private final LocalReplicas replicas;
+  private final Supplier<DiskLevel> disk;
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
   private final Map<Integer, FailurePeriod> failures = new HashMap<>();
@@ -33,11 +36,13 @@ final class NodeRegistration {
       MapCache cache,
       CatalogClient catalog,
       LocalReplicas replicas,
+      Supplier<DiskLevel> disk,
       Duration repairDelay,
       LongSupplier nanoClock) {
     this.cache = cache;
     this.catalog = catalog;
     this.replicas = replicas;
+    this.disk = disk;
     this.repairDelay = repairDelay;
     this.nanoClock = nanoClock;
   }
@@ -61,6 +66,12 @@ final class NodeRegistration {
           instanceof CatalogClient.Outcome.Accepted) {
         log.info("joined the cluster at epoch {}", cache.map().epoch());
       }
+    }
+    DiskLevel level = disk.get();
+    if (record.isPresent() && record.get().disk() != level) {
+      log.warn("this node's disk space is now {}", ClusterStatus.word(level));
+      catalog.change(
+          new MapChange.ReportDisk(cache.self().id(), level), Timing.Membership.NODE_STATE_COMMIT);
     }
   }
 

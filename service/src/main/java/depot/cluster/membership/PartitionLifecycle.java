@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import depot.cluster.catalog.DiskLevel;
 import depot.plan.OpenLoad;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
@@ -25,6 +26,9 @@ public interface PartitionLifecycle {
 
   /// What this node's replica of a partition holds. Never blocks.
   Optional<Contents> contents(int partition);
+
+  /// How much room is left for replicas.
+  DiskLevel diskLevel();
 
   /// Which of its plans this node may lack, if any. It uses no network.
   Optional<String> planProblem();

@@ -8,16 +8,20 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +42,8 @@ final class PlacementDriver {
   private final LongSupplier nanoClock;
   private long settledEpoch;
 
-  /// Before the first placement: the data nodes that have not answered, and since when.
-  private @Nullable List<Member> silentNodes;
-
-  private long firstAskedNanos;
+  /// The nodes that did not answer when they were last asked, and since when.
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
 
   PlacementDriver(
       MapCache cache,
@@ -66,6 +68,7 @@ final class PlacementDriver {
             .filter(it -> it.status().phase() == Phase.LEADING)
             .isPresent();
     if (!leading || map.epoch() == settledEpoch) {
+      silentSinceNanos.clear();
       return;
     }
     int level = FormatLevels.newestCommonTo(map.members());
@@ -81,6 +84,12 @@ final class PlacementDriver {
     }
     if (!map.formed() && !allNodesAnsweredOrAway(map)) {
       return;
+    }
+    if (map.formed() && new ZoneSpread(map.members()).zones().size() > 1) {
+      steps = avoidingSilentZones(map, steps);
+      if (steps.isEmpty()) {
+        return;
+      }
     }
     log.info("placing {} groups, among them {}", steps.size(), steps.getFirst());
     for (int from = 0; from < steps.size(); from += MAX_STEPS_PER_COMMAND) {
@@ -100,21 +109,48 @@ final class PlacementDriver {
   /// replicas.
   private boolean allNodesAnsweredOrAway(CatalogMap map) {
     List<Member> usable = map.membersWith(NodeRole.DATA);
-    if (silentNodes == null) {
-      firstAskedNanos = nanoClock.getAsLong();
+    List<Member> stillSilent =
+        usable.stream().filter(it -> silentSinceNanos.containsKey(it.id())).toList();
+    return findSilent(map, stillSilent.isEmpty() ? usable : stillSilent).isEmpty();
+  }
+
+  /// When a zone is lost, no leader reports its nodes that hold no replica. Yet they look like the
+  /// best place for every repair, and would be tried one after another, each for a whole repair
+  /// delay. So if a chosen node is silent, its whole zone is asked.
+  private List<Step> avoidingSilentZones(CatalogMap map, List<Step> steps) {
+    List<String> joining =
+        steps.stream()
+            .flatMap(step ->
+                step.target().stream()
+                    .filter(
+                        node -> !map.assignment(step.group()).orElseThrow().hosts().contains(node)))
+            .distinct()
+            .toList();
+    var doubted = new ZoneSpread(reports.silent(map.requireMembers(joining)));
+    List<Member> neighbours =
+        map.nodeRecords().stream()
+            .filter(record -> record.usable() && doubted.zones().contains(record.member().zone()))
+            .map(NodeRecord::member)
+            .toList();
+    Set<String> silent = findSilent(map, neighbours);
+    return silent.isEmpty() ? steps : PlacementPolicy.next(map, silent);
+  }
+
+  /// Asks these nodes, and marks away those that have been silent for the repair delay.
+  private Set<String> findSilent(CatalogMap map, List<Member> nodes) {
+    long askedNanos = nanoClock.getAsLong();
+    Set<String> silent = reports.silent(nodes).stream().map(Member::id).collect(Collectors.toSet());
+    silentSinceNanos.keySet().retainAll(silent);
+    var silences = new HashMap<String, Duration>();
+    for (String node : silent) {
+      long since = silentSinceNanos.computeIfAbsent(node, _ -> askedNanos);
+      silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since));
     }
-    List<Member> silent =
-        reports.silent(
-            silentNodes == null ? usable : silentNodes.stream().filter(usable::contains).toList());
-    silentNodes = silent.isEmpty() ? null : silent;
-    var silence = Duration.ofNanos(nanoClock.getAsLong() - firstAskedNanos);
-    for (MapChange.MarkAway report :
-        replacementTimer.review(
-            map, silent.stream().collect(Collectors.toMap(Member::id, _ -> silence)))) {
-      log.warn("{} stays silent: forming the cluster without it", report.node());
+    for (MapChange.MarkAway report : replacementTimer.review(map, silences)) {
+      log.warn("{} stays silent: placing replicas without it", report.node());
       catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }
-    return silent.isEmpty();
+    return silent;
   }
 
   private void tell(RpcEndpoint node) {

@@ -8,10 +8,12 @@ import java.util.Map;
 /// @param missingCopies how many must be made before every plan that is not lost has all its own
 /// @param lacking the ids of the plans that lack a copy
 /// @param lost the ids of the plans of which no holder has a sound copy
+/// @param inOneZone the ids of the plans whose sound copies are all in one of several zones
 /// @param listedByNode for how many plans the catalog names each node as a holder
 public record PlanCopies(
     long count,
     long missingCopies,
     List<Long> lacking,
     List<Long> lost,
+    List<Long> inOneZone,
     Map<String, Long> listedByNode) {}

@@ -14,6 +14,7 @@ import depot.index.Segment;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -132,7 +133,10 @@ public final class DropExporter {
   }
 
   private List<String> replicasOf(int partition) {
-    return topology.map().replicas(partition).stream().map(Member::id).toList();
+    return topology.map().replicas(partition).stream()
+        .map(Member::id)
+        .sorted(Comparator.comparing(node -> !topology.isNear(node)))
+        .toList();
   }
 
   private HeaderAndPayload<ReadStatus> servePage(PageRequest request) {

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
@@ -36,7 +37,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /// The partitions as one node sees them: its own replicas, and the forwarding of commands to every
 /// leader.
@@ -46,7 +46,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final Topology topology;
   private final Path scratch;
   private final InstantSource clock;
-  private final LongSupplier freeBytes;
+  private final DiskSpaceGuard disk;
   private final Map<Integer, HostedPartition> hosted = new ConcurrentHashMap<>();
   private final BatchAdmission admission = new BatchAdmission();
   private final LeaderForwarder forwarder;
@@ -59,15 +59,15 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// @param scratch a directory of its own, on the checkpoints' file system; it is emptied
   public PartitionHost(Topology topology, Peers peers, Path scratch, InstantSource clock)
       throws IOException {
-    this(topology, peers, scratch, clock, new DiskSpaceGuard(emptied(scratch)));
+    this(topology, peers, scratch, clock, DiskSpaceGuard.of(emptied(scratch)));
   }
 
   PartitionHost(
-      Topology topology, Peers peers, Path scratch, InstantSource clock, LongSupplier freeBytes) {
+      Topology topology, Peers peers, Path scratch, InstantSource clock, DiskSpaceGuard disk) {
     this.topology = topology;
     this.scratch = scratch;
     this.clock = clock;
-    this.freeBytes = freeBytes;
+    this.disk = disk;
     this.forwarder = new LeaderForwarder(topology, peers, this::find);
     this.maintenance = new PartitionMaintenance(hosted.values(), throttle);
   }
@@ -88,8 +88,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
               var _ = replica.thenAccept(damaged -> damaged.reportDamage(reason));
             });
     replica.complete(replicate.apply(machine));
-    hosted.put(
-        partition, new HostedPartition(machine, replica.join(), freeBytes, new WriteQueue()));
+    hosted.put(partition, new HostedPartition(machine, replica.join(), disk, new WriteQueue()));
     return replica.join();
   }
 
@@ -112,6 +111,15 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .flatMap(partition -> statistics(partition).stream())
         .mapToLong(PartitionStore.Statistics::drops)
         .sum();
+  }
+
+  public DiskLevel diskLevel() {
+    return disk.level(
+        hosted.keySet().stream()
+            .flatMap(partition -> statistics(partition).stream())
+            .mapToLong(PartitionStore.Statistics::liveBytes)
+            .max()
+            .orElse(0));
   }
 
   /// Runs a [QueryWarmUp] on one of this node's replicas, chosen round robin by `turn`.

@@ -14,6 +14,8 @@ import depot.query.DropSource;
 import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// This node's place in the tree that carries pins and queries to the partitions. Any node can be
 /// the root, an inner node or a leaf, and keeps no state between operations.
@@ -71,7 +75,7 @@ public final class AggregationTree {
     this.topology = topology;
     this.caller =
         new BranchCaller(
-            topology.self().id(),
+            topology,
             peers,
             partitions,
             new QueryExecutor(queryThreads, cores, nanoClock),
@@ -98,7 +102,12 @@ public final class AggregationTree {
   public void keepAlive() {
     var root = new Root(Priority.NORMAL);
     Deadline deadline = Timeouts.after(Timeouts.SLOW_CALL);
-    root.run(new TreeOperation.KeepAlive(), unpinned(root.partitions()), deadline, deadline);
+    List<Coverage.Entry> entries = unpinned(root.partitions());
+    List<PartitionTask> ofQueries = root.tasksFor(entries, true);
+    List<PartitionTask> ofPins = root.tasksFor(entries, false);
+    Stream.of(ofQueries, ofPins)
+        .distinct()
+        .forEach(tasks -> root.run(new TreeOperation.KeepAlive(), tasks, deadline, deadline));
   }
 
   private static List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
@@ -115,9 +124,10 @@ public final class AggregationTree {
     private final AtomicLong bytesMoved = new AtomicLong();
     private final AtomicLong summaryBytesMoved = new AtomicLong();
 
-    /// Who last answered for each partition, so that a plan waits for a slow replica only once. The
-    /// next plan starts again from the placement, which is what balances the work.
-    private final Map<Integer, String> lastServedBy = new ConcurrentHashMap<>();
+    /// For each partition, the replicas that were passed over for a later one. They are asked last,
+    /// so that a plan waits for a slow replica only once. The next plan starts again from the
+    /// placement, which is what balances the work.
+    private final Map<Integer, Set<String>> passedOver = new ConcurrentHashMap<>();
 
     private final QueryOwner owner;
 
@@ -151,7 +161,9 @@ public final class AggregationTree {
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
       long startNanos = nanoClock.getAsLong();
-      Coverage cut = run(new TreeOperation.Pin(), unpinned(wanted), deadline, deadline).coverage();
+      Coverage cut =
+          run(new TreeOperation.Pin(), tasksFor(unpinned(wanted), false), deadline, deadline)
+              .coverage();
       // A pin that was cancelled says nothing of the partitions that it did not wait for.
       if (!deadline.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
         outages.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
@@ -173,7 +185,7 @@ public final class AggregationTree {
     public <R> CoveredResult<R> ask(
         Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
       var operation = new TreeOperation.Query<>(query, query.encode());
-      return run(operation, cut.entries(), retryUntil, deadline);
+      return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
     }
 
     @Override
@@ -188,28 +200,46 @@ public final class AggregationTree {
 
     private <R> CoveredResult<R> run(
         TreeOperation<R> operation,
-        List<Coverage.Entry> entries,
+        List<PartitionTask> tasks,
         Deadline retryUntil,
         Deadline deadline) {
-      var request =
-          new TreeRequest<>(operation, owner, entries.stream().map(this::taskFor).toList(), 0);
+      var request = new TreeRequest<>(operation, owner, tasks, 0);
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil.secondsLeft(), deadline).run();
       bytesMoved.addAndGet(response.bytesMoved());
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {
         summaryBytesMoved.addAndGet(response.bytesMoved());
       }
-      lastServedBy.putAll(response.servedBy());
+      tasks.forEach(task -> notePassedOver(task, response.servedBy().get(task.partition())));
       return response.covered();
     }
 
-    private PartitionTask taskFor(Coverage.Entry entry) {
-      var nodes = new ArrayList<String>();
-      for (Member replica : topology.map().replicas(entry.partition())) {
-        boolean last = replica.id().equals(lastServedBy.get(entry.partition()));
-        nodes.add(last ? 0 : nodes.size(), replica.id());
+    private void notePassedOver(PartitionTask task, @Nullable String server) {
+      if (server != null && task.nodes().indexOf(server) > 0) {
+        var nodes = new HashSet<>(passedOver.getOrDefault(task.partition(), Set.of()));
+        nodes.addAll(task.nodes().subList(0, task.nodes().indexOf(server)));
+        nodes.remove(server);
+        passedOver.put(task.partition(), nodes);
       }
-      return new PartitionTask(entry, nodes);
+    }
+
+    /// @param nearFirst prefers replicas in this node's zone to the leader. A pin does not: it
+    ///   needs a majority, so a near replica would only cross to another zone once for each
+    ///   partition
+    private List<PartitionTask> tasksFor(List<Coverage.Entry> entries, boolean nearFirst) {
+      var tasks = new ArrayList<PartitionTask>();
+      for (Coverage.Entry entry : entries) {
+        Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
+        List<String> nodes =
+            topology.map().replicas(entry.partition()).stream()
+                .map(Member::id)
+                .sorted(
+                    Comparator.<String, Boolean>comparing(slow::contains)
+                        .thenComparing(node -> nearFirst && !topology.isNear(node)))
+                .toList();
+        tasks.add(new PartitionTask(entry, nodes));
+      }
+      return tasks;
     }
   }
 }

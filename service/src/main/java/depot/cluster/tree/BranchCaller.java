@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
@@ -23,10 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /// Runs one branch of a request on its node, this one or another, and checks the response against
 /// what was asked.
-///
-/// @param self the name of this node
 record BranchCaller(
-    String self,
+    Topology topology,
     Peers peers,
     PartitionAccess partitions,
     QueryExecutor executor,
@@ -71,7 +70,7 @@ record BranchCaller(
   }
 
   boolean isSelf(String node) {
-    return node.equals(self);
+    return node.equals(topology.self().id());
   }
 
   private <R> Handle startLocalQuery(

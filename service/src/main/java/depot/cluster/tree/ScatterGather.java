@@ -3,6 +3,7 @@ package depot.cluster.tree;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.FailureDetector;
 import depot.search.Deadline;
 import java.util.ArrayList;
@@ -105,7 +106,9 @@ final class ScatterGather<R> {
         send(TreeBranch.leaf(node, List.of(task)));
       }
     }
-    TreeBranch.split(remote, fanIn, request.depth()).forEach(this::send);
+    Topology topology = caller.topology();
+    TreeBranch.split(remote, fanIn, request.depth(), topology.self().zone(), topology::zoneOf)
+        .forEach(this::send);
     anySent = true;
   }
 

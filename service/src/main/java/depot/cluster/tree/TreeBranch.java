@@ -3,8 +3,10 @@ package depot.cluster.tree;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /// The tasks that go to one child: its own if it is a leaf, or else those of a whole subtree.
 record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
@@ -14,13 +16,43 @@ record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
   /// plan after plan, over connections that are already open, and a lost node disturbs only its own
   /// group.
   static List<TreeBranch> split(Collection<PartitionTask> tasks, int fanIn, int depth) {
+    return group(byFirstNode(tasks), fanIn, depth);
+  }
+
+  /// The same, but all the tasks of another zone go to one child there. So a request crosses into
+  /// each zone once, and one merged result comes back. If there are too many zones for that, some
+  /// share a child.
+  static List<TreeBranch> split(
+      Collection<PartitionTask> tasks,
+      int fanIn,
+      int depth,
+      String ownZone,
+      UnaryOperator<String> zoneOf) {
+    SortedMap<String, List<PartitionTask>> byZone = new TreeMap<>();
+    byFirstNode(tasks)
+        .forEach((node, own) ->
+            byZone.computeIfAbsent(zoneOf.apply(node), _ -> new ArrayList<>()).addAll(own));
+    List<PartitionTask> near = Objects.requireNonNullElse(byZone.remove(ownZone), List.of());
+    var branches = new ArrayList<>(group(byZone, near.isEmpty() ? fanIn : fanIn / 2, depth));
+    branches.addAll(split(near, fanIn - branches.size(), depth));
+    return branches;
+  }
+
+  private static SortedMap<String, List<PartitionTask>> byFirstNode(
+      Collection<PartitionTask> tasks) {
     SortedMap<String, List<PartitionTask>> byNode = new TreeMap<>();
     for (PartitionTask task : tasks) {
       byNode.computeIfAbsent(task.nodes().getFirst(), _ -> new ArrayList<>()).add(task);
     }
+    return byNode;
+  }
+
+  /// @param byName the tasks of each node, or of each zone
+  private static List<TreeBranch> group(
+      SortedMap<String, List<PartitionTask>> byName, int fanIn, int depth) {
     SortedMap<Integer, List<PartitionTask>> groups = new TreeMap<>();
-    byNode.forEach((node, own) -> {
-      int group = byNode.size() <= fanIn ? groups.size() : groupOf(node, fanIn, depth);
+    byName.forEach((name, own) -> {
+      int group = byName.size() <= fanIn ? groups.size() : groupOf(name, fanIn, depth);
       groups.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(own);
     });
     return groups.values().stream().map(TreeBranch::headedByFirstNode).toList();
@@ -39,8 +71,8 @@ record TreeBranch(String node, List<PartitionTask> tasks, boolean leaf) {
   }
 
   /// Names differ in a digit or two, so the hash is mixed as in SplitMix64.
-  private static int groupOf(String node, int fanIn, int depth) {
-    long bits = node.hashCode() + (depth + 1) * 0x9E3779B97F4A7C15L;
+  private static int groupOf(String name, int fanIn, int depth) {
+    long bits = name.hashCode() + (depth + 1) * 0x9E3779B97F4A7C15L;
     bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
     bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
     return Math.floorMod(bits ^ (bits >>> 31), fanIn);

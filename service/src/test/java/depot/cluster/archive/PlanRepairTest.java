@@ -32,8 +32,8 @@ class PlanRepairTest {
   private static final int PLANS = 12;
 
   @TempDir Path directory;
-  private final FakeNetwork network = new FakeNetwork(5, 2);
-  private final FakeCatalog catalog = new FakeCatalog();
+  private FakeNetwork network = new FakeNetwork(5, 2);
+  private FakeCatalog catalog = new FakeCatalog();
   private final Map<String, PlanArchive> archives = new TreeMap<>();
 
   enum Damage {
@@ -187,6 +187,25 @@ class PlanRepairTest {
     tendAll();
 
     assertThreeSoundCopies();
+  }
+
+  @Test
+  void plansThatWereSavedInOneZoneAreReportedAndThenSpread() throws IOException {
+    network = new FakeNetwork(9, 2, 3);
+    catalog = new FakeCatalog();
+    directory = directory.resolve("zoned");
+    network.draining.addAll(List.of("n1", "n2", "n4", "n5", "n7", "n8"));
+    publishPlans();
+    network.draining.clear();
+    assertThat(count().inOneZone()).hasSize(PLANS);
+
+    tendAll();
+
+    assertThreeSoundCopies();
+    assertThat(count().inOneZone()).isEmpty();
+    for (PlanListing plan : listings()) {
+      assertThat(plan.holders()).map(network.topologyOf("n0")::zoneOf).doesNotHaveDuplicates();
+    }
   }
 
   private PlanCopies count() throws IOException {

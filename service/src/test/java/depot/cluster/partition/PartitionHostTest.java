@@ -54,7 +54,11 @@ class PartitionHostTest {
       var peers = network.peersOf(node);
       var host =
           new PartitionHost(
-              topology, peers, root.resolve(node), InstantSource.system(), freeBytes::get);
+              topology,
+              peers,
+              root.resolve(node),
+              InstantSource.system(),
+              new DiskSpaceGuard(freeBytes::get, 0));
       hosts.add(host);
       exporters.add(new DropExporter(topology, peers, host));
       if (!node.equals("n3")) {

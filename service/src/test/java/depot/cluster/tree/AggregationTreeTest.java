@@ -75,6 +75,49 @@ class AggregationTreeTest {
   }
 
   @Test
+  void aQueryStaysInItsZoneAndAPinCrossesIntoEachOtherZoneOnce() {
+    var zoned = new FakeNetwork(NODES, PARTITIONS, 3);
+    DropSource root = rootOn(zoned);
+
+    assertThat(root.pin(deadline(60))).isEqualTo(CUT);
+    assertThat(crossings(zoned)).containsExactlyInAnyOrder("z0 to z1", "z0 to z2");
+
+    zoned.sent.clear();
+    assertWhole(root.ask(CUT, QUERY, deadline(60)));
+    assertThat(crossings(zoned)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 20})
+  void theLossOfAZoneLosesNoPartition(int zones) {
+    var zoned = new FakeNetwork(NODES, PARTITIONS, zones);
+    DropSource root = rootOn(zoned);
+    zoned.members().stream()
+        .filter(it -> it.zone().equals("z1"))
+        .forEach(it -> zoned.dead.add(it.id()));
+
+    assertThat(root.pin(deadline(60))).isEqualTo(CUT);
+    assertWhole(root.ask(CUT, QUERY, deadline(60)));
+  }
+
+  private DropSource rootOn(FakeNetwork zoned) {
+    return zoned.members().stream()
+        .map(member -> treeOn(zoned, member))
+        .toList()
+        .getFirst()
+        .drops();
+  }
+
+  private static List<String> crossings(FakeNetwork zoned) {
+    var topology = zoned.topologyOf("n0");
+    return zoned.sent.stream()
+        .filter(sent -> sent.method().equals(BranchCaller.GATHER.name()))
+        .filter(sent -> !topology.zoneOf(sent.from()).equals(topology.zoneOf(sent.to())))
+        .map(sent -> topology.zoneOf(sent.from()) + " to " + topology.zoneOf(sent.to()))
+        .toList();
+  }
+
+  @Test
   void noBranchingExceedsTheFanInAndALostNodeDisturbsOnlyItsOwnBranch() {
     List<PartitionTask> tasks =
         IntStream.range(0, 3_000)
@@ -262,6 +305,10 @@ class AggregationTreeTest {
   }
 
   private AggregationTree treeOn(Member member) {
+    return treeOn(network, member);
+  }
+
+  private AggregationTree treeOn(FakeNetwork network, Member member) {
     var topology = network.topologyOf(member.id());
 
     return new AggregationTree(

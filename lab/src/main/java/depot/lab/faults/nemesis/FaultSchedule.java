@@ -30,6 +30,8 @@ public enum FaultSchedule {
   REPLACED_NODE_RETURNS(ReplicaMoveSchedules::replacedNodeReturns),
   MACHINE_DESTROYED(ReplicaMoveSchedules::machineDestroyed),
   STORM_WHILE_MOVING(ReplicaMoveSchedules::stormWhileMoving),
+  ZONE_LOST(ZoneSchedules::lost),
+  ZONE_CUT_OFF(ZoneSchedules::cutOff),
   ROLLING_UPGRADE(Upgrades::rollingUpgrade),
   MIXED_VERSIONS(Upgrades::mixedVersions),
   LOST_NODE_RETURNS(ReplicaMoveSchedules::lostNodeReturns),
@@ -74,6 +76,11 @@ public enum FaultSchedule {
   /// Whether it may give a machine the disk of an earlier cluster.
   public boolean needsFormerCluster() {
     return List.of(STORM, STORM_WHILE_MOVING, MIXED_VERSIONS, BLACKOUT_FOREIGN_DISK).contains(this);
+  }
+
+  /// Whether its cluster must have three zones. The trial's other rounds then have them too.
+  public boolean needsZones() {
+    return this == ZONE_LOST || this == ZONE_CUT_OFF;
   }
 
   @Override

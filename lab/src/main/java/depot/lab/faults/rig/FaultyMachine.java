@@ -45,6 +45,10 @@ public final class FaultyMachine {
     HardwareShim.plugIn(launcher, library, Path.of(node.dir()), hardware);
   }
 
+  public String zone() {
+    return node.zone();
+  }
+
   public String id() {
     return node.id();
   }

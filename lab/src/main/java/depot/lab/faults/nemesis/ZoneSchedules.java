@@ -1,0 +1,61 @@
+package depot.lab.faults.nemesis;
+
+import static depot.lab.faults.history.Promise.RECOVERS;
+
+import depot.lab.faults.history.HttpExchangeRecord;
+import depot.lab.faults.rig.FaultyLink;
+import depot.lab.faults.rig.FaultyMachine;
+import depot.lab.faults.rig.FaultyNetwork.Ports;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/// Schedules in which one of three zones fails as a whole. The other two must refuse no plan.
+final class ZoneSchedules {
+  private static final int TOO_MANY_REQUESTS = 429;
+
+  private ZoneSchedules() {}
+
+  /// All its machines lose power at once.
+  static void lost(FaultContext context) throws IOException, InterruptedException {
+    List<FaultyMachine> zone = anyZone(context, "zone-lost");
+    context.cutPower(zone);
+    requireServiceWithout(context, zone);
+  }
+
+  /// Its machines still reach each other, and clients still reach them.
+  static void cutOff(FaultContext context) throws IOException, InterruptedException {
+    List<FaultyMachine> zone = anyZone(context, "zone-cut-off");
+    try (var _ = context.cut(zone, context.allBut(zone), Ports.ALL, FaultyLink.CUT)) {
+      requireServiceWithout(context, zone);
+    }
+  }
+
+  private static List<FaultyMachine> anyZone(FaultContext context, String fault) {
+    String name = context.any(context.rig().machines()).zone();
+    List<FaultyMachine> zone =
+        context.rig().machines().stream().filter(it -> it.zone().equals(name)).toList();
+    context.faultLog().inject(fault, zone);
+    return zone;
+  }
+
+  /// Half of the time, for so long that the zone's replicas are rebuilt in the other two. A plan
+  /// that is complete has pinned every partition.
+  private static void requireServiceWithout(FaultContext context, List<FaultyMachine> zone)
+      throws BrokenPromiseException, InterruptedException {
+    int seconds = context.random().nextBoolean() ? 5 : 2 * Nemesis.REPAIR_AFTER_SECONDS;
+    long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    while (System.nanoTime() < endNanos) {
+      HttpExchangeRecord answer =
+          context.traffic().plan(context.any(context.allBut(zone)).url(), 1);
+      // The rest of the traffic may fill the planners' queues.
+      if (!answer.succeeded() && answer.status() != TOO_MANY_REQUESTS) {
+        throw new BrokenPromiseException(
+            RECOVERS.broken(
+                "without the zone of %s, a plan was refused: %s: %s",
+                zone, answer, answer.response()));
+      }
+      context.waitSeconds(0, 0.5);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package depot.cluster.catalog;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/// How much room a node has reported on its disk.
+public enum DiskLevel {
+  @JsonProperty("ample")
+  AMPLE,
+  /// It keeps its replicas, and is given no more.
+  @JsonProperty("low")
+  LOW,
+  /// It hands over the partitions that it leads, and its replicas move away one at a time.
+  @JsonProperty("full")
+  FULL
+}
