@@ -58,6 +58,7 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [Old versions must not hold compaction back](versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Bytes and nanoseconds a drop](ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A node's footprint](node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
+| [Zones](zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 | [Idle nodes, and overloaded ones](idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
 | [Small batches, floods and late refusals](overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [TLS, and what it costs](tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 
 /// One node's replicas of any number of Raft groups, behind one port.
@@ -70,6 +71,9 @@ public interface Replication extends AutoCloseable {
 
   /// Reaches a peer at this address from now on, whatever its groups recorded.
   void locate(RaftMember peer);
+
+  /// Tells which peers are cheap to copy from. Until this is called, none is preferred.
+  void preferSources(Predicate<String> near);
 
   /// Lets each replica that has not run since `asOfNanos` start, once, without hearing from a peer.
   /// **Acknowledged commands are lost** if that peer and a disk that has since been rolled back

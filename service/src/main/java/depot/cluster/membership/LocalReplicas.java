@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /// The replicas that run on this node, by partition, with the catalog's at
 /// [GroupAssignment#CATALOG].
@@ -61,6 +62,10 @@ public final class LocalReplicas {
         .filter(name -> name.matches(CATALOG_NAME + "|" + PARTITION_PREFIX + "\\d{1,9}"))
         .map(LocalReplicas::number)
         .toList();
+  }
+
+  void preferSources(Predicate<String> near) {
+    replication.preferSources(near);
   }
 
   void locate(Member member) {

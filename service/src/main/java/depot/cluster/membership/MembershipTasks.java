@@ -43,6 +43,7 @@ public final class MembershipTasks implements AutoCloseable {
     MapCache cache = parts.cache();
     CatalogClient catalog = parts.catalog();
     LocalReplicas replicas = parts.replicas();
+    replicas.preferSources(cache::isNear);
     reports = new NodeReporter(parts.transport(), cache, replicas, partitions, directory);
     var lostNodes = new LostNodes(parts.transport(), cache, catalog, replicas);
     administration = new NodeAdministration(cache, catalog, reports, lostNodes);

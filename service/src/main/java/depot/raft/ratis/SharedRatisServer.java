@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.GroupManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -46,6 +47,7 @@ public final class SharedRatisServer implements AutoCloseable {
   public final Semaphore transfers = new Semaphore(MAX_TRANSFERS, true);
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
+  public volatile Predicate<String> nearPeers = _ -> false;
 
   private final Map<RaftGroupId, RatisStateMachineAdapter> adapters = new ConcurrentHashMap<>();
   private final HeartbeatBatcher heartbeatBatcher;

@@ -119,6 +119,18 @@ public record RestartGate(
         .toList();
   }
 
+  /// The holders in the order in which to copy from them. A near one that is running comes first:
+  /// it is seldom far behind, and the most advanced then supplies only the rest.
+  public List<Map.Entry<String, PeerState>> sources(Predicate<String> near) {
+    if (answers.keySet().stream().allMatch(near)) {
+      return holders();
+    }
+    return holders().stream()
+        .sorted(
+            Comparator.comparing(peer -> !(peer.getValue().running() && near.test(peer.getKey()))))
+        .toList();
+  }
+
   private Stream<PeerState> allStates() {
     return Stream.concat(Stream.of(own), answers.values().stream());
   }

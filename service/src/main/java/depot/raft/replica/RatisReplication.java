@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
@@ -196,6 +197,11 @@ public final class RatisReplication implements Replication {
     } finally {
       byName.remove(group, replica);
     }
+  }
+
+  @Override
+  public void preferSources(Predicate<String> near) {
+    ratisServer.nearPeers = near;
   }
 
   @Override

@@ -120,12 +120,12 @@ final class ReplicaRecovery {
     return catchUp(gate, new RecoveryTarget(term, target));
   }
 
-  /// Tries the peers in turn, the most advanced first.
+  /// Tries the peers in turn, and copies from each that is still ahead.
   private Outcome catchUp(RestartGate gate, RecoveryTarget target)
       throws IOException, InterruptedException {
     var refusals = new ArrayList<String>();
     Optional<IOException> ownFailure = Optional.empty();
-    for (Map.Entry<String, PeerState> holder : gate.holders()) {
+    for (Map.Entry<String, PeerState> holder : gate.sources(ratisServer.nearPeers)) {
       LogPosition theirs = holder.getValue().last();
       if (!stored.hasValidCheckpoint() || stored.log().last().precedes(theirs)) {
         String source = holder.getKey();
