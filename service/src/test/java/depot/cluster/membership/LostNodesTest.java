@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.NodeRecord;
@@ -27,7 +28,7 @@ class LostNodesTest {
     List<NodeRecord> nodes =
         new FakeNetwork(6, 1)
             .members().stream()
-                .map(node -> new NodeRecord(node, NodeState.ACTIVE, false, 1))
+                .map(node -> new NodeRecord(node, NodeState.ACTIVE, false, DiskLevel.AMPLE, 1))
                 .toList();
     var group =
         new GroupAssignment(0, List.of(replicas.split(" ")), List.of(target.split(" ")), true, 1);
