@@ -65,7 +65,8 @@ Options that were weighed on paper and never built are marked so, and have no nu
 | [A tree against a flat merge](tree-against-flat-merge.md) | A fan-in of 16, because of the size of the request going down |
 | [Hedged reads against plain ones](hedged-reads.md) | Ping a slow node before hedging |
 | [Typed calls between nodes](typed-calls.md) | Calls carry their deadline; one failure detector and one replica selector |
-| [The order of publication](publication-order.md) | One comparison in the catalog's log, and turns for fairness |
+| [The order of publication](publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
+| [One deadline for a question](one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [The wait for the first plan](first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [What `latest` means](latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |

@@ -5,8 +5,12 @@ import depot.search.Deadline;
 /// The moment at which a question that still lacks something is refused. No wait reaches far past
 /// it, or a few faults in a row would add their waits up.
 public record RefusalDeadline(Deadline deadline) {
-  /// How long past the question's seconds a partition may be unreachable.
-  private static final double GRACE_SECONDS = 10;
+  /// A cluster answers or refuses a question at most this long after its seconds have passed.
+  public static final double PROMISED_GRACE_SECONDS = 10;
+
+  /// How long past the question's seconds a partition may be unreachable. The rest of the promised
+  /// time is for the reason to reach the client.
+  private static final double GRACE_SECONDS = PROMISED_GRACE_SECONDS - 0.3;
 
   /// Even the last try must have time to be answered.
   private static final double MIN_WAIT_SECONDS = 1;
@@ -17,9 +21,7 @@ public record RefusalDeadline(Deadline deadline) {
 
   /// @param asked began with the request, however it was lengthened since for a late start
   public static RefusalDeadline of(Deadline asked, double seconds) {
-    var start =
-        new Deadline(asked.clock(), asked.startNanos(), asked.startNanos(), asked.cancelled());
-    return new RefusalDeadline(start.extendedBy(seconds + GRACE_SECONDS));
+    return new RefusalDeadline(asked.endingAfter(seconds + GRACE_SECONDS));
   }
 
   public boolean passed() {
@@ -35,6 +37,6 @@ public record RefusalDeadline(Deadline deadline) {
 
   /// A wait for all that is left.
   public Deadline allowAll() {
-    return allow(Math.max(deadline.secondsLeft(), GRACE_SECONDS));
+    return allow(Math.max(deadline.secondsLeft(), PROMISED_GRACE_SECONDS));
   }
 }

@@ -33,6 +33,11 @@ final class PlanExecution {
 
   private static final PlanOutcome CANCELLED = unpublished("the request was cancelled");
 
+  private static final PlanOutcome OUT_OF_TIME =
+      unpublished(
+          "no plan that keeps the guaranteed factor was ready 10 s after this question's seconds."
+              + " Allow more seconds, or see 'depot status' for slow nodes");
+
   /// The moment at which a cut began, and how long a plan on it may still be published.
   private record CutStart(Instant at, Deadline fresh) {}
 
@@ -80,14 +85,15 @@ final class PlanExecution {
   }
 
   PlanOutcome run() {
-    for (int attempt = 1; ; attempt++) {
-      if (limit.deadline().cancelled().getAsBoolean()) {
-        return CANCELLED;
-      }
+    PlanOutcome lastRefusal = OUT_OF_TIME;
+    for (int attempt = 1; !isCancelled(); attempt++) {
       Optional<CutStart> first =
           searches() ? Optional.empty() : beginCut(limit.allow(FIRST_CUT_CLOCK_TIMEOUT_SECONDS));
       Cut cut = pinner.await();
       double pinSeconds = timer.charge("pin");
+      if (isCancelled() && attempt > 1) {
+        break;
+      }
       if (!pinner.suffices(cut)) {
         return unavailable(cut.missing());
       }
@@ -96,10 +102,24 @@ final class PlanExecution {
       }
       PlanOutcome outcome = attempt(cut, first, pinSeconds);
       if (!(outcome instanceof PlanOutcome.Unavailable refusal)
-          || (limit.passed() && (attempt >= MIN_ATTEMPTS || isFinal(refusal)))) {
+          || (limit.passed() && !isCancelled() && (attempt >= MIN_ATTEMPTS || isFinal(refusal)))) {
         return outcome;
       }
+      // An attempt that was cut short says less about the cause than one that failed by itself.
+      if (!isCancelled() || (attempt == 1 && !refusal.missing().isEmpty())) {
+        lastRefusal = refusal;
+      }
     }
+    // A cluster cancels the work on a request that is overdue.
+    return isOverdue() ? lastRefusal : CANCELLED;
+  }
+
+  private boolean isCancelled() {
+    return limit.deadline().cancelled().getAsBoolean();
+  }
+
+  private boolean isOverdue() {
+    return limit.deadline().clock().getAsLong() - limit.deadline().endNanos() >= 0;
   }
 
   /// A partial plan tries again without the partitions that were silent.
@@ -272,7 +292,11 @@ final class PlanExecution {
   }
 
   private static PlanOutcome unavailable(List<Integer> missing) {
-    return new PlanOutcome.Unavailable("partitions %s are unavailable".formatted(missing), missing);
+    return new PlanOutcome.Unavailable(
+        ("partitions %s are unavailable. See 'depot status' and start the nodes that are down, or"
+                + " allow a partial plan")
+            .formatted(missing),
+        missing);
   }
 
   private static PlanOutcome unpublished(String reason) {

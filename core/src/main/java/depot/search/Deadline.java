@@ -23,6 +23,11 @@ public record Deadline(
     return new Deadline(clock, startNanos, endNanos + nanos(seconds), cancelled);
   }
 
+  /// The same start, with an end that many seconds after it.
+  public Deadline endingAfter(double seconds) {
+    return new Deadline(clock, startNanos, startNanos + nanos(seconds), cancelled);
+  }
+
   /// The same span, moved back in time: part of it was spent elsewhere.
   public Deadline begunAgo(double seconds) {
     return new Deadline(clock, startNanos - nanos(seconds), endNanos - nanos(seconds), cancelled);

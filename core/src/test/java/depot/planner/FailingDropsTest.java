@@ -77,7 +77,7 @@ class FailingDropsTest {
         .isInstanceOfSatisfying(
             PlanOutcome.Unavailable.class,
             refusal -> assertThat(refusal.missing()).containsExactly(1));
-    assertThat(nanos / 1e9).isBetween(10.0, 10.1);
+    assertThat(nanos / 1e9).isBetween(9.69, 9.8);
   }
 
   @ParameterizedTest
@@ -109,7 +109,7 @@ class FailingDropsTest {
           }
         };
     assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
-    assertThat(nanos / 1e9).isBetween(10.0, 11.1);
+    assertThat(nanos / 1e9).isBetween(9.69, 10.8);
   }
 
   @Test
@@ -118,7 +118,7 @@ class FailingDropsTest {
     beforePin = pin -> nanos += pin == 1 ? 9_500_000_000L : 0;
     silent.add(2);
     assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
-    assertThat(nanos / 1e9).isBetween(10.0, 12.0);
+    assertThat(nanos / 1e9).isBetween(9.69, 11.7);
   }
 
   @Test
@@ -288,7 +288,7 @@ class FailingDropsTest {
     seconds = 0;
     silent.add(2);
     assertThat(ask(false, null)).isInstanceOf(PlanOutcome.Unavailable.class);
-    assertThat(nanos / 1e9).isBetween(10.0, 10.1);
+    assertThat(nanos / 1e9).isBetween(9.69, 9.8);
   }
 
   @ParameterizedTest

@@ -1,8 +1,15 @@
 package depot.runtime;
 
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /// Makes the service's pools and long-lived threads, each with a name for thread dumps.
 ///
@@ -41,6 +48,28 @@ public final class Threads {
   public static ExecutorService fixedPool(String name, int threads) {
     return Executors.newFixedThreadPool(
         threads, Thread.ofPlatform().daemon(false).name(name + "-", 0).factory());
+  }
+
+  /// Runs a task on a virtual thread, and waits for it no longer than the timeout. A task that is
+  /// late goes on, since an interrupt would close any file that it is reading.
+  ///
+  /// @param failure the checked exception that the task may throw, besides an interruption
+  public static <T, E extends Exception> Optional<T> awaitAtMost(
+      Duration timeout, Class<E> failure, Callable<T> task) throws E, InterruptedException {
+    var future = new FutureTask<>(task);
+    Thread.startVirtualThread(future);
+    try {
+      return Optional.of(future.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
+    } catch (TimeoutException _) {
+      return Optional.empty();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case RuntimeException unchecked -> throw unchecked;
+        case Error error -> throw error;
+        case InterruptedException interrupted -> throw interrupted;
+        case null, default -> throw failure.cast(e.getCause());
+      }
+    }
   }
 
   public static ForkJoinPool forkJoinPool(int threads) {

@@ -41,6 +41,7 @@ public final class PlanningTargets {
             "a",
             PlanJob.of(Question.of(2, 1), Requester.USER),
             0.5,
+            0.25,
             PlanJobServer.Action.START,
             "f",
             false);

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /// The catalog, or every holder of a body, is currently unreachable.
 public final class ArchiveUnavailableException extends IOException {
-  ArchiveUnavailableException(String message) {
+  public ArchiveUnavailableException(String message) {
     super(message);
   }
 }

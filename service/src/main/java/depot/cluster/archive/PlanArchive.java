@@ -9,6 +9,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /// The published plans, from any node: their order is in the catalog, and their bodies are stored
@@ -63,7 +65,7 @@ public final class PlanArchive {
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,
   /// only its id is found.
   public PlanChainReply latest(@Nullable String name) throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Latest(name), Timing.CLIENT_COMMIT);
+    return chain.submit(new PlanChainCommand.Latest(name), Timing.CLIENT_READ);
   }
 
   /// Removes a plan from the chain. Its body is deleted later, like that of an expired plan.
@@ -83,7 +85,7 @@ public final class PlanArchive {
   /// Up to `limit` plans with ids below `id`, the newest first.
   public PlanChainReply before(long id, @Nullable String name, int limit)
       throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Before(id, name, limit), Timing.CLIENT_COMMIT);
+    return chain.submit(new PlanChainCommand.Before(id, name, limit), Timing.CLIENT_READ);
   }
 
   /// The plan that answered a request, and the note stored with the request. Only the notes on the
@@ -92,7 +94,8 @@ public final class PlanArchive {
   /// @param note if given, replaces the note on a request that is not closed
   public PlanChainReply trace(String request, @Nullable String note)
       throws ArchiveUnavailableException {
-    return chain.submit(new PlanChainCommand.Trace(request, note), Timing.CLIENT_COMMIT);
+    Duration timeout = note == null ? Timing.CLIENT_READ : Timing.CLIENT_COMMIT;
+    return chain.submit(new PlanChainCommand.Trace(request, note), timeout);
   }
 
   /// The same as [#trace] without a new note; or empty if the catalog does not answer in time.
@@ -117,16 +120,21 @@ public final class PlanArchive {
 
   /// A plan whose certificate has its bound but not its rows.
   public Plan readWithoutRows(PlanListing listing) throws ArchiveUnavailableException {
-    return front(listing).plan().published(listing.id(), listing.publishedAt());
+    return front(listing, Timing.CLIENT_READ).plan().published(listing.id(), listing.publishedAt());
   }
 
   /// A plan's JSON as it was stored, which is before it had an id.
-  public byte[] readJson(PlanListing listing) throws ArchiveUnavailableException {
-    return front(listing).json();
+  public byte[] readJson(PlanListing listing, Duration timeout) throws ArchiveUnavailableException {
+    return front(listing, timeout).json();
   }
 
   public Plan read(PlanListing listing) throws ArchiveUnavailableException {
-    return fetchBody(listing, PlanBody.Extent.WHOLE)
+    Duration forBytes =
+        Timeouts.slowTransfer(listing.header().bodyBytes()).minus(Timeouts.slowTransfer(0));
+    return awaitBody(
+            listing,
+            Timing.CLIENT_READ.plus(forBytes),
+            () -> bodies.fetch(listing, PlanBody.Extent.WHOLE))
         .plan()
         .published(listing.id(), listing.publishedAt());
   }
@@ -224,22 +232,35 @@ public final class PlanArchive {
     repair.run();
   }
 
-  private PlanBody front(PlanListing listing) throws ArchiveUnavailableException {
+  /// A fetch that ends after the timeout still fills the cache, so the reader's next try succeeds.
+  private PlanBody front(PlanListing listing, Duration timeout) throws ArchiveUnavailableException {
+    String key = listing.header().body();
     CachedFront cached = lastRead;
-    if (cached == null || !cached.key().equals(listing.header().body())) {
-      cached = new CachedFront(listing.header().body(), fetchBody(listing, PlanBody.Extent.FRONT));
-      lastRead = cached;
+    if (cached != null && cached.key().equals(key)) {
+      return cached.front();
     }
-    return cached.front();
+    return awaitBody(
+        listing,
+        timeout,
+        () -> {
+          Optional<PlanBody> front = bodies.fetch(listing, PlanBody.Extent.FRONT);
+          front.ifPresent(found -> lastRead = new CachedFront(key, found));
+          return front;
+        });
   }
 
-  private PlanBody fetchBody(PlanListing listing, PlanBody.Extent extent)
+  private static PlanBody awaitBody(
+      PlanListing listing, Duration timeout, Callable<Optional<PlanBody>> fetch)
       throws ArchiveUnavailableException {
-    return bodies
-        .fetch(listing, extent)
-        .orElseThrow(() ->
-            new ArchiveUnavailableException(
-                "none of the nodes that hold plan %s, %s, can serve it"
-                    .formatted(listing.id(), listing.holders())));
+    Optional<PlanBody> body = Optional.empty();
+    try {
+      body = Threads.awaitAtMost(timeout, RuntimeException.class, fetch).flatMap(found -> found);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return body.orElseThrow(() ->
+        new ArchiveUnavailableException(
+            "none of the nodes that hold plan %s, %s, serves it now. See 'depot status', and ask again for %s"
+                .formatted(listing.id(), listing.holders(), "/v1/plans/" + listing.id())));
   }
 }

@@ -59,7 +59,9 @@ final class PlanChainClient {
             .submit(PlanChain.NAME, JsonMapper.shared().writeValueAsBytes(command), timeout)
             .orElseThrow(() ->
                 new ArchiveUnavailableException(
-                    "the catalog did not answer within %s ms".formatted(timeout.toMillis())));
+                    ("the catalog did not answer within %s ms: it has no leader, or this node cannot reach"
+                            + " it. Ask again or ask another node, and see 'depot status'")
+                        .formatted(timeout.toMillis())));
     PlanChainReply decoded = JsonMapper.shared().readValue(reply, PlanChainReply.class);
     newestSeen.accumulateAndGet(decoded.newestId(), Math::max);
     return decoded;

@@ -2,6 +2,7 @@ package depot.cluster.jobs;
 
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.Timeouts;
+import depot.cut.RefusalDeadline;
 import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,6 @@ import org.slf4j.LoggerFactory;
 /// One thread at a time uses it.
 final class PlanJobClient {
   private static final Logger log = LoggerFactory.getLogger(PlanJobClient.class);
-  private static final double PLACEMENT_SECONDS_PAST_DEADLINE = 10;
 
   /// A successor gets back this much of the time that was lost. It must usually wait for an
   /// election first, and the plan should still be less than five seconds late.
@@ -33,7 +33,7 @@ final class PlanJobClient {
   private final Deadline deadline;
   private final @Nullable BooleanSupplier clientDisconnected;
 
-  /// Subtracted from the elapsed time that a planner is told, so that a successor has longer.
+  /// How much longer a successor may search. It does not move the refusal.
   private double creditedSeconds;
 
   private boolean joined;
@@ -66,11 +66,38 @@ final class PlanJobClient {
     return joined;
   }
 
+  Deadline replyLimit() {
+    return PlanRequests.replyLimit(deadline, question.seconds());
+  }
+
+  /// The refusal for a request that is in this state when its time is up. A planner that could be
+  /// reached would have given its own reason by then.
+  static RequestState.Unavailable overdue(RequestState last) {
+    String cause =
+        last instanceof RequestState.Working working && !working.planner().isEmpty()
+            ? "planner %s has given no plan, and is slow or cannot be reached. See 'depot status', and ask again or allow more seconds"
+                .formatted(working.planner())
+            : "no planner has taken the question. See 'depot status' for planners and catalog members that are down, and ask again or ask another node";
+    return new RequestState.Unavailable("10 s after the question's seconds, " + cause, List.of());
+  }
+
+  /// Joins the planner that is said to have the request, so that it is not planned twice. Failing
+  /// that, places it.
+  RequestState place(Optional<String> holder) throws InterruptedException {
+    Optional<RequestState> state =
+        holder
+            .filter(planner -> !planners.peers().detector().isSuspected(planner))
+            .flatMap(planner -> poll(planner, PlanJobServer.Action.START_IF_IDLE, question))
+            .filter(answer -> !(answer instanceof RequestState.Busy));
+    return state.isPresent() ? state.get() : place();
+  }
+
   /// Gives the request to a planner: the first that is idle, so that one of them stays warm, or
   /// failing that any with room.
-  RequestState place() throws InterruptedException {
+  private RequestState place() throws InterruptedException {
     ReplicaSelector selector = planners.select();
-    Deadline limit = deadline.extendedBy(PLACEMENT_SECONDS_PAST_DEADLINE).orWhen(this::isAbandoned);
+    Deadline limit =
+        RefusalDeadline.of(deadline, question.seconds()).deadline().orWhen(this::isAbandoned);
     if (isAbandoned()) {
       return new RequestState.Withdrawn();
     }
@@ -93,16 +120,17 @@ final class PlanJobClient {
     return isAbandoned()
         ? new RequestState.Withdrawn()
         : new RequestState.Unavailable(
-            "no planner answers, of %s. See 'depot status'".formatted(planners.planners()),
+            "no planner answers, of %s. See 'depot status', start a planner, and ask again"
+                .formatted(planners.planners()),
             List.of());
   }
 
   /// Publishes each state to `status` until one is final, and returns that one. If the client
   /// leaves, that is [RequestState.Withdrawn], though the request goes on for any other client that
   /// waits.
-  RequestState follow(JobStatus status) throws InterruptedException {
+  RequestState follow(RequestState first, JobStatus status) throws InterruptedException {
     creditedSeconds = TAKEOVER_CREDIT_SECONDS;
-    RequestState state = status.read();
+    RequestState state = first;
     while (state instanceof RequestState.Working working) {
       if (isAbandoned()) {
         log.info("A client of request {} has left", request);
@@ -119,6 +147,9 @@ final class PlanJobClient {
             request);
       }
       state = polled.isPresent() ? polled.get() : place();
+      if (state instanceof RequestState.Working && replyLimit().passed()) {
+        return overdue(state);
+      }
     }
     return state;
   }
@@ -158,7 +189,14 @@ final class PlanJobClient {
   }
 
   private PlanJobServer.Poll message(PlanJobServer.Action action, PlanJob job) {
-    double elapsed = Math.max(0, deadline.secondsElapsed() - creditedSeconds);
-    return new PlanJobServer.Poll(request, job, elapsed, action, id, clientDisconnected == null);
+    double elapsed = deadline.secondsElapsed();
+    return new PlanJobServer.Poll(
+        request,
+        job,
+        elapsed,
+        Math.min(creditedSeconds, elapsed),
+        action,
+        id,
+        clientDisconnected == null);
   }
 }

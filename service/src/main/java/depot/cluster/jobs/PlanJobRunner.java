@@ -5,6 +5,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.Requester;
 import depot.cluster.tree.AggregationTree;
 import depot.cut.NetCache;
+import depot.cut.RefusalDeadline;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
@@ -28,8 +29,6 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   private static final double DRY_RUN_EPSILON = 100;
 
   private static final long DRY_RUN_HEAP_BYTES = 128 << 20;
-
-  private static final double UNLIMITED_SECONDS = 1e6;
 
   private final NetCache nets = new NetCache();
   private final AggregationTree tree;
@@ -73,7 +72,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       Consumer<PlanProgress> progress) {
     Plan earlier = question.startsWarm() ? archive.earlier(question).orElse(null) : null;
     ArchivePublisher publication =
-        archive.publisherFor(request, requester, deadline.extendedBy(UNLIMITED_SECONDS));
+        archive.publisherFor(
+            request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
     AggregationTree.Priority priority =
         requester == Requester.USER
             ? AggregationTree.Priority.NORMAL

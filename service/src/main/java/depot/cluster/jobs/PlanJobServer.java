@@ -8,6 +8,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cut.RefusalDeadline;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -46,6 +47,9 @@ public final class PlanJobServer {
   private static final int MAX_REMEMBERED_REQUESTS = 1_000;
   private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
 
+  /// Work that has not given up by itself is stopped, in time for its reason to reach the client.
+  private static final double STOP_SECONDS_PAST_REFUSAL = 0.05;
+
   /// A plan that starts late, after a wait for a slot, still gets this share of its seconds, up to
   /// the limit below: a slightly later plan is better than one with no search.
   private static final double LATE_START_SHARE = 0.75;
@@ -77,18 +81,21 @@ public final class PlanJobServer {
     WITHDRAW
   }
 
+  /// @param secondsElapsed since the request was asked, from which its refusal is counted
+  /// @param secondsCredited how much of that time a planner that takes it over gets back
   /// @param client the caller's unique id
   /// @param detached the request goes on whether or not the caller calls again
   record Poll(
       String request,
       PlanJob question,
       double secondsElapsed,
+      double secondsCredited,
       Action action,
       String client,
       boolean detached) {
     private Poll withJson(byte[] json) {
       var job = new PlanJob(json, question.seconds(), question.requester());
-      return new Poll(request, job, secondsElapsed, action, client, detached);
+      return new Poll(request, job, secondsElapsed, secondsCredited, action, client, detached);
     }
   }
 
@@ -125,7 +132,10 @@ public final class PlanJobServer {
       Deadline asked = Deadline.after(seconds, nanoClock).begunAgo(first.secondsElapsed());
       leases = new Leases(asked);
       leases.renew(first.client(), first.detached());
-      deadline = asked.orWhen(() -> !isOpen());
+      Deadline overdue =
+          RefusalDeadline.of(asked, seconds).deadline().extendedBy(STOP_SECONDS_PAST_REFUSAL);
+      deadline =
+          asked.extendedBy(first.secondsCredited()).orWhen(() -> !isOpen() || overdue.passed());
     }
 
     boolean isOpen() {
@@ -178,7 +188,7 @@ public final class PlanJobServer {
   /// loaded.
   public static void warmUp(Question question, PlanListing answer) {
 
-    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, Action.START, "", false);
+    var poll = new Poll("", PlanJob.of(question, Requester.USER), 0, 0, Action.START, "", false);
     QuestionJson.read(POLL.request().decode(POLL.request().encode(poll)).question().json());
     for (RequestState state :
         List.of(

@@ -7,7 +7,10 @@ import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
+import depot.cut.RefusalDeadline;
 import depot.plan.Question;
+import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -18,10 +21,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,6 +42,9 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// The nodes that follow it may have given it to different planners, of which one refuses and one
 /// goes on. So a refusal is reported only once the catalog has closed the request to plans.
+///
+/// A question has one deadline, its seconds plus ten. This node keeps it on its own timer, whatever
+/// hangs. Planners learn it from every call, and the catalog takes no plan after it.
 public final class PlanRequests {
   /// A million packed candidates in four dimensions fit, and the limit on a call between nodes is a
   /// third more.
@@ -56,6 +65,12 @@ public final class PlanRequests {
   /// Looking a request up in the catalog is optional, so it does not wait for an election.
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
+  /// The last of the promised time is for writing the reply.
+  private static final double REPLY_SECONDS = 0.08;
+
+  /// An asynchronous request that this node follows.
+  private record Followed(JobStatus status, Deadline replyLimit) {}
+
   /// What another node needs in order to follow a request.
   ///
   /// @param askedAtMillis by a clock that may be wrong, which costs time and nothing else
@@ -64,7 +79,13 @@ public final class PlanRequests {
   /// A question as it reaches this node.
   ///
   /// @param repeatable the id may have been submitted before
-  public record Submission(String id, boolean repeatable, Question question, Requester caller) {}
+  /// @param secondsElapsed since it arrived
+  public record Submission(
+      String id, boolean repeatable, Question question, Requester caller, double secondsElapsed) {
+    public Submission(String id, boolean repeatable, Question question, Requester caller) {
+      this(id, repeatable, question, caller, 0);
+    }
+  }
 
   /// @param replayed an earlier submission of the same id started the request
   public record SubmissionResult(RequestState state, boolean replayed) {}
@@ -77,8 +98,12 @@ public final class PlanRequests {
   ///
   /// @param noted the state in which its id was last seen
   /// @param note as the catalog had it then
+  /// @param planner one that is working on it already, for another node
   private record Admission(
-      Requester requester, Optional<RequestState> noted, Optional<String> note) {
+      Requester requester,
+      Optional<RequestState> noted,
+      Optional<String> note,
+      Optional<String> planner) {
     /// The final state of a request that must not be run again.
     Optional<SubmissionResult> replay() {
       return noted
@@ -93,7 +118,7 @@ public final class PlanRequests {
   private final LongSupplier nanoClock;
   private final InstantSource calendar;
   private final Semaphore capacityBytes = new Semaphore(MAX_LARGE_QUESTIONS_BYTES);
-  private final Map<String, JobStatus> followed = new ConcurrentHashMap<>();
+  private final Map<String, Followed> followed = new ConcurrentHashMap<>();
 
   public PlanRequests(
       Topology topology,
@@ -107,12 +132,56 @@ public final class PlanRequests {
     this.calendar = calendar;
   }
 
-  /// Waits for a final state, or until the client leaves.
+  /// When a question must have been answered or refused.
+  ///
+  /// @param asked began when it arrived
+  public static Deadline replyLimit(Deadline asked, double seconds) {
+    double limit = seconds + RefusalDeadline.PROMISED_GRACE_SECONDS - REPLY_SECONDS;
+    return asked.endingAfter(limit);
+  }
+
+  /// Waits for a final state, or until the client leaves or the [#replyLimit].
   ///
   /// @throws NotPermittedException if the caller may not use the question's name
   public SubmissionResult answer(Submission submission, BooleanSupplier clientDisconnected)
       throws InterruptedException, ArchiveUnavailableException {
-    Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
+    Deadline deadline = deadlineOf(submission);
+    var status = new JobStatus(new RequestState.Working("", null));
+    var left = new AtomicBoolean();
+    try {
+      return inTime(
+              deadline,
+              submission,
+              () ->
+                  answer(
+                      submission,
+                      deadline,
+                      status,
+                      () -> left.get() || clientDisconnected.getAsBoolean()))
+          .orElseGet(() -> new SubmissionResult(PlanJobClient.overdue(status.read()), false));
+    } finally {
+      left.set(true);
+    }
+  }
+
+  private Deadline deadlineOf(Submission submission) {
+    return Deadline.after(submission.question().seconds(), nanoClock)
+        .begunAgo(submission.secondsElapsed());
+  }
+
+  private static Optional<SubmissionResult> inTime(
+      Deadline deadline, Submission submission, Callable<SubmissionResult> work)
+      throws InterruptedException, ArchiveUnavailableException {
+    Duration timeLeft = replyLimit(deadline, submission.question().seconds()).timeLeft();
+    return Threads.awaitAtMost(timeLeft, ArchiveUnavailableException.class, work);
+  }
+
+  private SubmissionResult answer(
+      Submission submission,
+      Deadline deadline,
+      JobStatus status,
+      BooleanSupplier clientDisconnected)
+      throws InterruptedException, ArchiveUnavailableException {
     Admission admission = admit(submission);
     if (admission.replay().isPresent()) {
       return admission.replay().get();
@@ -124,8 +193,8 @@ public final class PlanRequests {
       return new SubmissionResult(FULL, false);
     }
     try {
-      RequestState first = client.place();
-      RequestState end = client.follow(new JobStatus(first));
+      RequestState first = client.place(admission.planner());
+      RequestState end = client.follow(first, status);
       boolean duplicate = end instanceof RequestState.Published published && published.duplicate();
       return new SubmissionResult(
           first instanceof RequestState.Published ? asListedNow(submission.id()) : end,
@@ -153,15 +222,25 @@ public final class PlanRequests {
   /// @throws NotPermittedException if the caller may not use the question's name
   public SubmissionResult start(Submission submission)
       throws InterruptedException, ArchiveUnavailableException {
-    Deadline deadline = Deadline.after(submission.question().seconds(), nanoClock);
-    long askedAtMillis = calendar.millis();
+    Deadline deadline = deadlineOf(submission);
+    // Not a final refusal, since the request is not closed.
+    return inTime(deadline, submission, () -> start(submission, deadline))
+        .orElseThrow(() ->
+            new ArchiveUnavailableException(
+                "neither the planners nor the catalog took the request in time. See 'depot status',"
+                    + " and ask again or ask another node"));
+  }
+
+  private SubmissionResult start(Submission submission, Deadline deadline)
+      throws InterruptedException, ArchiveUnavailableException {
+    long askedAtMillis = calendar.millis() - (long) (1e3 * deadline.secondsElapsed());
     Admission admission = admit(submission);
     if (admission.replay().isPresent()) {
       return admission.replay().get();
     }
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
     var client = new PlanJobClient(planners, submission.id(), asked, deadline, null);
-    RequestState state = client.place();
+    RequestState state = client.place(admission.planner());
     boolean replayed =
         client.joined() || admission.noted().orElse(null) instanceof RequestState.Working;
     if (state instanceof RequestState.Working) {
@@ -176,7 +255,7 @@ public final class PlanRequests {
         }
         return new SubmissionResult(end, true);
       }
-      state = follow(client, note).read();
+      state = follow(client, note).status().read();
     }
     return new SubmissionResult(state, replayed);
   }
@@ -184,8 +263,18 @@ public final class PlanRequests {
   /// The state of a request, after a short wait for its end. Empty if it is unknown.
   public Optional<RequestState> state(String request)
       throws InterruptedException, ArchiveUnavailableException {
-    JobStatus status = followed.get(request);
-    if (status == null) {
+    return Threads.awaitAtMost(
+            Timing.CLIENT_READ, ArchiveUnavailableException.class, () -> awaitState(request))
+        .orElseThrow(() ->
+            new ArchiveUnavailableException(
+                "the catalog or the planners did not say in time what became of request '%s'. See 'depot status', and ask again"
+                    .formatted(request)));
+  }
+
+  private Optional<RequestState> awaitState(String request)
+      throws InterruptedException, ArchiveUnavailableException {
+    Followed known = followed.get(request);
+    if (known == null) {
       long lookupNanos = nanoClock.getAsLong();
       PlanChainReply trace = archive.trace(request, null);
       Optional<RequestState> noted = stateIn(trace);
@@ -196,9 +285,17 @@ public final class PlanRequests {
         return noted;
       }
       Note note = noteIn(trace).orElseThrow();
-      status = follow(clientFor(request, note, lookupNanos), note);
+      return Optional.of(
+          follow(clientFor(request, note, lookupNanos), note)
+              .status()
+              .readAfter(Timeouts.LONG_POLL));
     }
-    return Optional.of(status.readAfter(Timeouts.LONG_POLL));
+    RequestState state = known.status().readAfter(Timeouts.LONG_POLL);
+    if (state instanceof RequestState.Working && known.replyLimit().passed()) {
+      // It is refused for good only once the catalog has closed it.
+      throw new ArchiveUnavailableException(PlanJobClient.overdue(state).reason());
+    }
+    return Optional.of(state);
   }
 
   /// Asks every planner for its running and queued requests. One that two planners have is listed
@@ -248,6 +345,8 @@ public final class PlanRequests {
   /// for a request, and a user's plan under the schedule's name.
   private Admission admit(Submission submission) {
     String name = submission.question().name();
+    Supplier<Optional<String>> planner =
+        submission.repeatable() ? planners.searchFor(submission.id()) : Optional::empty;
     Optional<PlanChainReply> known =
         submission.repeatable() || name != null
             ? archive.tryTrace(submission.id(), LOOKUP_TIMEOUT)
@@ -261,11 +360,15 @@ public final class PlanRequests {
           "the name '%s' is reserved for the schedule and for administrators; choose another"
               .formatted(name));
     }
+    Optional<RequestState> noted = known.flatMap(PlanRequests::stateIn);
     // An administrator's what-if has no more priority than anybody else's.
     return new Admission(
         reserved || caller == Requester.SCHEDULE ? caller : Requester.USER,
-        known.flatMap(PlanRequests::stateIn),
-        known.map(PlanChainReply::note));
+        noted,
+        known.map(PlanChainReply::note),
+        noted.orElse(null) instanceof RequestState.Working working
+            ? planner.get().or(() -> Optional.of(working.planner()))
+            : planner.get());
   }
 
   private void reopenIfRefused(String request, Admission admission)
@@ -308,23 +411,23 @@ public final class PlanRequests {
         .or(() -> noteIn(trace).map(Note::state));
   }
 
-  private JobStatus follow(PlanJobClient client, Note note) {
+  private Followed follow(PlanJobClient client, Note note) {
+    var own = new Followed(new JobStatus(note.state()), client.replyLimit());
     if (!capacityBytes.tryAcquire(chargedBytes(client))) {
-      return new JobStatus(note.state());
+      return own;
     }
-    var status = new JobStatus(note.state());
-    JobStatus existing = followed.putIfAbsent(client.request(), status);
+    Followed existing = followed.putIfAbsent(client.request(), own);
     if (existing != null) {
       capacityBytes.release(chargedBytes(client));
       return existing;
     }
-    Thread.startVirtualThread(() -> followToTheEnd(client, note, status));
-    return status;
+    Thread.startVirtualThread(() -> followToTheEnd(client, note, own.status()));
+    return own;
   }
 
   private void followToTheEnd(PlanJobClient client, Note note, JobStatus status) {
     try {
-      RequestState end = client.follow(status);
+      RequestState end = client.follow(note.state(), status);
       status.post(end instanceof RequestState.Published ? end : close(client.request(), note, end));
     } catch (InterruptedException | ArchiveUnavailableException e) {
       log.info(

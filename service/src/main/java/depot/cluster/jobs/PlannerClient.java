@@ -9,12 +9,15 @@ import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// Calls the [PlanJobServer]s of the cluster's planners.
@@ -33,6 +36,20 @@ record PlannerClient(Topology topology, Peers peers) {
     Duration timeout = Timeouts.plannerCall(poll.question().largeBytes());
     return call(planner, PlanJobServer.POLL, poll, timeout)
         .filter(reply -> reply.state().isPresent());
+  }
+
+  /// Asks the planners in the background whether one is working on a request. The result never
+  /// waits: it knows of the replies so far.
+  Supplier<Optional<String>> searchFor(String request) {
+    var found = new AtomicReference<String>();
+    for (String planner : peers.detector().unsuspected(planners())) {
+      Thread.startVirtualThread(() ->
+          peers
+              .tryCall(planner, PlanJobServer.LIST, new RpcMethod.Empty(), Timeouts.CALL)
+              .filter(open -> Arrays.stream(open).anyMatch(it -> it.id().equals(request)))
+              .ifPresent(_ -> found.set(planner)));
+    }
+    return () -> Optional.ofNullable(found.get());
   }
 
   void tellAll(PlanJobServer.Poll poll) {

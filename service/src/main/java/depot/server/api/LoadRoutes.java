@@ -173,7 +173,7 @@ public final class LoadRoutes {
 
   private List<Load> page(int partition, LoadQuery query) {
     try {
-      return loads(partition, host.listLoads(partition, query, Timing.CLIENT_COMMIT));
+      return loads(partition, host.listLoads(partition, query, Timing.CLIENT_READ));
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new ProblemException(503, "the listing was interrupted; ask again");

@@ -208,7 +208,7 @@ public final class PartitionRoutes {
   }
 
   private long pin(int partition) {
-    return host.pin(partition, Timing.CLIENT_COMMIT)
+    return host.pin(partition, Timing.CLIENT_READ)
         .orElseThrow(() -> new ProblemException(503, "partition " + partition + " is unavailable"))
         .versionOf(partition);
   }

@@ -13,11 +13,13 @@ import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Siting;
+import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.spatial.Rounding;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -96,8 +98,8 @@ public final class PlanRoutes {
 
   /// Not charged to the memory limit: the planners bound how many plans are made, and a finished
   /// plan should not be refused.
-  HttpReply created(PlanListing listing) throws ArchiveUnavailableException {
-    return json(201, listing).withHeader("Location", pathOf(listing.id()));
+  HttpReply created(PlanListing listing, Duration timeout) throws ArchiveUnavailableException {
+    return json(201, listing, timeout).withHeader("Location", pathOf(listing.id()));
   }
 
   private PlanListing latest(HttpCall call) throws ArchiveUnavailableException {
@@ -182,14 +184,19 @@ public final class PlanRoutes {
 
   private HttpReply show(PlanListing listing) throws Exception {
     return memoryLimit.withReservation(
-        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(), () -> json(200, listing));
+        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
+        () -> json(200, listing, Timing.CLIENT_READ));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.
-  private HttpReply json(int status, PlanListing listing) throws ArchiveUnavailableException {
+  private HttpReply json(int status, PlanListing listing, Duration timeout)
+      throws ArchiveUnavailableException {
     byte[] json =
         PlanJson.withPublication(
-            archive.readJson(listing), listing.id(), listing.superseded(), listing.publishedAt());
+            archive.readJson(listing, timeout),
+            listing.id(),
+            listing.superseded(),
+            listing.publishedAt());
     return HttpReply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
   }
 

@@ -10,16 +10,19 @@ import depot.cluster.jobs.NotPermittedException;
 import depot.cluster.jobs.OpenRequest;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.RequestState;
+import depot.cluster.rpc.Timeouts;
 import depot.files.PolygonValidator;
 import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.query.DropSource;
 import depot.runtime.Timing;
+import depot.search.Deadline;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -59,11 +62,9 @@ public record RequestRoutes(
   }
 
   private HttpReply ask(HttpCall call) throws ArchiveUnavailableException, InterruptedException {
-    Question question = question(call);
-    String request = idOf(call, question);
-    var submission =
-        new PlanRequests.Submission(
-            request, call.header(KEY_HEADER).isPresent(), question, callerOf(call));
+    PlanRequests.Submission submission = submission(call);
+    String request = submission.id();
+    Deadline asked = Timeouts.after(Duration.ZERO).begunAgo(submission.secondsElapsed());
     // Otherwise a large question's body would hold its memory for as long as its plan takes.
     call.releaseBody();
     if (call.header("Prefer").orElse("").toLowerCase(Locale.ROOT).contains("respond-async")) {
@@ -75,7 +76,9 @@ public record RequestRoutes(
     }
     PlanRequests.SubmissionResult end = requests.answer(submission, call::clientDisconnected);
     if (end.state() instanceof RequestState.Published(PlanListing plan, _)) {
-      return plans.created(plan).markedAsReplay(end.replayed());
+      Duration timeLeft =
+          PlanRequests.replyLimit(asked, submission.question().seconds()).timeLeft();
+      return plans.created(plan, timeLeft).markedAsReplay(end.replayed());
     }
     throw refusal(end.state());
   }
@@ -125,12 +128,22 @@ public record RequestRoutes(
     return HttpReply.of(204, "text/plain", new byte[0]);
   }
 
-  private Question question(HttpCall call) throws InterruptedException {
+  /// Checking a large question may take seconds, and they count towards its own.
+  private PlanRequests.Submission submission(HttpCall call) throws InterruptedException {
+    byte[] body = call.body(PlanRequests.MAX_QUESTION_BYTES);
+    Deadline received = Timeouts.after(Duration.ZERO);
+    Question question = question(body);
+    String request = idOf(call, question);
+    boolean repeatable = call.header(KEY_HEADER).isPresent();
+    return new PlanRequests.Submission(
+        request, repeatable, question, callerOf(call), received.secondsElapsed());
+  }
+
+  private Question question(byte[] body) throws InterruptedException {
     try {
       Question question =
           PARSING.parse(
-              call.body(PlanRequests.MAX_QUESTION_BYTES),
-              json -> QuestionJson.read(json, drops.space(), new PolygonValidator()));
+              body, json -> QuestionJson.read(json, drops.space(), new PolygonValidator()));
       question.requireCompatible(drops.space(), drops.partitions());
       if (question.seconds() > maxSeconds) {
         throw new IllegalArgumentException(

@@ -10,7 +10,7 @@ import java.util.Optional;
 /// through a checkpoint in between. Its leader's clock moves a microsecond with each command, and
 /// otherwise only when told to.
 public final class FakeCatalog implements Catalog {
-  interface Log {
+  public interface Log {
     Optional<byte[]> submit(String table, byte[] command, Duration timeout);
   }
 
@@ -36,7 +36,7 @@ public final class FakeCatalog implements Catalog {
   }
 
   /// A catalog with this one's clock, whose commands go to `log`.
-  Catalog withLog(Log log) {
+  public Catalog withLog(Log log) {
     return new Catalog() {
       @Override
       public Optional<byte[]> submit(String table, byte[] command, Duration timeout) {

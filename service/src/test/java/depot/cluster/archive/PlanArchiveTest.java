@@ -114,6 +114,16 @@ class PlanArchiveTest {
   }
 
   @Test
+  void noPlanIsPublishedOnceItsClientMayHaveBeenRefused() {
+    PlanPublisher publisher =
+        archives.getFirst().publisherFor("a", Requester.USER, Deadline.after(1, () -> 0));
+    Runnable stall = () -> catalog.advance(Duration.ofMillis(1_001));
+
+    assertThat(publish(publisher, at(null, 1, 1), stall)).isEmpty();
+    assertThat(publish(publisher, at(null, 1, 1), () -> {})).isPresent();
+  }
+
+  @Test
   void aPlanCostsOneCommitAndItsReservationAnother() {
     PlanPublisher first = publisher(0, "first", Requester.USER);
     assertThat(first.publish(issuedBy(first, at(null, 1, 1)))).isPresent();

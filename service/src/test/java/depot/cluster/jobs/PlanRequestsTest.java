@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.SamplePlans;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -140,6 +142,78 @@ class PlanRequestsTest {
     job("a on n2").outcome().complete(PUBLISHED);
 
     assertThat(answer.get()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aTakeoverDoesNotMoveTheRefusal() throws Exception {
+    var _ = inBackground(() -> answer(4, "a", () -> false));
+    job("a on n0");
+    skippedNanos = 100_000_000_000L;
+    network.dead.add("n0");
+    Deadline successors = job("a on n1").deadline();
+
+    assertThat(successors.secondsElapsed()).isGreaterThanOrEqualTo(100);
+  }
+
+  @Test
+  void aPlannerStopsWorkThatIsOverdueThoughNobodyTellsIt() throws Exception {
+    start(3, "a", LONG);
+    Deadline deadline = job("a on n0").deadline();
+    skippedNanosOnPlanners = 605_000_000_000L;
+    assertThat(deadline.cancelled().getAsBoolean()).isFalse();
+
+    skippedNanosOnPlanners = 610_000_000_000L;
+    assertThat(deadline.cancelled().getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void aQuestionIsRefusedAtItsDeadlineThoughItsPlannerWorksOn() throws Exception {
+    Future<RequestState> plain = inBackground(() -> answer(4, "b", () -> false));
+    job("b on n0");
+    start(3, "a", LONG);
+    skippedNanos = 610_000_000_000L;
+
+    assertThat(plain.get()).isEqualTo(PlanJobClient.overdue(new RequestState.Working("n0", null)));
+    await()
+        .ignoreExceptions()
+        .until(() -> nodes.get(3).state("a").orElseThrow() instanceof RequestState.Unavailable);
+    assertNoPlanIsTaken();
+  }
+
+  /// The catalog ignores its timeout here, as a thread that is stuck on a disk would.
+  @Test
+  void theNodeThatIsAskedRefusesOnItsOwnTimerWhateverHangs() throws Exception {
+    var never = new CompletableFuture<Optional<byte[]>>();
+    var topology = network.topologyOf("n4");
+    var peers = network.peersOf("n4");
+    var archive =
+        new PlanArchive(
+            topology, peers, new FakeCatalog().withLog((_, _, _) -> never.join()), directory, 0);
+    var node = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
+    var almostDue = new PlanRequests.Submission("a", true, LONG, USER, 609.8);
+
+    assertThat(node.answer(almostDue, () -> false).state())
+        .isInstanceOfSatisfying(
+            RequestState.Unavailable.class,
+            refusal ->
+                assertThat(refusal.reason()).contains("no planner has taken", "depot status"));
+    assertThatThrownBy(() -> node.start(almostDue)).isInstanceOf(ArchiveUnavailableException.class);
+    assertThatThrownBy(() -> node.state("a")).isInstanceOf(ArchiveUnavailableException.class);
+  }
+
+  @Test
+  void aQuestionThatIsSentToTwoNodesIsPlannedOnceThoughAnotherPlannerIsIdleByThen()
+      throws Exception {
+    start(3, "other", LONG);
+    start(3, "a", LONG);
+    job("a on n1");
+    job("other on n0").outcome().complete(PUBLISHED);
+    await().until(() -> nodes.get(4).list().requests().size() == 1);
+
+    assertThat(start(4, "a", LONG))
+        .isInstanceOfSatisfying(
+            RequestState.Working.class, working -> assertThat(working.planner()).isEqualTo("n1"));
+    assertThat(jobs).containsOnlyKeys("other on n0", "a on n1");
   }
 
   @Test
